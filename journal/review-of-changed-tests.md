@@ -39,3 +39,30 @@ Mutants are changes of the product in a separate clone. Only the MQTT test and t
 | P115 | Yes. A leaf also forwards for a relay that may have no other path. The manual's run has 20 of 1,440 leaves at up to 29 kB, against none above 1.6 kB. | The rule is needed, or coverage would be wrong (Y2). Needless forwarding is N23. | None needed. |
 
 The reviewer also missed a row for B48's false `order_reversed`, which is now [Q53](bug-Q53-unrun-command-is-reported-as-reversed.md). Q51, Q52 and Q53 were then reproduced on real processes; Q52 and Q53 pass without their triggers.
+
+## Second review
+
+Another independent reviewer (a model), who wrote none of the changes, compared these tests at 631e980 and ff4ce500. Mutants were applied with `go test -overlay`.
+The daemon's tests and the MQTT test use real sockets; all other figures are simulated. Where a bug's own file describes an earlier form of a test, this section is the current one.
+
+| Test and change | Verdict | Evidence | Action |
+|---|---|---|---|
+| `TestConnectedSlowPeersMissNoDeadline` (cca41338, b0b4342c) | **Weaker** | It excused one late large order on any seed, and passed either way. At ff4ce500 the strict form fails on seed 4 alone, where 4 KiB reach a UHF peer 2.2 s late. Later changes of the protocol make it pass again; none of them was shown to fix K50. | It equals its form of 631e980, and all six seeds pass. |
+| `TestIdleNarrowbandPeersStayWithinTheirBudget` (fc91bfe0) | **Weaker**, without need | It allowed 40.8 MB, although its seed meets 40 MB. | The limit is 40 MB again. N25 stays with the other seeds, of which 2 and 3 use 40.3 and 40.2 MB at ff4ce500. |
+| `TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder` (b6d39077, b0b4342c) | **Weaker**, now without need | It excused two skips of K14, and none of its 36 seeds has one any more. At ff4ce500, seeds 1, 6 and 33 have late orders, which K50 covered at 631e980 too; none had any then. | It equals its form of 631e980, so every skip fails it. K14 keeps its own expected failures. |
+| `TestShortSurveysDoNotStopARunningOne` (a3afc135) | **Weaker** on its own seed | With loss, its limit rose from 30 to 55 s. Seed 1 still meets 30 s, and the expected failure of Y52, which stops at seed 5, would not have noticed otherwise. | The earlier test is back. The 20 seeds stay as `...OnOtherSeeds`. |
+| `TestWitnessConfirmsHeadsAgainOnceItsOwnWitnessHasReturned` (9d455285) | **Its workload changed**; the earlier one was rightly replaced, but then untested | Its witness now lists itself. Otherwise the station waits 10.1 s, against the limit of 8 s. That witness has not heard the other for over 30 s, so its confirmation would be M24; the wait is the documented one, and a cost of that fix. The test still fails if a witness stops consulting after its timeout. | `TestUnlistedWitnessConfirmsHeadsAgain...` has the earlier setup. It keeps 8 s while the other witness is up, which fails without the renewal on request, and allows 11 s while it is down. |
+| `hasOvertaken` (c975ab51) | Stricter than before, and than 631e980, which had no such rule | Its table fails without either condition of `wasHeld`. The hold is the product's own statement, and an order that may precede the disk, or is of another generation, is still excused without one. | None needed. |
+| `TestLostPubackKeepsResultOfSubscriberAndRetainedOrder` (2c42bfd7, c5c3e577) | Rightly an expected failure, of a **regression** | The workload is the same. The repetition that 631e980 forbade is T49, and showed in 5 of 5 runs. Any other message still fails it. It now compares IDs and attempts, but no topics. | None; the bug is T49. |
+| `TestPrunedSetpointIsNotSkippedDuringAnOutage` (ce8c27b1) | As strict, but **its new condition shows nothing** | Its limits are unchanged. Its witness is down, so the station is never `synchronized`: the test passes if `isSynchronized` ignores awaited orders. | `TestStationIsNotSynchronizedWhileItsConsumerAwaitsAPrunedSetpoint` fails for that mutant. |
+
+| Fix or case | Test | Without the fix |
+|---|---|---|
+| L4, `possibly_expired` | `TestPublishCallsNoCommandExpiredThatTheClocksCallValid` | Fails. |
+| L4, the warning of `publish` | It had none; now `TestPublishWarnsOfAPossiblyExpiredOrder`, against a stub peer | Fails, as the only test of its package. |
+| K11, `expiry_unknown` with `--raw` | `TestRawMessageStatesUnknownExpiry` | Fails. |
+| L41, the answer to the packet that ends an outage | New: `TestResumedWitnessConfirmsNoHeadInItsFirstHandshake` | Without `wasInOutage` in `isHeadConfirmed`, the station delivers the forged order. |
+| F48, the condition on targets | New: `TestUnavailableCommandOfUnknownSubjectWithholdsNoSetpointOfAJoinedGroup` | Fails without `isUnlisted`; the two earlier tests pass. |
+| H22, the station's clock is corrected in an outage | New: `TestCorrectionOfTheOwnClockInAnOutageEndsAFalseExpiry`, an expected failure | The bug is open. It does not show without the fix of A46, which therefore causes it. |
+
+**Wrong guess.** The first form of L41's test passed without the fix. A packet from before the suspension was still in flight, and the test fails only once that has been dropped.

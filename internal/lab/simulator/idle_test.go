@@ -48,7 +48,9 @@ func TestIdleMeteredPeersStayWithinTheirBudgets(t *testing.T) {
 // Regression: the jitter of NB-IoT outlasted the timeout of a request for a lost tick, and each further round cost more.
 func TestIdleNarrowbandPeersStayWithinTheirBudget(t *testing.T) {
 	t.Parallel()
-	checkNarrowbandBudget(t, 0)
+	if monthlyBytes := measureNarrowbandBytes(t, 0); monthlyBytes > 40e6 {
+		t.Errorf("nb_iot uses %d bytes a month, limit 40 MB", monthlyBytes)
+	}
 }
 
 // The mean use is within 2% of the budget, which is about the spread between seeds.

@@ -11,6 +11,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -184,14 +185,32 @@ func TestPrunedSetpointWithoutASourceBlocksNoReader(t *testing.T) {
 	}
 }
 
-func TestSetpointThatEveryNeighborHasPrunedIsSkippedAfterATimeout(t *testing.T) {
-	t.Parallel()
+// startStationWithCappedWitness returns the station of startPrunedStation with a consumer, and with a witness that has the same disk cap.
+func startStationWithCappedWitness(t *testing.T) *testPeer {
 	seed, station := startPrunedStation(t)
 	seed.Config.Listen, seed.Config.Storage.MaxMiB = seed.listenAddress, 1
 	seed.stop()
 	seed.start().storeLargeSetpoints("map/", time.Minute, 4)
 	station.waitForOrderCount(29)
 	station.openValveConsumer()
+	return station
+}
+
+func TestStationIsNotSynchronizedWhileItsConsumerAwaitsAPrunedSetpoint(t *testing.T) {
+	t.Parallel()
+	station := startStationWithCappedWitness(t)
+	station.waitForStatus("a station that only its consumer's wait keeps unsynchronized", func(client.Status) bool {
+		_, _, err := station.consumers.TakeNext(actuatorName, 0)
+		requireSuccess(t, err)
+		var core peer.Status
+		station.Call(func(now time.Duration, p *peer.Peer) { core = p.Status(now) })
+		return core.Synchronized && core.UnwrittenCount == 0 && !station.isSynchronized(&core)
+	})
+}
+
+func TestSetpointThatEveryNeighborHasPrunedIsSkippedAfterATimeout(t *testing.T) {
+	t.Parallel()
+	station := startStationWithCappedWitness(t)
 	var isSkipped bool
 	for deadline := time.Now().Add(2 * unavailableTimeout); !isSkipped && time.Now().Before(deadline); time.Sleep(time.Second) {
 		_, isFound, err := station.consumers.TakeNext(actuatorName, 0)

@@ -178,6 +178,28 @@ func TestUnavailableCommandOfUnknownSubjectWithholdsNothingFromANewStation(t *te
 	b.requireMissingCommands(eligibility.MissingCommandNone, eligibility.MissingCommandNone)
 }
 
+// The lost disk had no reason to run a setpoint of a group that the station joined after its recovery.
+func TestUnavailableCommandOfUnknownSubjectWithholdsNoSetpointOfAJoinedGroup(t *testing.T) {
+	t.Parallel()
+	b := newCommandBacklog(t)
+	header := record.Header{Subject: "dose", IssuedAt: b.standing.Verified.Header().IssuedAt, TargetGroups: []string{"dosing"}}
+	setpoint := b.keys.SignOrder(header, nil)
+	b.publishAt(setpoint, b.witnesses...)
+	b.settle()
+	b.hideCommand()
+	b.wipeStation(b.witnesses...)
+	b.requireCompleteSnapshot()
+	certificate := *b.station.config.Certificate
+	b.station.config.Certificate = b.keys.Enroll(record.Certificate{Serial: certificate.Serial, Link: certificate.Link, Groups: header.TargetGroups}).Certificate
+	b.restart(b.station, b.witnesses...)
+	b.requireDelivery(setpoint, time.Minute, b.station)
+	b.settle()
+	b.requireMissingCommands(eligibility.MissingCommandUnavailable, eligibility.MissingCommandUnavailable)
+	if assessment := b.station.assessOrder(setpoint.ID); assessment.MissingCommand != eligibility.MissingCommandNone || assessment.Hold != eligibility.HoldNone {
+		t.Errorf("assessment %+v of the joined group's setpoint, expected no missing command and no hold", assessment)
+	}
+}
+
 // The listings of an abandoned command and of a pruned one are the same after a rotation.
 func TestUnavailableCommandOfAnEndedGenerationWithholdsOnlyItsSubject(t *testing.T) {
 	t.Parallel()

@@ -12,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -90,6 +91,33 @@ func TestWitnessConfirmsHeadsAgainOnceItsOwnWitnessHasReturned(t *testing.T) {
 	f.restart(station, first, second)
 	if !f.RunUntil(8*time.Second, func() bool { isAwaiting, _ := station.chain.IsAwaitingWitness(); return !isAwaiting }) {
 		t.Error("the station still awaits a witness after 8 s")
+	}
+}
+
+// A witness that does not list itself renews its confirmation only on request. Without the other witness it cannot,
+// so the station waits for the timeout of 10 s from its first link.
+func TestUnlistedWitnessConfirmsHeadsAgainOnceItsOwnWitnessHasReturned(t *testing.T) {
+	t.Parallel()
+	for isFirstOffline, timeout := range map[bool]time.Duration{false: 8 * time.Second, true: 11 * time.Second} {
+		f := newTestFleet(t, 1)
+		f.LossRate = 0
+		first := f.addPeer(wiredClass)
+		second := f.addPeer(wiredClass, first)
+		station := f.addPeer(cellularClass, first, second)
+		f.requirePublication(first, f.newOrder(100).File, nil)
+		f.settle()
+		setOffline(true, first)
+		f.restart(second, first)
+		f.settle()
+		setOffline(false, first)
+		f.restart(first, second)
+		f.settle()
+		setOffline(isFirstOffline, first)
+		f.Filter = func(from, to *virtualnet.Host, _ []byte) bool { return from != station.host || to != first.host }
+		f.restart(station, first, second)
+		if !f.RunUntil(timeout, func() bool { isAwaiting, _ := station.chain.IsAwaitingWitness(); return !isAwaiting }) {
+			t.Errorf("first witness offline %t: the station still awaits a witness after %v", isFirstOffline, timeout)
+		}
 	}
 }
 

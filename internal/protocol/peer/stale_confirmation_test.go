@@ -145,3 +145,31 @@ func TestStationWaitsAfterAnOutageInWhichItsLinksWereIdle(t *testing.T) {
 	}
 	knownbug.AllowFailure(t, "L42", idleViolation)
 }
+
+// The monotonic clock omits the suspension, so the stale witness's confirmation has not expired. The station's handshake
+// is its first packet afterwards. The witness with the rotation is within reach again 7 s later.
+func TestResumedWitnessConfirmsNoHeadInItsFirstHandshake(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	witnesses, sealed := f.addListedWitnesses(2)
+	current, stale := witnesses[0], witnesses[1]
+	clock := new(steppingClock).install(stale)
+	f.restart(stale)
+	station := f.addPeer(cellularClass, witnesses...)
+	attackers, forged := f.addPeers(1, wiredClass, station), f.newOrder(100)
+	f.settle()
+	setOffline(true, stale, station, attackers[0])
+	f.rotateAt(current, sealed)
+	setOffline(true, current)
+	f.Run(time.Second) // No packet from before the suspension is still in flight.
+	clock.suspendedTime = time.Minute
+	setOffline(false, stale, station, attackers[0])
+	f.restart(station, witnesses...)
+	f.restart(attackers[0], station)
+	f.pushUntil(7*time.Second, forged, station, attackers)
+	setOffline(false, current)
+	if f.Run(liveDeadline); slices.Contains(station.deliveries, forged.ID) {
+		t.Errorf("deliveries %v, expected only %s", station.deliveries, sealed.ID)
+	}
+}

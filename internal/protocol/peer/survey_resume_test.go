@@ -91,8 +91,14 @@ func (f *gateFleet) runShortSurveys() *survey.Collection {
 	return running
 }
 
-// With packet loss, liveDeadline is the subject of TestLeafWithOneNeighborReportsWithinTheLiveDeadline.
 func TestShortSurveysDoNotStopARunningOne(t *testing.T) {
+	t.Parallel()
+	f := newGateFleet(t, 1)
+	f.applyOrder(liveDeadline, f.runShortSurveys())
+}
+
+// With packet loss, liveDeadline is the subject of TestLeafWithOneNeighborReportsWithinTheLiveDeadline.
+func TestShortSurveysDoNotStopARunningOneOnOtherSeeds(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {
 		for lossRate, timeout := range map[float64]time.Duration{0: liveDeadline, 0.2: survey.DefaultDuration} {

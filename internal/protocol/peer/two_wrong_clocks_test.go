@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -102,5 +103,34 @@ func TestTwoClocksThatStoppedAlikeReviveNoStoredOrder(t *testing.T) {
 	f.RunUntil(time.Minute, func() bool { return station.assessOrder(order.ID).Hold == eligibility.HoldNone })
 	if assessment := station.assessOrder(order.ID); assessment != (eligibility.Assessment{Expiry: eligibility.ExpiryReached}) {
 		t.Errorf("%+v, expected an expired order", assessment)
+	}
+}
+
+// The station and one of three witnesses are fast. The station's clock is corrected while it reaches no witness.
+func TestCorrectionOfTheOwnClockInAnOutageEndsAFalseExpiry(t *testing.T) {
+	t.Parallel()
+	const clockError = 2 * time.Hour
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	witnesses := f.addClockedWitnesses(clockError, 0, 0)
+	station := f.addStation(cellularClass)
+	clock := (&steppingClock{offset: clockError}).install(station)
+	f.restart(station, witnesses...)
+	f.settle()
+	order := f.newExpiringOrder("valid", time.Hour)
+	f.publishAt(order, witnesses[1])
+	f.requireDelivery(order, liveDeadline, station)
+	f.settle()
+	setOffline(true, station)
+	clock.offset = 0
+	f.settle()
+	var violation error
+	if station.assessOrder(order.ID).Expiry == eligibility.ExpiryReached {
+		violation = errors.New("the valid order counts as expired after the correction of the station's clock")
+	}
+	knownbug.ExpectFailure(t, "H22", violation)
+	setOffline(false, station)
+	if !f.RunUntil(5*time.Minute, func() bool { return station.assessOrder(order.ID).Expiry == eligibility.ExpiryNotReached }) {
+		t.Errorf("assessment %+v after the witnesses have returned, expected a valid order", station.assessOrder(order.ID))
 	}
 }

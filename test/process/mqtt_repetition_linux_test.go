@@ -126,3 +126,22 @@ func TestBridgeWithRestrictedAccessRepeatsNoSetpointAfterCommand(t *testing.T) {
 		})
 	}
 }
+
+func TestLostSetpointIsRepeatedUntilASubscriberArrives(t *testing.T) {
+	t.Parallel()
+	b, c := startPersistentBroker(t), startCluster(t, 2)
+	bridge := c.startRawBridge(b)
+	c.publishText("intake", "close")
+	c.publishText("siren", "silence")
+	c.publishOrder(c.Peers[0], c.newCommand("siren", "sound"))
+	c.waitForResults(0, 0)
+	_ = b.endWithSignal(syscall.SIGKILL) // It has not saved the subscriber's session.
+	b.start()
+	bridge.waitForOutput("order was not forwarded again")
+	subscriber := b.subscribe()
+	subscriber.waitForOutput("intake close")
+	c.publishText("notice", "last")
+	if subscriber.waitForOutput("notice last"); strings.Contains(subscriber.output.String(), "siren") {
+		t.Errorf("messages %q, expected no setpoint from before the command", &subscriber.output)
+	}
+}

@@ -4,6 +4,7 @@ package mqtt
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
 
 	"marrowbasin.example/quorumcast/client"
@@ -55,6 +57,11 @@ type forwarder struct {
 	forwardedSubjects map[string]bool
 	// These cover readMarkers, readOtherMarkers, publishMarker and updateRetainedMarkers.
 	markerSubscriptionRefusal, otherSubscriptionRefusal, markerRefusal, orderSubscriptionRefusal refusalDetector
+	markerRetryDelay                                                                             time.Duration
+	// isWillRefused means that a connection with a will has failed, and that the broker has stored no marker since.
+	isWillRefused bool
+	// unconfirmedMarker is the last command marker whose connection ended before its PUBACK.
+	unconfirmedMarker unconfirmedMarker
 	// repairBackoffs has the subjects during whose last repair the connection ended.
 	repairBackoffs map[string]repairBackoff
 	// hasRepairFailed means that the last connection ended in that way.
@@ -67,12 +74,18 @@ type session struct {
 	broker      *brokerConnection
 	isRetaining bool
 	usesMarkers bool
+	// markerRetryTime is zero unless a suspected refusal keeps this connection from using markers.
+	markerRetryTime time.Time
+	// connectionID is the value of the connection's will.
+	connectionID string
 	// hasLeftovers means that the broker retains orders although this bridge does not, as after a change of its options.
 	hasLeftovers bool
 	// markers maps the topic of a marker to its value. A marker that is missing says nothing.
 	markers map[string]string
 	// doubtfulSubjects have a setpoint that is not retained, and that the broker may have lost.
 	doubtfulSubjects map[string]bool
+	// repetitionBackoffs has the subjects whose last repetition was refused or had no subscriber.
+	repetitionBackoffs map[string]repairBackoff
 	// checkedSubjects had a retained setpoint for which the bridge has asked whether a one-shot command followed it.
 	checkedSubjects map[string]bool
 	// emptiedSubjects has the subjects whose marker this connection has written. The value is true after a deletion.
@@ -87,7 +100,7 @@ type session struct {
 	lastCommandMarker uint64
 	// otherMarkers has the markers of other bridges, by the last level of their topic and by topic.
 	otherMarkers map[string]map[string]string
-	// repeatedIDs has, by subject, the repetitions that are checked at recheckTime. That happens once in a connection.
+	// repeatedIDs has, by subject, the repetitions that are checked at recheckTime. That happens once in a connection, and after each retry.
 	repeatedIDs map[string]string
 	recheckTime time.Time
 	isRechecked bool
@@ -114,7 +127,7 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 		} else if !errors.Is(err, errBroker) {
 			return err
 		}
-		if time.Since(startTime) > connectTimeout+maxReconnectDelay {
+		if time.Since(startTime) > connectTimeout+maxReconnectDelay || errors.Is(err, errMarkerRetry) {
 			delay = minReconnectDelay
 		}
 		options.Logger.Warn("reconnecting to broker", "address", options.Address, "error", err)
@@ -130,14 +143,18 @@ func (b *forwarder) runConnection(parent context.Context) error {
 	if err := b.consumer.CheckEpoch(parent); err != nil {
 		return err
 	}
-	broker, err := connectBroker(parent, b.options)
+	connectionID := rand.Text()
+	broker, err := connectBroker(parent, b.options, b.buildWill(connectionID))
 	if err != nil {
+		b.isWillRefused = b.isWillRefused || errors.Is(err, errNotAccepted)
 		return fmt.Errorf("%w connection: %w", errBroker, err)
 	}
-	defer func() { _ = broker.Disconnect(&paho.Disconnect{}) }() // The connection may be gone already.
-	s := &session{forwarder: b, broker: broker, isRetaining: b.options.Retain && broker.isRetainAvailable,
+	defer func() {
+		_ = broker.Disconnect(&paho.Disconnect{ReasonCode: packets.DisconnectDisconnectWithWillMessage})
+	}() // The connection may be gone already.
+	s := &session{forwarder: b, broker: broker, connectionID: connectionID, isRetaining: b.options.Retain && broker.isRetainAvailable,
 		markers: map[string]string{}, doubtfulSubjects: map[string]bool{}, checkedSubjects: map[string]bool{}, repeatedIDs: map[string]string{},
-		emptiedSubjects: map[string]bool{}, readSubjects: map[string]bool{}}
+		emptiedSubjects: map[string]bool{}, readSubjects: map[string]bool{}, repetitionBackoffs: map[string]repairBackoff{}}
 	if err := s.readBrokerState(parent); err != nil {
 		return err
 	}
@@ -165,12 +182,16 @@ func (b *forwarder) runConnection(parent context.Context) error {
 // readBrokerState finds out from the markers which order of each subject the broker has got last.
 func (s *session) readBrokerState(ctx context.Context) error {
 	s.usesMarkers = s.broker.isRetainAvailable && !s.markerSubscriptionRefusal.isRefused() && s.markerRefusal.startConnection()
+	s.scheduleMarkerRetry()
 	if s.broker.isRetainAvailable && s.markerSubscriptionRefusal.startConnection() {
 		if err := s.readMarkers(slices.Compact([]string{s.buildRetainedMarkerPrefix(), s.buildCommandMarkerPrefix(), s.buildMarkerPrefix()})...); err != nil {
 			return err
 		}
 	}
 	s.hasLeftovers = !s.isRetaining && s.hasRetainedOrder()
+	if err := s.restoreCommandMarker(); err != nil {
+		return err
+	}
 	list, err := s.consumer.ListSubjects(ctx, "")
 	if err == nil {
 		err = s.reportLostCommands(ctx, list.MarkedCommands)
@@ -186,9 +207,15 @@ func (s *session) readBrokerState(ctx context.Context) error {
 
 // handleNextOrder waits for an order until ctx ends or a repair is due. Its acknowledgement outlasts parent.
 func (s *session) handleNextOrder(parent, ctx context.Context) error {
+	if err := s.checkMarkerRetry(false); err != nil {
+		return err
+	}
 	waitTime := time.Minute
 	if s.isRetaining || s.hasLeftovers || len(s.doubtfulSubjects)+len(s.repeatedIDs) > 0 {
 		waitTime = time.Until(s.repairTime)
+	}
+	if !s.markerRetryTime.IsZero() {
+		waitTime = min(waitTime, time.Until(s.markerRetryTime))
 	}
 	delivery, isFound, err := s.consumer.PollNext(ctx, waitTime)
 	if !isFound {
@@ -205,7 +232,10 @@ func (s *session) attemptDelivery(ctx context.Context, delivery client.Delivery)
 	receiveTime := time.Now()
 	if delivery.OneShot { // It is not sent twice, so it must not enter a dead connection.
 		s.hasDeletionNoSubscriber = false
-		err := s.broker.sendPing()
+		err := s.checkMarkerRetry(true)
+		if err == nil {
+			err = s.broker.sendPing(responseTimeout)
+		}
 		if err == nil && !s.isRepairDeferred(delivery.Subject) { // After a refusal, the command fails instead of blocking others.
 			err = s.recordRepairFailure(delivery.Subject, s.removeSetpointForCommand(ctx, delivery))
 		}

@@ -11,18 +11,26 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
+
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
 	connectTimeout   = 10 * time.Second
 	responseTimeout  = 10 * time.Second
 	keepAliveSeconds = 30
+	// A large packet extends responseTimeout by its transfer time at minBytesPerSecond. The keep-alive ends a dead connection sooner.
+	minBytesPerSecond = 1000
+	// maxMessageSize bounds an order as JSON, with its topic and properties.
+	maxMessageSize = 2 * record.MaxPayloadSize
 )
 
 var (
 	// errBroker wraps the failures that a reconnection may resolve.
 	errBroker       = errors.New("broker")
 	errNoSubscriber = errors.New("no MQTT subscriber")
+	// errNotAccepted wraps a failure between the dial and the CONNACK.
+	errNotAccepted = errors.New("not accepted")
 )
 
 // brokerConnection is a connected client and the limits that its broker stated.
@@ -71,7 +79,8 @@ func dialBroker(ctx context.Context, options Options) (net.Conn, error) {
 	return connection, nil
 }
 
-func connectBroker(ctx context.Context, options Options) (*brokerConnection, error) {
+// connectBroker sets no will if that is nil.
+func connectBroker(ctx context.Context, options Options, will *paho.Publish) (*brokerConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	connection, err := dialBroker(ctx, options)
@@ -79,17 +88,22 @@ func connectBroker(ctx context.Context, options Options) (*brokerConnection, err
 		return nil, err
 	}
 	broker := &brokerConnection{connection: packets.NewThreadSafeConn(connection), pinger: pinger{paho.NewDefaultPinger(), make(chan struct{}, 1)}}
-	broker.Client = paho.NewClient(paho.ClientConfig{Conn: broker.connection, PingHandler: broker.pinger, PacketTimeout: responseTimeout})
-	response, err := broker.Connect(ctx, &paho.Connect{
+	broker.Client = paho.NewClient(paho.ClientConfig{Conn: broker.connection, PingHandler: broker.pinger, PacketTimeout: computeTimeout(maxMessageSize)})
+	request := &paho.Connect{
 		ClientID: options.ClientID, CleanStart: true, KeepAlive: keepAliveSeconds,
 		Username: options.Username, UsernameFlag: options.Username != "",
 		Password: []byte(options.Password), PasswordFlag: options.Password != "",
-	})
+	}
+	if will != nil {
+		request.WillMessage = &paho.WillMessage{Topic: will.Topic, Payload: will.Payload, QoS: will.QoS, Retain: will.Retain}
+		request.WillProperties = &paho.WillProperties{User: will.Properties.User}
+	}
+	response, err := broker.Connect(ctx, request)
 	if err != nil && response != nil {
 		err = fmt.Errorf("%w: %s", err, (&packets.Connack{ReasonCode: response.ReasonCode}).Reason())
 	}
 	if err != nil {
-		return nil, err // Connect has closed the connection.
+		return nil, fmt.Errorf("%w: %w", errNotAccepted, err) // Connect has closed the connection.
 	}
 	properties := response.Properties
 	broker.isRetainAvailable = properties == nil || properties.RetainAvailable
@@ -105,8 +119,13 @@ func connectBroker(ctx context.Context, options Options) (*brokerConnection, err
 	return broker, nil
 }
 
+// computeTimeout returns how long a response may take if size bytes precede it in either direction.
+func computeTimeout(size int64) time.Duration {
+	return responseTimeout + time.Duration(size)*time.Second/minBytesPerSecond
+}
+
 // sendPing returns an errBroker unless the broker answers. The connection to a host that is down looks intact until then.
-func (b *brokerConnection) sendPing() error {
+func (b *brokerConnection) sendPing(timeout time.Duration) error {
 	select {
 	case <-b.pinger.responses:
 	default:
@@ -119,8 +138,8 @@ func (b *brokerConnection) sendPing() error {
 		return nil
 	case <-b.lifetime.Done():
 		return context.Cause(b.lifetime)
-	case <-time.After(responseTimeout):
-		return fmt.Errorf("%w did not answer a ping within %s", errBroker, responseTimeout)
+	case <-time.After(timeout):
+		return fmt.Errorf("%w did not answer a ping within %s", errBroker, timeout)
 	}
 }
 
@@ -132,7 +151,9 @@ func (b *brokerConnection) publishMessage(message *paho.Publish) error {
 	if err == nil && b.maxPacketSize > 0 && size > b.maxPacketSize {
 		return fmt.Errorf("MQTT packet size %d exceeds the broker's limit of %d bytes", size, b.maxPacketSize)
 	}
-	switch response, err := b.Publish(b.lifetime, message); {
+	ctx, cancel := context.WithTimeout(b.lifetime, computeTimeout(size))
+	defer cancel()
+	switch response, err := b.Publish(ctx, message); {
 	case response == nil:
 		return fmt.Errorf("%w did not acknowledge a packet of %d bytes, which may have arrived: %w", errBroker, size, err)
 	case response.ReasonCode == packets.PubackNoMatchingSubscribers:

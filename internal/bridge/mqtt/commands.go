@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/eclipse/paho.golang/paho"
+
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/bridge"
 )
@@ -19,8 +21,38 @@ const (
 	reasonCommandUnmarked = "the broker lost its state after this command, and may hold an earlier setpoint that undoes it"
 )
 
-func (s *session) buildCommandMarkerPrefix() string {
-	return buildTopic(markerTopicRoot, s.options.ConsumerID)
+type unconfirmedMarker struct {
+	connectionID string
+	count        uint64
+}
+
+func (b *forwarder) buildCommandMarkerPrefix() string {
+	return buildTopic(markerTopicRoot, b.options.ConsumerID)
+}
+
+func (b *forwarder) buildWillTopic() string { return b.buildCommandMarkerPrefix() + "/connection" }
+
+// buildWill returns the marker that the broker stores at the end of a connection, or nil.
+// A broker that has it has also kept all that the connection has sent.
+func (b *forwarder) buildWill(connectionID string) *paho.Publish {
+	if b.isWillRefused {
+		return nil
+	}
+	return buildMarker(b.buildWillTopic(), connectionID, nil)
+}
+
+// restoreCommandMarker writes the unconfirmed count again if the broker has outlasted its connection. It returns only an errBroker.
+func (s *session) restoreCommandMarker() error {
+	if unconfirmed := s.unconfirmedMarker; unconfirmed.count > 0 && s.usesMarkers && s.markers[s.buildWillTopic()] == unconfirmed.connectionID {
+		value := strconv.FormatUint(unconfirmed.count, 10)
+		if err := s.publishMarker(s.buildCommandMarkerTopic(), value, nil); errors.Is(err, errBroker) {
+			s.unconfirmedMarker.connectionID = s.connectionID
+			return err
+		}
+		s.markers[s.buildCommandMarkerTopic()] = value
+	}
+	s.unconfirmedMarker = unconfirmedMarker{}
+	return nil
 }
 
 func (s *session) buildCommandMarkerTopic() string { return s.buildCommandMarkerPrefix() + "/commands" }
@@ -31,7 +63,9 @@ func (s *session) writeCommandMarker() uint64 {
 		return 0
 	}
 	s.lastCommandMarker++
-	if err := s.publishMarker(s.buildCommandMarkerTopic(), strconv.FormatUint(s.lastCommandMarker, 10), nil); err != nil && !errors.Is(err, errBroker) {
+	if err := s.publishMarker(s.buildCommandMarkerTopic(), strconv.FormatUint(s.lastCommandMarker, 10), nil); errors.Is(err, errBroker) {
+		s.unconfirmedMarker = unconfirmedMarker{s.connectionID, s.lastCommandMarker}
+	} else if err != nil {
 		return 0
 	}
 	return s.lastCommandMarker

@@ -40,12 +40,17 @@ func (s *session) readMarkers(prefixes ...string) error {
 	return err
 }
 
+func buildMarker(topic, value string, expiry *uint32) *paho.Publish {
+	return &paho.Publish{QoS: 1, Topic: topic, Retain: true, Payload: []byte(value),
+		Properties: &paho.PublishProperties{MessageExpiry: expiry, User: paho.UserProperties{{Key: idProperty, Value: value}}}}
+}
+
 // publishMarker deletes the marker if value is empty. With a nil expiry, the marker never expires.
 func (s *session) publishMarker(topic, value string, expiry *uint32) error {
-	err := s.broker.publishMessage(&paho.Publish{QoS: 1, Topic: topic, Retain: true, Payload: []byte(value),
-		Properties: &paho.PublishProperties{MessageExpiry: expiry, User: paho.UserProperties{{Key: idProperty, Value: value}}}})
+	err := s.broker.publishMessage(buildMarker(topic, value, expiry))
 	s.markerRefusal.recordRequest(!errors.Is(err, errBroker))
 	if err == nil || errors.Is(err, errNoSubscriber) {
+		s.isWillRefused = false
 		return nil
 	}
 	s.usesMarkers = errors.Is(err, errBroker) && !s.markerRefusal.isRefused()

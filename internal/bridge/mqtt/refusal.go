@@ -1,5 +1,10 @@
 package mqtt
 
+import (
+	"fmt"
+	"time"
+)
+
 // refusalThreshold is the number of consecutive unanswered requests of one kind that count as a refusal.
 const refusalThreshold = 3
 
@@ -19,4 +24,37 @@ func (d *refusalDetector) startConnection() (isAllowed bool) {
 	isAllowed = !d.isRefused()
 	d.failureCount = min(d.failureCount, refusalThreshold-1)
 	return isAllowed
+}
+
+// A path that fails repeatedly looks like a refusal. So a connection without markers ends after a delay, and the next tries them again.
+const (
+	minMarkerRetryDelay = 2 * time.Second
+	maxMarkerRetryDelay = 24 * time.Hour
+	// markerRetryFactor is large, since each reconnection to a broker that does refuse the markers repeats setpoints.
+	markerRetryFactor = 8
+	// While the delay is below commandRetryLimit, a command ends such a connection too, since its loss could not be reported.
+	commandRetryLimit = time.Minute
+)
+
+var errMarkerRetry = fmt.Errorf("%w may have refused the markers; trying them again", errBroker)
+
+// scheduleMarkerRetry follows the decision whether a new connection uses markers.
+func (s *session) scheduleMarkerRetry() {
+	if s.usesMarkers || !s.broker.isRetainAvailable {
+		if s.markerSubscriptionRefusal.failureCount+s.markerRefusal.failureCount == 0 {
+			s.markerRetryDelay = 0
+		}
+		return
+	}
+	s.markerRetryDelay = max(s.markerRetryDelay, minMarkerRetryDelay)
+	s.markerRetryTime = time.Now().Add(s.markerRetryDelay)
+}
+
+// checkMarkerRetry returns errMarkerRetry if the connection should end.
+func (s *session) checkMarkerRetry(hasCommand bool) error {
+	if s.markerRetryTime.IsZero() || time.Now().Before(s.markerRetryTime) && (!hasCommand || s.markerRetryDelay >= commandRetryLimit) {
+		return nil
+	}
+	s.markerRetryDelay = min(markerRetryFactor*s.markerRetryDelay, maxMarkerRetryDelay)
+	return errMarkerRetry
 }

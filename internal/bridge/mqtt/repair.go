@@ -13,11 +13,18 @@ const (
 	repairInterval = 2 * time.Second
 	// The delay after a repair that ended the connection doubles from repairInterval up to maxRepairDelay.
 	maxRepairDelay = time.Hour
+	// The delay after a repetition that was refused or had no subscriber doubles from repairInterval up to maxRepetitionDelay.
+	maxRepetitionDelay = 15 * time.Second
 )
 
 type repairBackoff struct {
 	delay     time.Duration
 	retryTime time.Time
+}
+
+// extend returns the backoff after another failure. The first failure causes no delay.
+func (b repairBackoff) extend(maxDelay time.Duration) repairBackoff {
+	return repairBackoff{delay: min(max(2*b.delay, repairInterval), maxDelay), retryTime: time.Now().Add(b.delay)}
 }
 
 // repairBroker makes the broker hold the current orders. After a crash, a broker returns with the messages of its last save.
@@ -34,8 +41,12 @@ func (s *session) repairBroker(ctx context.Context) error {
 			return err
 		}
 	}
-	for subject := range s.doubtfulSubjects {
-		if s.isRepairDeferred(subject) || s.mayBeLagging(ctx, subject) {
+	dueSubjects, err := s.prepareRepetitions()
+	if err != nil {
+		return err
+	}
+	for _, subject := range dueSubjects {
+		if s.mayBeLagging(ctx, subject) {
 			continue
 		}
 		if isDecided, err := s.repeatOrder(ctx, subject); err != nil {
@@ -46,6 +57,22 @@ func (s *session) repairBroker(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// prepareRepetitions returns the doubtful subjects that are due. Before a retry, it reads what other bridges have repeated since.
+func (s *session) prepareRepetitions() (dueSubjects []string, err error) {
+	hasRetry := false
+	for subject := range s.doubtfulSubjects {
+		backoff, isRetry := s.repetitionBackoffs[subject]
+		// A pending recheck compares with otherMarkers, so a retry waits for it.
+		if !s.isRepairDeferred(subject) && (!isRetry || len(s.repeatedIDs) == 0 && !time.Now().Before(backoff.retryTime)) {
+			dueSubjects, hasRetry = append(dueSubjects, subject), hasRetry || isRetry
+		}
+	}
+	if hasRetry {
+		s.isRechecked, err = false, s.readOtherMarkers()
+	}
+	return dueSubjects, err
 }
 
 func (s *session) repairRetainedMessages(ctx context.Context) error {
@@ -78,7 +105,7 @@ func (s *session) isRepairDeferred(subject string) bool {
 func (s *session) recordRepairFailure(subject string, err error) error {
 	if errors.Is(err, errBroker) {
 		delay := s.repairBackoffs[subject].delay
-		s.repairBackoffs[subject] = repairBackoff{delay: min(max(2*delay, repairInterval), maxRepairDelay), retryTime: time.Now().Add(delay)}
+		s.repairBackoffs[subject] = s.repairBackoffs[subject].extend(maxRepairDelay)
 		s.hasRepairFailed = s.hasRepairFailed || delay > 0 || len(s.repairBackoffs) > 1
 	}
 	return err
@@ -144,16 +171,24 @@ func (s *session) repeatOrder(ctx context.Context, subject string) (isDecided bo
 		return status.State != client.SubjectPending, err
 	}
 	if status.Delivery != nil { // Otherwise a one-shot command has followed it.
+		backoff := s.repetitionBackoffs[subject]
+		if time.Now().Before(backoff.retryTime) {
+			return false, nil
+		}
 		if err = s.forwardOrder(*status.Delivery, time.Now()); err == nil || errors.Is(err, errBroker) {
+			delete(s.repetitionBackoffs, subject)
 			s.scheduleRecheck(subject, status.ID)
 			return true, err
 		}
-		s.options.Logger.Warn("order was not forwarded again", "order_id", status.ID, "subject", subject, "reason", err)
+		if s.repetitionBackoffs[subject] = backoff.extend(maxRepetitionDelay); backoff.delay == 0 {
+			s.options.Logger.Warn("order was not forwarded again; retrying", "order_id", status.ID, "subject", subject, "reason", err)
+		}
 	}
+	isDecided = status.Delivery == nil
 	if id, _ := s.getRetainedID(subject); id != "" && id != status.ID || !s.emptiedSubjects[subject] && s.isRetaining && status.Delivery == nil {
-		return true, s.removeRetainedMessage(subject)
+		return isDecided, s.removeRetainedMessage(subject)
 	}
-	return true, nil
+	return isDecided, nil
 }
 
 // removeRetainedPredecessor precedes an order that will not replace the retained setpoint of its subject. Otherwise each new

@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -61,15 +62,19 @@ func (b *brokerConnection) readRetainedIDs(prefixes ...string) (map[string]strin
 		request.Subscriptions = append(request.Subscriptions, paho.SubscribeOptions{Topic: prefix + "/#"})
 	}
 	messages, err := b.collectRetainedMessages(func() error {
-		if response, err := b.Subscribe(b.lifetime, &request); response == nil {
+		ctx, cancel := context.WithTimeout(b.lifetime, responseTimeout)
+		defer cancel()
+		if response, err := b.Subscribe(ctx, &request); response == nil {
 			return fmt.Errorf("%w did not answer the subscription to %q: %w", errBroker, filters, err)
 		}
-		return b.sendPing()
+		return b.sendPing(responseTimeout)
 	})
 	if err != nil {
 		return nil, err
 	}
-	if _, err := b.Unsubscribe(b.lifetime, &paho.Unsubscribe{Topics: filters}); err != nil {
+	ctx, cancel := context.WithTimeout(b.lifetime, responseTimeout)
+	defer cancel()
+	if _, err := b.Unsubscribe(ctx, &paho.Unsubscribe{Topics: filters}); err != nil {
 		return nil, fmt.Errorf("%w did not end the subscription to %q: %w", errBroker, filters, err)
 	}
 	ids := map[string]string{}
@@ -91,7 +96,7 @@ func (b *brokerConnection) readRetainedOrders(topics []string) (map[string]retai
 			if err := errors.Join(subscribeErr, unsubscribeErr, writeAtomically(b.connection, request.Bytes())); err != nil {
 				return fmt.Errorf("%w subscription to %q: %w", errBroker, topic, err)
 			}
-			if err := b.sendPing(); err != nil {
+			if err := b.sendPing(computeTimeout(maxMessageSize)); err != nil {
 				return err
 			}
 		}

@@ -28,7 +28,7 @@ func (s *session) recheckRepetitions(ctx context.Context) error {
 		return nil
 	}
 	repeatedIDs, earlierMarkers := s.repeatedIDs, s.otherMarkers
-	s.repeatedIDs, s.isRechecked, s.revision = nil, true, ""
+	s.repeatedIDs, s.isRechecked, s.revision = map[string]string{}, true, ""
 	if s.isRetaining {
 		if !s.usesMarkers {
 			return nil

@@ -24,8 +24,8 @@ const (
 	peerArgument = "run-cluster-peer"
 	// shareStartDelay is the time in which the shares install their peers, also on a busy host.
 	shareStartDelay = 6 * time.Second
-	// shareLinger is twice the 10 s for which a restarted peer may wait for its witnesses.
-	shareLinger = 20 * time.Second
+	// shareLinger is twice the 20 s for which a restarted peer may wait for its witnesses. It extends no deadline.
+	shareLinger = 40 * time.Second
 )
 
 // TestMain lets the test binary serve as the peer process.

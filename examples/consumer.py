@@ -40,14 +40,23 @@ def call_api(data_directory, method, path, request=None):
         time.sleep(1)
 
 
+def is_returning_setpoint(database: sqlite3.Connection, order: dict) -> bool:
+    """Report whether order may be a setpoint that is current again, as after a change of groups."""
+    last_row = database.execute("SELECT order_id FROM setpoint WHERE subject = ?", (order["subject"],)).fetchone()
+    return not order["one_shot"] and order["attempt"] > 1 and last_row != (order["id"],)
+
+
 def apply_order(database, order):
     """Raise ValueError if the payload is not a percentage."""
     percent = int(base64.b64decode(order["payload"]))
     if not 0 <= percent <= 100:
         raise ValueError(f"opening is {percent}%, expected 0 to 100")
     with database:
-        if not database.execute("INSERT OR IGNORE INTO applied VALUES (?)", (order["id"],)).rowcount:
+        is_new = database.execute("INSERT OR IGNORE INTO applied VALUES (?)", (order["id"],)).rowcount
+        if not is_new and not is_returning_setpoint(database, order):
             return
+        if not order["one_shot"]:
+            database.execute("INSERT OR REPLACE INTO setpoint VALUES (?, ?)", (order["subject"], order["id"]))
         database.execute("INSERT OR REPLACE INTO opening VALUES (?, ?)", (order["subject"], percent))
     print(f"set {order['subject']!r} to {percent}%", flush=True)
 
@@ -55,6 +64,7 @@ def apply_order(database, order):
 def run_consumer(data_directory, database_path):
     database = sqlite3.connect(database_path)
     database.execute("CREATE TABLE IF NOT EXISTS applied (order_id TEXT PRIMARY KEY)")
+    database.execute("CREATE TABLE IF NOT EXISTS setpoint (subject TEXT PRIMARY KEY, order_id TEXT)")
     database.execute("CREATE TABLE IF NOT EXISTS opening (subject TEXT PRIMARY KEY, percent INTEGER)")
     # The table of applied IDs makes it safe to retry one-shot commands too.
     epoch = call_api(data_directory, "PUT", CONSUMER_PATH, {"subjects": ["intake/*"], "one_shot_retry": "always"})["epoch"]

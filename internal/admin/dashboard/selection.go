@@ -63,7 +63,10 @@ func selectSurveyedIDs(orders []orderView, replaced *surveyRun) []string {
 	if slices.ContainsFunc(orders, func(order orderView) bool { return order.demand == demandRequested }) {
 		selection.addBatches(batches, maxRecheckCount, func(order orderView) bool { return order.needsAttention })
 	}
-	isSuccessor := selection.findSuccessors(orders)
-	selection.addBatches(batches, survey.MaxOrderCount, func(order orderView) bool { return isSuccessor[order.ID] })
+	for previousCount := 0; previousCount < len(selection.ids); { // The other orders of a successor's batch have successors too.
+		previousCount = len(selection.ids)
+		isSuccessor := selection.findSuccessors(orders)
+		selection.addBatches(batches, survey.MaxOrderCount, func(order orderView) bool { return isSuccessor[order.ID] })
+	}
 	return selection.ids
 }

@@ -20,3 +20,17 @@ func TestSurveyOfALateCommandIncludesTheOrdersThatItMayUndo(t *testing.T) {
 		}
 	}
 }
+
+func TestSurveyIncludesTheSuccessorsOfEveryOrderInIt(t *testing.T) {
+	var list orderList
+	list.addOrder(client.Order{ID: "gate-1", Sequence: 1, Subject: "gate", IssuedAt: client.NewTimestamp(1000)}, demandRequested)
+	list.addOrder(client.Order{ID: "gate-2", Sequence: 2, Subject: "gate", IssuedAt: client.NewTimestamp(2000)}, demandNone)
+	list.addOrder(client.Order{ID: "pump-1", Sequence: 3, Subject: "pump", IssuedAt: client.NewTimestamp(2001)}, demandNone)
+	list.addOrder(client.Order{ID: "pump-2", Sequence: 4, Subject: "pump", IssuedAt: client.NewTimestamp(3000)}, demandNone)
+	list.addOrder(client.Order{ID: "siren", Sequence: 5, Subject: "siren", IssuedAt: client.NewTimestamp(4000)}, demandNone)
+	orders, _ := list.listOrders()
+	expected := []string{"gate-1", "gate-2", "pump-1", "pump-2"}
+	if ids := slices.Sorted(slices.Values(selectSurveyedIDs(orders, nil))); !slices.Equal(ids, expected) {
+		t.Errorf("the survey has %q, expected %q", ids, expected)
+	}
+}

@@ -23,7 +23,8 @@ const (
 	quorumComparisonDuration = 3 * time.Second
 	comparisonLinkCount      = 4
 	comparisonPollInterval   = 500 * time.Millisecond
-	// agreeingWitnessCount unconfirmed heads, or those of all witnesses, count as a confirmed one.
+	// agreeingWitnessCount unconfirmed heads count as a confirmed one. So do the heads of all witnesses, unless one of
+	// them doubts its own. A new device ignores that doubt. So does a listed peer, or the witnesses would wait for each other.
 	agreeingWitnessCount = 3
 	// minOutageDuration without a packet on any link is an outage, even if the links survive it.
 	minOutageDuration = 30 * time.Second
@@ -244,7 +245,7 @@ func (s *Synchronizer) advanceComparison() {
 func (s *Synchronizer) consultWitnesses() (timeout time.Duration) {
 	c, tip := &s.comparison, s.getTip()
 	contact, hasOpenClaim := s.config.GetWitnessContact(c.startedAt), false
-	isAnswering, isConfirmed, hasUnflaggedHead := contact.HasPong, false, false
+	isAnswering, isConfirmed, hasUnflaggedHead, hasDoubtedHead := contact.HasPong, false, false, false
 	var agreeing []*link.Link
 	for _, l := range contact.Links {
 		isAnswering = isAnswering || l.LastHeard() >= c.startedAt
@@ -258,8 +259,9 @@ func (s *Synchronizer) consultWitnesses() (timeout time.Duration) {
 			agreeing = append(agreeing, l)
 			// An answer to an earlier request renews headStatedAt, but may leave or bring a flag from before the outage.
 			hasFreshFlag := state.head.isConfirmed && max(l.OpenedAt(), state.headQueriedAt) >= c.startedAt
-			isConfirmed = isConfirmed || hasFreshFlag || len(agreeing) >= min(agreeingWitnessCount, contact.WitnessCount)
-			hasUnflaggedHead = hasUnflaggedHead || !state.head.isUnconfirmed
+			hasUnflaggedHead, hasDoubtedHead = hasUnflaggedHead || !state.head.isUnconfirmed, hasDoubtedHead || state.head.isUnconfirmed
+			isConfirmed = isConfirmed || hasFreshFlag || len(agreeing) >= agreeingWitnessCount ||
+				len(agreeing) >= contact.WitnessCount && (!hasDoubtedHead || contact.IsListed || s.wasInitial)
 		}
 	}
 	c.isConfirmed = c.isConfirmed || isConfirmed && !hasOpenClaim

@@ -173,3 +173,28 @@ func TestResumedWitnessConfirmsNoHeadInItsFirstHandshake(t *testing.T) {
 		t.Errorf("deliveries %v, expected only %s", station.deliveries, sealed.ID)
 	}
 }
+
+// A site starts after a rotation, and its uplink follows 7 s later.
+func TestOnlyWitnessThatDoubtsItsHeadDoesNotEndTheComparison(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	current := f.addPeer(wiredClass)
+	gateway := f.addPeer(wiredClass, current)
+	station := f.addPeer(wiredClass, gateway)
+	attackers, sealed, forged := f.addPeers(1, wiredClass, station), f.newOrder(100), f.newOrder(100)
+	f.requirePublication(current, sealed.File, nil)
+	f.settle()
+	setOffline(true, gateway, station, attackers[0])
+	f.rotateAt(current, sealed)
+	setOffline(true, current)
+	setOffline(false, gateway, station, attackers[0])
+	f.restart(gateway, current)
+	f.restart(station, gateway)
+	f.restart(attackers[0], station)
+	f.pushUntil(7*time.Second, forged, station, attackers)
+	setOffline(false, current)
+	if f.Run(liveDeadline); slices.Contains(station.deliveries, forged.ID) || station.Chain().Generation() != 2 {
+		t.Errorf("deliveries %v at generation %d, expected only %s at 2", station.deliveries, station.Chain().Generation(), sealed.ID)
+	}
+}

@@ -166,7 +166,8 @@ func (l *Log) findLatestStart(state *consumerState) uint64 {
 }
 
 // markUncertainCommands fills the UncertainCommands of an older state, since earlier releases kept no record of what other names ran.
-// It omits the subjects whose current setpoint the consumer was handed or has yet to read.
+// It omits the subjects whose current setpoint the consumer was handed or has yet to read. A command of a former group may have followed
+// the change of groups, so the inferred view is no evidence for it.
 func (c *Consumers) markUncertainCommands(state *consumerState) {
 	targets, setpointSubjects := c.log.listObeyedTargets(state.Options.Groups), map[string]bool{}
 	for entry := range c.log.iterateEntries(0) {
@@ -180,7 +181,7 @@ func (c *Consumers) markUncertainCommands(state *consumerState) {
 		}
 		for _, sequence := range c.log.listOrderedSequences(state, subject) {
 			if command, _ := c.log.store.GetEntry(sequence); command.OneShot && state.isPassedWithoutHandout(sequence) &&
-				(state.View.matches(command) || hasReport(state.SkippedCommands, sequence) || c.mayHaveBeenHandedOut(command)) {
+				(state.View.matches(command) && isTargeted(command, targets) || hasReport(state.SkippedCommands, sequence) || c.mayHaveBeenHandedOut(command)) {
 				state.UncertainCommands.add(sequence)
 			}
 		}

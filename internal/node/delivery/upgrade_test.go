@@ -319,3 +319,16 @@ func TestUpgradeReportsSetpointOfWidenedFilterThatMayHaveBeenSkipped(t *testing.
 		d.expectProblems()
 	}
 }
+
+func TestUpgradeWithholdsNoSetpointForALaterCommandOfTheFormerGroup(t *testing.T) {
+	for history, expected := range map[eligibility.History][]string{eligibility.HistoryNew: {"close"}, eligibility.HistoryRecovered: nil} {
+		d, flush := newDeviceWithConsumer(t), newPumpCommand("flush", 2, "pumps")
+		d.deliverOrders(newPumpSetpoint("open", 0, "pumps"), newPumpSetpoint("close", 1, "flood"))
+		d.expectPayloads("valve", "open")
+		d.setAssessment(eligibility.Assessment{History: history}, flush)
+		d.deliverOrders(flush)
+		d.consumers.states["valve"].Position = d.store.LastSequence() // The second release has passed it without a report.
+		d.upgradeWithGroups("flood")
+		d.expectPayloads("valve", expected...)
+	}
+}

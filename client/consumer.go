@@ -99,14 +99,15 @@ func (c *Consumer) Next(ctx context.Context) (Delivery, error) {
 
 // PollNext is Next, but returns false if the daemon has had no order for waitTime, rounded up to seconds.
 // Unlike a deadline of ctx, waitTime never abandons a handout, however long the daemon takes to save it.
-func (c *Consumer) PollNext(ctx context.Context, waitTime time.Duration) (Delivery, bool, error) {
+// The orders of busySubjects wait at the daemon, as if those subjects had an order with ResultRunning.
+func (c *Consumer) PollNext(ctx context.Context, waitTime time.Duration, busySubjects ...string) (Delivery, bool, error) {
 	extended, cancel := graceful.ExtendContext(ctx, handoutTimeout)
 	defer cancel()
 	for returnedID := ""; ; {
 		var delivery Delivery
 		startTime, err := time.Now(), ctx.Err()
 		if err == nil {
-			err = c.client.retryWhileUnavailable(ctx, func() error { return c.requestNext(ctx, extended, waitTime, &delivery) })
+			err = c.client.retryWhileUnavailable(ctx, func() error { return c.requestNext(ctx, extended, waitTime, busySubjects, &delivery) })
 		}
 		if err != nil {
 			return Delivery{}, false, cmp.Or(ctx.Err(), err)
@@ -140,7 +141,7 @@ func (c *Consumer) isOutdated(ctx context.Context, delivery Delivery) bool {
 }
 
 // requestNext closes only its own direction of the connection when ctx ends, which makes the daemon answer at once.
-func (c *Consumer) requestNext(ctx, extended context.Context, waitTime time.Duration, delivery *Delivery) error {
+func (c *Consumer) requestNext(ctx, extended context.Context, waitTime time.Duration, busySubjects []string, delivery *Delivery) error {
 	stop := func() bool { return false }
 	defer func() { stop() }()
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
@@ -149,6 +150,9 @@ func (c *Consumer) requestNext(ctx, extended context.Context, waitTime time.Dura
 		}
 	}}
 	path := fmt.Sprintf("%s&wait_s=%.0f", c.buildPath("next"), math.Ceil(max(waitTime, 0).Seconds()))
+	if len(busySubjects) > 0 {
+		path += "&" + url.Values{"busy_subject": busySubjects}.Encode()
+	}
 	return c.client.Call(httptrace.WithClientTrace(extended, trace), http.MethodPost, path, nil, delivery)
 }
 

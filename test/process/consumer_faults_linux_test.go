@@ -2,6 +2,7 @@ package process
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -182,4 +183,28 @@ func TestOrderThatBrokerDropsIsReportedOrRepeated(t *testing.T) {
 		violation = errors.New("the subscriber never got an order that the bridge acknowledged")
 	}
 	knownbug.ExpectFailure(t, "K17", violation)
+}
+
+func TestHandlerOfAStoppingBridgeDelaysOnlyItsSubjectAtAnotherConsumer(t *testing.T) {
+	t.Parallel()
+	c, lifetimePath := startCluster(t, 2), filepath.Join(t.TempDir(), "lifetime")
+	requireSuccess(t, os.WriteFile(lifetimePath, nil, 0o600))
+	archiver := c.startConsumer("exec", "--name", "archiver", "--timeout", "10m", "sh", "-c", `echo archiving; while [ -e "$0" ]; do sleep 0.05; done`, lifetimePath)
+	bridge := c.startConsumer("exec", "sh", "-c", `if [ -e "$0" ]; then echo "$(cat) during"; else echo "$(cat) after"; fi`, lifetimePath)
+	c.publishText("valve", "open")
+	archiver.waitForOutput("archiving")
+	bridge.waitForOutput("open during")
+	requireSuccess(t, archiver.command.Process.Signal(syscall.SIGTERM))
+	isWaiting := func() bool { return strings.Contains(bridge.errorOutput.String(), "a process that is stopping") }
+	waitUntil(t, "a wait for the lock of the subject", func() bool { // The lock follows the signal after an unknown delay.
+		payload := fmt.Sprint("probe ", len(c.published), ":")
+		c.publishText("valve", payload)
+		waitUntil(t, "the handout of "+payload, func() bool { return isWaiting() || strings.Contains(bridge.output.String(), payload) })
+		return isWaiting()
+	})
+	c.publishText("valve", "close")
+	c.publishText("siren", "sound")
+	bridge.waitForOutput("sound during")
+	requireSuccess(t, os.Remove(lifetimePath))
+	bridge.waitForOutput("close after")
 }

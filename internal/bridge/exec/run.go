@@ -26,6 +26,8 @@ const (
 	// heartbeatInterval is a third of the silence after which a consumer counts as stopped.
 	heartbeatInterval = 10 * time.Second
 	lockPollInterval  = 20 * time.Millisecond
+	// busyPollInterval is the longest request for an order while a subject waits for another process.
+	busyPollInterval = time.Second
 )
 
 // Options describes the executable and the limits of its attempts.
@@ -57,8 +59,9 @@ type runner struct {
 	// completions maps the subject of each background attempt to a channel that is closed after its acknowledgement.
 	completions sync.Map
 	unfinished  unfinishedAttempts
-	// timedOutSubjects has the subjects whose last waitForOtherProcess timed out. Only the loop uses it.
-	timedOutSubjects map[string]bool
+	// lockedSubjects maps each subject that waits for another process to the time at which that was first seen to have exited,
+	// or to the zero value. Only the loop uses it.
+	lockedSubjects map[string]time.Time
 }
 
 // Run handles orders until ctx ends. Running handlers are allowed to finish.
@@ -72,7 +75,7 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 	ctx, stop := context.WithCancelCause(ctx)
 	defer context.AfterFunc(ctx, handlers.lockSubjects)()
 	r := &runner{consumer: consumer, options: options, handlers: handlers, stop: stop, slots: make(chan struct{}, options.Concurrency),
-		timedOutSubjects: map[string]bool{}}
+		lockedSubjects: map[string]time.Time{}}
 	for err == nil {
 		err = r.handleNextOrder(ctx)
 	}
@@ -133,7 +136,7 @@ func (r *runner) takeStartableOrder(ctx context.Context) (delivery client.Delive
 		case r.unfinished.getCompletion(delivery.Subject) != nil || r.handlers.hasInheritedProcess(delivery.Subject) || r.isLockTimedOut(delivery.Subject):
 			err = r.failBlockedOrder(ctx, delivery)
 		case r.handlers.isSubjectLocked(delivery.Subject):
-			err = r.waitForOtherProcess(ctx, delivery)
+			err = r.deferLockedOrder(ctx, delivery)
 		case r.handlers.hasLeftovers(delivery.Subject):
 			err = r.killLeftovers(ctx, delivery)
 		default:
@@ -146,7 +149,7 @@ func (r *runner) takeStartableOrder(ctx context.Context) (delivery client.Delive
 // takeNextOrder returns no order of a subject that has a running attempt. A peer that has lost its disk could offer one.
 func (r *runner) takeNextOrder(ctx context.Context) (client.Delivery, error) {
 	for {
-		delivery, err := r.consumer.Next(ctx)
+		delivery, err := r.requestOrder(ctx)
 		completion, isRunning := r.completions.Load(delivery.Subject)
 		if err != nil || !isRunning {
 			return delivery, err
@@ -187,28 +190,47 @@ func (r *runner) killLeftovers(ctx context.Context, delivery client.Delivery) er
 	return err
 }
 
-// waitForOtherProcess gives delivery back, since it may be superseded by the time that its subject is unlocked.
-// It times out killTimeout after the exit of the stopping process, whose watchdog then waits for a process that it cannot kill.
-func (r *runner) waitForOtherProcess(ctx context.Context, delivery client.Delivery) error {
+// deferLockedOrder gives delivery back, since it may be superseded by the time that its subject is unlocked.
+func (r *runner) deferLockedOrder(ctx context.Context, delivery client.Delivery) error {
 	r.options.Logger.Warn("waiting for the handler of a process that is stopping", "subject", delivery.Subject)
-	err := r.returnOrder(ctx, delivery)
-	for exitTime := time.Now(); err == nil && ctx.Err() == nil && r.handlers.isSubjectLocked(delivery.Subject); time.Sleep(lockPollInterval) {
-		if r.handlers.hasStoppingProcess(delivery.Subject) {
-			exitTime = time.Now()
-		} else if time.Since(exitTime) > killTimeout {
-			r.timedOutSubjects[delivery.Subject] = true
-			break
-		}
-	}
-	return err
+	r.lockedSubjects[delivery.Subject] = time.Time{}
+	return r.returnOrder(ctx, delivery)
 }
 
-// isLockTimedOut reports whether subject still has the lock at which waitForOtherProcess timed out.
-func (r *runner) isLockTimedOut(subject string) bool {
-	if r.timedOutSubjects[subject] && (!r.handlers.isSubjectLocked(subject) || r.handlers.hasStoppingProcess(subject)) {
-		delete(r.timedOutSubjects, subject)
+// requestOrder waits for an order whose subject is not in the result of listBusySubjects.
+func (r *runner) requestOrder(ctx context.Context) (client.Delivery, error) {
+	for busySubjects := r.listBusySubjects(); len(busySubjects) > 0; busySubjects = r.listBusySubjects() {
+		if delivery, isFound, err := r.consumer.PollNext(ctx, busyPollInterval, busySubjects...); isFound || err != nil {
+			return delivery, err
+		}
 	}
-	return r.timedOutSubjects[subject]
+	return r.consumer.Next(ctx)
+}
+
+// listBusySubjects returns the elements of lockedSubjects that are still locked and have not timed out.
+func (r *runner) listBusySubjects() (subjects []string) {
+	for subject := range r.lockedSubjects {
+		if !r.isLockTimedOut(subject) && r.handlers.isSubjectLocked(subject) {
+			subjects = append(subjects, subject)
+		}
+	}
+	return subjects
+}
+
+// isLockTimedOut updates the element of lockedSubjects, and reports whether its lock has outlasted the stopping process by killTimeout.
+// The watchdog of that process then waits for a process that it cannot kill.
+func (r *runner) isLockTimedOut(subject string) bool {
+	switch exitTime, isAwaited := r.lockedSubjects[subject]; {
+	case !isAwaited || !r.handlers.isSubjectLocked(subject):
+		delete(r.lockedSubjects, subject)
+	case r.handlers.hasStoppingProcess(subject):
+		r.lockedSubjects[subject] = time.Time{}
+	case exitTime.IsZero():
+		r.lockedSubjects[subject] = time.Now()
+	default:
+		return time.Since(exitTime) > killTimeout
+	}
+	return false
 }
 
 // releaseSlot keeps the slot of subject's attempt occupied for as long as that has a process.

@@ -65,7 +65,7 @@ func (s *server) serveConsumerNext(writer http.ResponseWriter, request *http.Req
 	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(min(waitSeconds, maxWaitSeconds))*time.Second)
 	defer cancel()
 	s.consumers.SetProcess(request.PathValue("name"), epoch, unixsocket.WatchPeer(getConnection(request).Conn))
-	delivery, isFound, err := s.consumers.Next(ctx, request.PathValue("name"), epoch)
+	delivery, isFound, err := s.consumers.Next(ctx, request.PathValue("name"), epoch, request.URL.Query()["busy_subject"]...)
 	if err != nil {
 		return err
 	}

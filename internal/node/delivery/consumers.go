@@ -123,12 +123,12 @@ func (c *Consumers) Delete(name string) error {
 }
 
 // Next is TakeNext, but if there is no order, it waits for one until ctx ends.
-func (c *Consumers) Next(ctx context.Context, name string, epoch uint64) (client.Delivery, bool, error) {
+func (c *Consumers) Next(ctx context.Context, name string, epoch uint64, busySubjects ...string) (client.Delivery, bool, error) {
 	c.recordRequest(name, 1)
 	defer c.recordRequest(name, -1)
 	for {
 		consumersChanged, logChanged := c.Changed(), c.log.store.Changed()
-		if delivery, isFound, err := c.TakeNext(name, epoch); isFound || err != nil {
+		if delivery, isFound, err := c.TakeNext(name, epoch, busySubjects...); isFound || err != nil {
 			return delivery, isFound, err
 		}
 		var timeout <-chan time.Time
@@ -149,7 +149,8 @@ func (c *Consumers) Next(ctx context.Context, name string, epoch uint64) (client
 
 // TakeNext returns the consumer's next order, or false if there is none. One may become available after a change of
 // the log, after Wake or Acknowledge, and at the time of FindDeadline. An epoch of 0 is not checked.
-func (c *Consumers) TakeNext(name string, epoch uint64) (client.Delivery, bool, error) {
+// Each of busySubjects counts as having a running order.
+func (c *Consumers) TakeNext(name string, epoch uint64, busySubjects ...string) (client.Delivery, bool, error) {
 	c.changeMutex.Lock()
 	defer c.changeMutex.Unlock()
 	state, err := c.copyState(name, epoch)
@@ -157,7 +158,7 @@ func (c *Consumers) TakeNext(name string, epoch uint64) (client.Delivery, bool, 
 		return client.Delivery{}, false, err
 	}
 	c.recordRequest(name, 0)
-	state.isRescanDue = state.isRescanDue || state.hasDamagedEntry
+	state.isRescanDue, state.busySubjects = state.isRescanDue || state.hasDamagedEntry, busySubjects
 	c.log.discardResolvedSuspects(state)
 	search := selection{log: c.log, state: state}
 	for {

@@ -78,8 +78,14 @@ func (l *Log) findQueuedEntry(queues *entryQueues) (sequence uint64) {
 // for the orders of one subject, since their effects need not commute, and for all one-shot commands.
 func isOrderPreserved(a, b store.Entry) bool { return a.Subject == b.Subject || a.OneShot && b.OneShot }
 
+func (s *consumerState) hasRunningSubject() bool { return len(s.Running)+len(s.busySubjects) > 0 }
+
+// listRunningSubjects includes state.busySubjects.
 func (l *Log) listRunningSubjects(state *consumerState) map[string]bool {
 	subjects := map[string]bool{}
+	for _, subject := range state.busySubjects {
+		subjects[subject] = true
+	}
 	for sequence := range state.Running.iterateElements() {
 		entry, _ := l.store.GetEntry(sequence)
 		subjects[entry.Subject] = true

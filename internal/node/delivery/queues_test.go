@@ -47,3 +47,20 @@ func TestOvertakingReordersNeitherSubjectNorCommands(t *testing.T) {
 	d.expectPayloads("valve", "pump 40%", "pump +10%", "gate +10%", "gate close", "flush", "siren", "unrelated")
 	d.expectPayloads("archive", "gate open", "gate +10%", "gate close")
 }
+
+func TestBusySubjectDelaysOnlyItsOrdersAndTheCommandsBehindThem(t *testing.T) {
+	d, stop, siren := newDeviceWithConsumer(t), newPumpCommand("stop", 0), newOrder("siren", record.Header{IssuedAt: 2})
+	d.deliverOrders(stop, newOrder("dose", record.Header{IssuedAt: 1, OneShot: true}), siren)
+	d.expectAttempt("stop", 1)
+	d.acknowledge(stop, client.ResultUnstarted)
+	for _, expected := range []string{"siren", ""} {
+		delivery, isFound, err := d.consumers.TakeNext("valve", 0, "pump")
+		if requireSuccess(t, err); string(delivery.Payload) != expected {
+			t.Fatalf("received %q, expected %q", delivery.Payload, expected)
+		} else if isFound {
+			d.acknowledge(siren, client.ResultApplied)
+		}
+	}
+	d.expectAttempt("stop", 1)
+	d.expectPayloads("valve", "stop", "dose")
+}

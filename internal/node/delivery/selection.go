@@ -184,7 +184,7 @@ func (s *selection) listCandidates(avoidsBacklog bool) *entryQueues {
 			return queues
 		}
 	}
-	if len(s.state.Running) == 0 {
+	if !s.state.hasRunningSubject() {
 		return &s.state.queues
 	}
 	return s.log.removeBlockedEntries(s.state, func(store.Entry) bool { return false })
@@ -264,7 +264,7 @@ func (s *selection) rescanDeferred() {
 func (s *selection) readEntries() {
 	state := s.state
 	s.log.demoteOldEntries(&state.queues)
-	for len(state.queues[priorityRecent]) == 0 || len(state.Running) > 0 {
+	for len(state.queues[priorityRecent]) == 0 || state.hasRunningSubject() {
 		if !s.readEntry() {
 			return
 		}

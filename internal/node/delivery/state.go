@@ -108,6 +108,8 @@ type consumerState struct {
 	catchUpWait      catchUpWait
 	// interruptionCounts has, for each unfinished entry, how often the consumer was opened during an attempt at it.
 	interruptionCounts map[uint64]int
+	// busySubjects is the argument of the last TakeNext.
+	busySubjects []string
 	// isSaveDue is set by a change that could not be derived again after a restart, until a save succeeds.
 	isSaveDue bool
 	// markedThrough is an entry up to which the store's marker is known to be synced.

@@ -248,6 +248,7 @@ func (s *supervisor) hasStoppingProcess(subject string) bool {
 // releaseLock must be called after the last attempt was reported. Its errors mean only that there is no watchdog.
 // A watchdog that outlasts killTimeout keeps the locks of s.directory.
 func (s *supervisor) releaseLock() {
+	s.lockSubjects() // A concurrent call would wait for s.mutex until the files are closed.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	exit := make(chan struct{})

@@ -2,12 +2,15 @@ package exec
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // The watchdog holds the consumer's lock, so the next process starts no handler while it runs.
@@ -41,4 +44,27 @@ func TestWatchdogWaitsForProcessThatItMayNotKill(t *testing.T) {
 	_ = privileged.Process.Kill()
 	<-exit // The process is a zombie until Wait, and must not count.
 	_ = privileged.Wait()
+}
+
+func TestReleaseLocksTheSubjectsThatStillHaveAProcess(t *testing.T) {
+	options := Options{DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
+	var supervisors []*supervisor
+	for _, options.ConsumerName = range []string{"stopping", "other"} {
+		started, err := startSupervisor(t.Context(), options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		supervisors = append(supervisors, started)
+	}
+	stopping, other := supervisors[0], supervisors[1]
+	defer other.releaseLock()
+	descriptor, err := unix.FcntlInt(stopping.directory.Fd(), unix.F_DUPFD_CLOEXEC, 0) // It keeps the locks, like a watchdog that cannot end.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = unix.Close(descriptor) }()
+	stopping.attempts["valve"] = descendants{}
+	if stopping.releaseLock(); !other.isSubjectLocked("valve") {
+		t.Error("the subject is not locked after releaseLock")
+	}
 }

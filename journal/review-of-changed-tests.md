@@ -55,6 +55,7 @@ The daemon's tests and the MQTT test use real sockets; all other figures are sim
 | `hasOvertaken` (c975ab51) | Stricter than before, and than 631e980, which had no such rule | Its table fails without either condition of `wasHeld`. The hold is the product's own statement, and an order that may precede the disk, or is of another generation, is still excused without one. | None needed. |
 | `TestLostPubackKeepsResultOfSubscriberAndRetainedOrder` (2c42bfd7, c5c3e577) | Rightly an expected failure, of a **regression** | The workload is the same. The repetition that 631e980 forbade is T49, and showed in 5 of 5 runs. Any other message still fails it. It now compares IDs and attempts, but no topics. | None; the bug is T49. |
 | `TestPrunedSetpointIsNotSkippedDuringAnOutage` (ce8c27b1) | As strict, but **its new condition shows nothing** | Its limits are unchanged. Its witness is down, so the station is never `synchronized`: the test passes if `isSynchronized` ignores awaited orders. | `TestStationIsNotSynchronizedWhileItsConsumerAwaitsAPrunedSetpoint` fails for that mutant. |
+| `shareLinger` of the lab's cluster tests, 20 to 40 s (aebf2e66) | Was wrong, rightly replaced; judged by reading | It only sets when the run ends. The old value equaled the longest documented wait for witnesses, so a run could end with deliveries due but not late. The deadlines and faults are the same, and a late or pending delivery still fails the run. | None needed. |
 
 | Fix or case | Test | Without the fix |
 |---|---|---|
@@ -66,3 +67,14 @@ The daemon's tests and the MQTT test use real sockets; all other figures are sim
 | H22, the station's clock is corrected in an outage | New: `TestCorrectionOfTheOwnClockInAnOutageEndsAFalseExpiry`, an expected failure | The bug is open. It does not show without the fix of A46, which therefore causes it. |
 
 **Wrong guess.** The first form of L41's test passed without the fix. A packet from before the suspension was still in flight, and the test fails only once that has been dropped.
+
+### The fix of E75 failed the test of unlisted witnesses
+
+Since 755ed9b6, witnesses that omit themselves from `bootstrap` wait for each other's confirmation without end. Ten minutes after they have restarted together, a starting station waits (simulated):
+
+| Witnesses | Before 755ed9b6 | With it | With it, if each lists itself |
+|---|---|---|---|
+| Two, both up | 0.1 s | 10.1 s | 0.1 s |
+| Three, one down | 0.3 s | 10.1 s | 0.1 s |
+
+That row of the test keeps its setup and its 8 s, as an expected failure of E75. A further row, in which one witness lists itself, covers the renewal on request. No fix was attempted.

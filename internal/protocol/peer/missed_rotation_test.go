@@ -12,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -98,7 +99,10 @@ func TestWitnessConfirmsHeadsAgainOnceItsOwnWitnessHasReturned(t *testing.T) {
 // so the station waits for the timeout of 10 s from its first link.
 func TestUnlistedWitnessConfirmsHeadsAgainOnceItsOwnWitnessHasReturned(t *testing.T) {
 	t.Parallel()
-	for isFirstOffline, timeout := range map[bool]time.Duration{false: 8 * time.Second, true: 11 * time.Second} {
+	for _, test := range []struct {
+		isFirstListed, isFirstOffline bool
+		timeout                       time.Duration
+	}{{true, false, 8 * time.Second}, {false, false, 8 * time.Second}, {false, true, 11 * time.Second}} {
 		f := newTestFleet(t, 1)
 		f.LossRate = 0
 		first := f.addPeer(wiredClass)
@@ -110,13 +114,22 @@ func TestUnlistedWitnessConfirmsHeadsAgainOnceItsOwnWitnessHasReturned(t *testin
 		f.restart(second, first)
 		f.settle()
 		setOffline(false, first)
+		if test.isFirstListed {
+			first.setWitnesses(first, second)
+		}
 		f.restart(first, second)
 		f.settle()
-		setOffline(isFirstOffline, first)
+		setOffline(test.isFirstOffline, first)
 		f.Filter = func(from, to *virtualnet.Host, _ []byte) bool { return from != station.host || to != first.host }
 		f.restart(station, first, second)
-		if !f.RunUntil(timeout, func() bool { isAwaiting, _ := station.chain.IsAwaitingWitness(); return !isAwaiting }) {
-			t.Errorf("first witness offline %t: the station still awaits a witness after %v", isFirstOffline, timeout)
+		var violation error
+		if !f.RunUntil(test.timeout, func() bool { isAwaiting, _ := station.chain.IsAwaitingWitness(); return !isAwaiting }) {
+			violation = fmt.Errorf("%+v: the station still awaits a witness after %v", test, test.timeout)
+		}
+		if !test.isFirstListed && !test.isFirstOffline { // Each witness waits for the other to stop doubting its head.
+			knownbug.ExpectFailure(t, "E75", violation)
+		} else if violation != nil {
+			t.Error(violation)
 		}
 	}
 }

@@ -32,6 +32,7 @@ type Link struct {
 	liveness liveness
 	claims   claimExchange
 	mtu      pathMTU
+	mtuHint  mtuHint
 
 	trainBudget     wire.Budget
 	isRestricted    bool          // see SetRestricted

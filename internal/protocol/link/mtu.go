@@ -23,7 +23,7 @@ const (
 	mtuRaiseInterval = 10 * time.Minute
 	// mtuPartnerCount links must agree that the access link does not carry its stated MTU.
 	mtuPartnerCount = 2
-	// minMTUMeasurementInterval limits the searches that neighbors can cause.
+	// minMTUMeasurementInterval limits the measurements that one neighbor can cause without a decrease of the MTU.
 	minMTUMeasurementInterval = time.Hour
 )
 
@@ -35,8 +35,8 @@ type mtuMeter struct {
 	peak       int // the largest result so far; below it, the measurement is repeated sooner
 	isMeasured bool
 	searchAt   time.Duration
-	partnerMTU int           // the largest MTU that a partner has claimed; one that claims more is worth another measurement
-	hintedAt   time.Duration // when a neighbor's probes last caused a measurement
+	partnerMTU int  // the largest MTU that a partner has claimed; one that claims more is worth another measurement
+	isHinted   bool // a black hole has caused the measurement that is due or in progress
 	// The measurement in progress: the link that is searching, those that have finished, and their largest result.
 	link     *Link
 	partners []*Link
@@ -44,11 +44,17 @@ type mtuMeter struct {
 }
 
 func newMTUMeter(stated record.LinkClass) mtuMeter {
-	m := mtuMeter{size: getMTULimit(stated), searchAt: distantPast, hintedAt: distantPast}
+	m := mtuMeter{size: getMTULimit(stated), searchAt: distantPast}
 	if stated.MTU == (record.LinkClass{}).WithDefaults().MTU {
 		m.size = baseMTU
 	}
 	return m
+}
+
+// mtuHint is the last black hole of one link that caused a measurement. size is the MTU at that time, or 0 if there was none.
+type mtuHint struct {
+	receivedAt time.Duration
+	size       int
 }
 
 // pathMTU is the state of path MTU discovery on one link.
@@ -83,7 +89,7 @@ func (e *Endpoint) advanceMTUMeasurement(now time.Duration) {
 	if e.postponeForReservation(now) {
 		return
 	}
-	if m.searchAt == distantPast && m.size > baseMTU || m.isMeasured && m.searchAt != m.hintedAt && a.isBusy(now) {
+	if m.searchAt == distantPast && m.size > baseMTU || m.isMeasured && !m.isHinted && a.isBusy(now) {
 		m.searchAt = now + e.addJitter(verificationDelay)
 		a.wakeAt(m.searchAt)
 		return
@@ -129,9 +135,7 @@ func (e *Endpoint) finishMTUMeasurement(now time.Duration, size int) {
 			interval = minMTUMeasurementInterval
 		}
 	}
-	a.mtu = mtuMeter{
-		size: size, peak: peak, isMeasured: true, searchAt: now + interval, hintedAt: a.mtu.hintedAt, partnerMTU: a.mtu.partnerMTU,
-	}
+	a.mtu = mtuMeter{size: size, peak: peak, isMeasured: true, searchAt: now + interval, partnerMTU: a.mtu.partnerMTU}
 	a.scheduleSave(now)
 	e.updateAccess(now)
 }
@@ -148,8 +152,10 @@ func (l *Link) reportBlackHole(now time.Duration) {
 // packets would otherwise never learn that its MTU has shrunk.
 func (l *Link) handleBlackHole(now time.Duration) {
 	a := &l.endpoint.access
-	if a.mtu.size > baseMTU && l.IsInitiator() && now-a.mtu.hintedAt >= minMTUMeasurementInterval {
-		a.mtu.hintedAt, a.mtu.searchAt = now, now
+	// The notice of one neighbor may concern its own access link, so it must not use up those of the others.
+	isNewHint := l.mtuHint.size == 0 || a.mtu.size < l.mtuHint.size || now-l.mtuHint.receivedAt >= minMTUMeasurementInterval
+	if a.mtu.size > baseMTU && l.IsInitiator() && isNewHint && !a.mtu.isHinted {
+		l.mtuHint, a.mtu.isHinted, a.mtu.searchAt = mtuHint{now, a.mtu.size}, true, now
 		a.wakeAt(now)
 		// The measurement takes dozens of round trips, during which the other links would lose their large packets.
 		if now-l.endpoint.downlink.largeArrivedAt > l.RetransmitTimeout() {

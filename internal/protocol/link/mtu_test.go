@@ -24,3 +24,24 @@ func TestBlackHoleNoticeLowersTheMTUUnlessLargePacketsArrive(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedBlackHoleNoticesCauseOneMeasurementForEachLink(t *testing.T) {
+	network := virtualnet.New(1, 0)
+	node := newTestNode(network, 1, cellular)
+	neighbors := []*testNode{newTestNode(network, 2, cellular), newTestNode(network, 3, cellular)}
+	for _, neighbor := range neighbors {
+		connect(t, network, node, neighbor)
+	}
+	network.Run(time.Minute)
+	for _, neighbor := range neighbors {
+		for index := range 3 {
+			node.FindLink(neighbor.getSerial()).handleBlackHole(network.Now())
+			if isMeasuring := node.access.mtu.searchAt <= network.Now(); isMeasuring != (index == 0) {
+				t.Errorf("notice %d of neighbor %d: measuring %t, expected it only for notice 0", index, neighbor.getSerial(), isMeasuring)
+			}
+			if network.Run(time.Minute); node.GetAccessEstimate().MTU != cellular.MTU {
+				t.Fatalf("MTU %d after a false notice, expected %d", node.GetAccessEstimate().MTU, cellular.MTU)
+			}
+		}
+	}
+}

@@ -79,6 +79,8 @@ type rateMeter struct {
 	hasOverloadEvidence bool
 	// droppedTrainCount counts the uplink trains that a queue may have dropped since one has passed. All but the first are paced.
 	droppedTrainCount int
+	// lostTrainCount counts the consecutive trains that gave no sample, although their partners might have raised the rate.
+	lostTrainCount int
 	// mayBeTooLow says that since the last train, a queue has lowered the rate or packets have arrived too fast for it.
 	// Otherwise the trains of a faded link wait while it is busy.
 	mayBeTooLow bool
@@ -218,8 +220,12 @@ func (m *rateMeter) recordPartner(l *Link, score float64) {
 
 // isPromisingPartner reports whether l may show much more than the partners so far.
 func (m *rateMeter) isPromisingPartner(l *Link) bool {
-	mayRaise := m.rate < m.limit && m.getPartnerRate(l) > jitterRatio*m.rate
-	return (mayRaise || !m.isVerified) && m.scorePartner(l) > urgentRatio*m.maxPartnerScore && l.isRepresentative()
+	return (m.mayRaiseRate(l) || !m.isVerified) && m.scorePartner(l) > urgentRatio*m.maxPartnerScore && l.isRepresentative()
+}
+
+// mayRaiseRate reports whether the limit and the claim of l leave room for a sample well above the estimate.
+func (m *rateMeter) mayRaiseRate(l *Link) bool {
+	return m.rate < m.limit && m.getPartnerRate(l) > jitterRatio*m.rate
 }
 
 // scorePartner prefers a fast neighbor. A long round trip counts against it, because the jitter of such a path
@@ -265,7 +271,7 @@ func (e *Endpoint) advanceRateMeasurement(now time.Duration, m *rateMeter) {
 		return
 	}
 	if m.isVerified && m.hasSample && (!m.isFaded() || !m.mayBeTooLow) && m.queue.loweredAt <= m.finishedAt && a.isBusy(now) {
-		m.trainAt = now + e.addJitter(verificationDelay)
+		m.trainAt = now + e.getBusyDelay(m)
 		a.wakeAt(m.trainAt)
 		return
 	}
@@ -281,6 +287,14 @@ func (e *Endpoint) advanceRateMeasurement(now time.Duration, m *rateMeter) {
 	if partner == nil || !e.startTrain(now, m, partner, m.getFirstTrainBytes(partner)) {
 		e.scheduleNextTrain(now, m)
 	}
+}
+
+// getBusyDelay returns how long a train waits for a busy link. After a fade, that adds to the time until its end is noticed.
+func (e *Endpoint) getBusyDelay(m *rateMeter) time.Duration {
+	if m.isFaded() {
+		return minTrainHoldoff
+	}
+	return e.addJitter(verificationDelay)
 }
 
 func (e *Endpoint) advanceTrain(now time.Duration, m *rateMeter, t *train) {
@@ -332,7 +346,24 @@ func (e *Endpoint) evaluateTrain(now time.Duration, m *rateMeter, t *train) {
 		m.hasSample = m.hasSample || !isShort || !t.isTruncated
 	}
 	e.recordLowerBound(now, m, rate, minRaiseRatio)
-	if len(t.observations) > 0 && t.packetCount > 0 && reported < partnerLimitShare*m.getPartnerRate(t.link) {
+	e.countRefutation(m, t, reported)
+	if !m.isVerified && (m.refutationCount >= maxRefutationCount && m.hasOverloadEvidence || !m.hasFirstGuess() && rate > 0) {
+		if m.isMeasured && m.lowerBound < m.rate/4 {
+			e.verifyOtherDirection(now, m)
+		}
+		e.setRate(now, m, m.lowerBound)
+	}
+	t.link.path.trainCounts[m.direction]++
+	m.recordPartner(t.link, m.scorePartner(t.link))
+	m.train, m.peak, m.mayBeTooLow = nil, max(m.lowerBound, peakDecay*m.peak), false
+	e.countLostTrain(m, t, reported)
+	e.scheduleNextTrain(now, m)
+}
+
+// countRefutation counts t against the estimate if it fell short, and its partner's rate does not explain that.
+func (e *Endpoint) countRefutation(m *rateMeter, t *train, reported Rate) {
+	isEvidence := len(t.observations) > 0 || e.isDroppedByOverload(m, t)
+	if isEvidence && t.packetCount > 0 && reported < partnerLimitShare*m.getPartnerRate(t.link) {
 		m.refutationCount++
 		// A short queue drops most of an uplink train at any rate, and an idle uplink has no other lower bound.
 		if reported == 0 && m.direction == directionUp {
@@ -340,13 +371,35 @@ func (e *Endpoint) evaluateTrain(now time.Duration, m *rateMeter, t *train) {
 		}
 		m.hasOverloadEvidence = m.hasOverloadEvidence || reported > 0 || m.direction == directionDown || !m.hasFirstGuess()
 	}
-	if !m.isVerified && (m.refutationCount >= maxRefutationCount && m.hasOverloadEvidence || !m.hasFirstGuess() && rate > 0) {
-		e.setRate(now, m, m.lowerBound)
+}
+
+// countLostTrain keeps the holdoff short after a train that has measured nothing.
+// A short queue drops every train, so maxRefutationCount in a row end that.
+func (e *Endpoint) countLostTrain(m *rateMeter, t *train, reported Rate) {
+	if reported > 0 {
+		m.lostTrainCount = 0
+	} else if m.mayRaiseRate(t.link) && !e.access.estimate.IsMetered {
+		if m.lostTrainCount++; m.lostTrainCount < maxRefutationCount {
+			m.holdoff = min(m.holdoff, minFadeCheck)
+		}
 	}
-	t.link.path.trainCounts[m.direction]++
-	m.recordPartner(t.link, m.scorePartner(t.link))
-	m.train, m.peak, m.mayBeTooLow = nil, max(m.lowerBound, peakDecay*m.peak), false
-	e.scheduleNextTrain(now, m)
+}
+
+// isDroppedByOverload reports whether this peer's own traffic explains an uplink train without an echo: most packets of all
+// links are lost, yet one that was sent after t has been acknowledged. Otherwise the partner or the link may be down.
+func (e *Endpoint) isDroppedByOverload(m *rateMeter, t *train) bool {
+	return m.direction == directionUp && m.isVerifying() && m.hasOverloadEvidence && m.loss.getRate() > congestionLossRate &&
+		e.stall.acknowledgedSentAt > t.startedAt
+}
+
+// verifyOtherDirection follows a fade that trains have found in the direction of faded. A fade hits both directions,
+// and the other may have no traffic that would show it.
+func (e *Endpoint) verifyOtherDirection(now time.Duration, faded *rateMeter) {
+	for _, m := range e.access.listMeters() {
+		if m != faded && m.isVerified && !m.isFaded() {
+			e.requestVerification(now, m)
+		}
+	}
 }
 
 // evaluatePacedTrain lowers the rate if such trains keep losing two thirds of their echoes. One that keeps half of them

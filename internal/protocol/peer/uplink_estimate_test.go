@@ -1,11 +1,9 @@
 package peer
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 )
 
@@ -28,12 +26,7 @@ func TestUplinkIsMeasuredAgainAfterALostTrain(t *testing.T) {
 	f.Run(10 * time.Second)
 	f.Filter = nil
 	isRelay := func() bool { return station.endpoint.GetAccessEstimate().IsRelay }
-	var violation error
 	if !f.RunUntil(time.Minute, isRelay) {
-		violation = fmt.Errorf("the uplink is %.0f kbit/s after a minute, expected %.0f", station.endpoint.GetAccessEstimate().Uplink.Kbit(), wiredClass.UplinkKbit)
+		t.Errorf("the uplink is %.0f kbit/s after a minute, expected %.0f", station.endpoint.GetAccessEstimate().Uplink.Kbit(), wiredClass.UplinkKbit)
 	}
-	if !f.RunUntil(5*time.Minute, isRelay) {
-		t.Fatal("the station is still a leaf after 6 minutes")
-	}
-	knownbug.ExpectFailure(t, "Y53", violation)
 }

@@ -10,6 +10,9 @@
 
 **Test.** `TestOnlyWitnessThatDoubtsItsHeadDoesNotEndTheComparison`.
 
+**Wrong guess.** That every witness lists itself. Two that list only each other never confirmed a head again, as a reviewer (a model) showed with `TestUnlistedWitnessConfirmsHeadsAgainOnceItsOwnWitnessHasReturned`.
+The doubt of a witness that has asked for this peer's head is now ignored too.
+
 **Failed attempt.** Applying this to a device that has never held an order delayed its first order by 10 s behind a gateway without an uplink, which `TestLeafAnnouncesItsPublicationToANeighborThatConnectsWithinTheDeadline` refuses.
 That case, and a metered gateway, whose heads have no flags, stay part of K37.
 

@@ -77,4 +77,4 @@ Since 755ed9b6, witnesses that omit themselves from `bootstrap` wait for each ot
 | Two, both up | 0.1 s | 10.1 s | 0.1 s |
 | Three, one down | 0.3 s | 10.1 s | 0.1 s |
 
-That row of the test keeps its setup and its 8 s, as an expected failure of E75. A further row, in which one witness lists itself, covers the renewal on request. No fix was attempted.
+That row of the test keeps its setup and its 8 s, and passes since [the second fix](bug-E75-only-witness-ends-the-wait.md). A further row, in which one witness lists itself, covers the renewal on request.

@@ -24,7 +24,8 @@ const (
 	comparisonLinkCount      = 4
 	comparisonPollInterval   = 500 * time.Millisecond
 	// agreeingWitnessCount unconfirmed heads count as a confirmed one. So do the heads of all witnesses, unless one of
-	// them doubts its own. A new device ignores that doubt. So does a listed peer, or the witnesses would wait for each other.
+	// them doubts its own. A new device ignores that doubt. So does a peer that is listed, or whose head that witness
+	// awaits; otherwise the witnesses would wait for each other.
 	agreeingWitnessCount = 3
 	// minOutageDuration without a packet on any link is an outage, even if the links survive it.
 	minOutageDuration = 30 * time.Second
@@ -259,7 +260,8 @@ func (s *Synchronizer) consultWitnesses() (timeout time.Duration) {
 			agreeing = append(agreeing, l)
 			// An answer to an earlier request renews headStatedAt, but may leave or bring a flag from before the outage.
 			hasFreshFlag := state.head.isConfirmed && max(l.OpenedAt(), state.headQueriedAt) >= c.startedAt
-			hasUnflaggedHead, hasDoubtedHead = hasUnflaggedHead || !state.head.isUnconfirmed, hasDoubtedHead || state.head.isUnconfirmed
+			hasUnflaggedHead = hasUnflaggedHead || !state.head.isUnconfirmed
+			hasDoubtedHead = hasDoubtedHead || state.head.isUnconfirmed && !state.needsConfirmedHead
 			isConfirmed = isConfirmed || hasFreshFlag || len(agreeing) >= agreeingWitnessCount ||
 				len(agreeing) >= contact.WitnessCount && (!hasDoubtedHead || contact.IsListed || s.wasInitial)
 		}

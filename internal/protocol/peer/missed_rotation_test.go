@@ -12,7 +12,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -122,14 +121,8 @@ func TestUnlistedWitnessConfirmsHeadsAgainOnceItsOwnWitnessHasReturned(t *testin
 		setOffline(test.isFirstOffline, first)
 		f.Filter = func(from, to *virtualnet.Host, _ []byte) bool { return from != station.host || to != first.host }
 		f.restart(station, first, second)
-		var violation error
 		if !f.RunUntil(test.timeout, func() bool { isAwaiting, _ := station.chain.IsAwaitingWitness(); return !isAwaiting }) {
-			violation = fmt.Errorf("%+v: the station still awaits a witness after %v", test, test.timeout)
-		}
-		if !test.isFirstListed && !test.isFirstOffline { // Each witness waits for the other to stop doubting its head.
-			knownbug.ExpectFailure(t, "E75", violation)
-		} else if violation != nil {
-			t.Error(violation)
+			t.Errorf("%+v: the station still awaits a witness after %v", test, test.timeout)
 		}
 	}
 }

@@ -33,8 +33,9 @@ func (s *Service) AssessLaterCommands(setpoint *orderset.Entry) eligibility.Miss
 	}
 	selectAny, selectUnavailable := func(*ListedOrder) bool { return true }, func(listed *ListedOrder) bool { return listed.IsUnavailable }
 	namesCommand := func(a *answer) bool { return listsMissing(a, subjectTag, selectAny) }
+	selectOrder := func(listed *ListedOrder) bool { return !listed.IsUnavailable || !s.isEndMarker(listed) }
 	isConclusive := func(a *answer) bool {
-		return a.reaches(lowest) && !namesCommand(a) && !listsMissing(a, unknownSubjectTag, selectAny)
+		return a.reaches(lowest) && !namesCommand(a) && !listsMissing(a, unknownSubjectTag, selectOrder)
 	}
 	switch {
 	case snapshot.isComplete:

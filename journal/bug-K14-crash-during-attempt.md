@@ -20,3 +20,5 @@ It allowed any number of such skips; more than two now fail the test. Seeds with
 ## Why it stays open
 
 Proof: the handout is on disk, and the result is not. In one history the crash came just before the action, and in the other just after it. The disk and all later requests are the same, and the first needs a repetition that the second forbids.
+
+A [later review](review-of-changed-tests.md#second-review) restored the strict form of the test that had been eased for this bug.

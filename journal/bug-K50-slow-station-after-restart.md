@@ -22,3 +22,5 @@ The excuse was too wide: it allowed any number of late large orders by any delay
 
 Failed attempt: the change above made it worse. Sending a slow peer's counter only once after a start saved 4% of its uplink, but 8.3% of 711 slow-link schedules still had a miss, against 8.4% (simulated).
 [The cost of the fixes](cost-of-the-fixes.md#simulated) has what else those schedules showed.
+
+A [later review](review-of-changed-tests.md#second-review) restored the strict form of the test that had been eased for this bug.

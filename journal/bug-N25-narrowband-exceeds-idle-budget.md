@@ -24,3 +24,5 @@ The test of the other seeds excused any excess. It now fails if their mean is mo
 
 Failed attempt: the fix removes the one large excess, but seeds 4 and 9 remain up to 2% above the budget. The usual use is about 39 MB, as at f9d45ab, and is mostly ticks, their repetitions and keep-alives.
 Sending fewer of those was not tried, since they decide how soon a station notices that it is cut off.
+
+A [later review](review-of-changed-tests.md#second-review) restored the strict form of the test that had been eased for this bug.

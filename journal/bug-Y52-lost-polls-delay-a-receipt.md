@@ -23,3 +23,5 @@ Failed attempt: each change below was built. The bytes are from the survey of `T
 | all polls are acknowledged | 0 | 2,045, with one packet header counted for each acknowledgement |
 
 Only the last removes the delay, and it exceeds the 2 kB of a leaf. The others leave the bug, and half the interval took nearly all of that margin on one seed.
+
+A [later review](review-of-changed-tests.md#second-review) restored the strict form of the test that had been eased for this bug.

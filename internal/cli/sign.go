@@ -224,10 +224,11 @@ func suggestAbandoning(err error, options *signOptions) error {
 	return err
 }
 
-// reviewDocuments checks the targets of every order and each retirement, and shows every document and, for several, an index of them.
+// reviewDocuments checks the targets of every order and each retirement or narrower range, and shows every document and, for several, an index of them.
 func reviewDocuments(output io.Writer, chain *record.Chain, documents []documentFile, options *signOptions) error {
 	needsRoster := slices.ContainsFunc(documents, func(document documentFile) bool {
-		return document.IsBatch() || hasTargets(document.Files()[0]) || hasRetirements(document.Files()[0])
+		return document.IsBatch() || hasTargets(document.Files()[0]) || hasRetirements(document.Files()[0]) ||
+			len(ceremony.ListNarrowedKeys(chain, document.Files()[0])) > 0
 	})
 	fleet, err := options.loadRoster(output, chain, options.chainPath, needsRoster)
 	if err != nil {
@@ -246,6 +247,9 @@ func reviewDocuments(output io.Writer, chain *record.Chain, documents []document
 	}
 	for _, item := range listItems(documents...) {
 		if err := reviewRetirements(output, item, fleet); err != nil {
+			return err
+		}
+		if err := reviewRanges(output, chain, item, fleet); err != nil {
 			return err
 		}
 	}

@@ -187,8 +187,8 @@ func checkIssued(network record.NetworkID, key record.EnrollmentKey, certificate
 		if certificate.Issuer != issuer {
 			continue
 		}
-		if certificate.Serial < key.FirstSerial || certificate.Serial > key.LastSerial {
-			return fmt.Errorf("the range %d to %d would exclude %q, serial %d", key.FirstSerial, key.LastSerial, certificate.Name, certificate.Serial)
+		if err := checkRange(key, certificate); err != nil {
+			return err
 		}
 		issuedCount++
 		hasSample = hasSample || certificate.SetEntry(network) == sampleEntry

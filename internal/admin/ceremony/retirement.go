@@ -28,3 +28,41 @@ func CompareRetirement(rotation *record.File, index int, fleet *roster.Roster) (
 	}
 	return retirement.Issued.Count() - len(isKnown), nil
 }
+
+// ListNarrowedKeys returns the enrollment keys from whose ranges rotation removes serial numbers, if chain has its parent.
+func ListNarrowedKeys(chain *record.Chain, rotation *record.File) (narrowed []record.EnrollmentKey) {
+	if rotation.Rotation() == nil || chain.At(rotation.Rotation().Number-1) == nil {
+		return nil
+	}
+	for _, incoming := range rotation.Rotation().EnrollmentKeys {
+		if slices.ContainsFunc(chain.At(rotation.Rotation().Number-1).EnrollmentKeys, func(outgoing record.EnrollmentKey) bool {
+			return outgoing.Key == incoming.Key && (incoming.FirstSerial > outgoing.FirstSerial || incoming.LastSerial < outgoing.LastSerial)
+		}) {
+			narrowed = append(narrowed, incoming)
+		}
+	}
+	return narrowed
+}
+
+// CompareRange returns an error if the range of key in rotation excludes an unrevoked device of fleet.
+func CompareRange(rotation *record.File, key record.EnrollmentKey, fleet *roster.Roster) error {
+	issuer := key.Key.IssuerID()
+	for _, device := range fleet.Devices() {
+		for _, certificate := range slices.Concat(device.ReplacedCertificates, device.ListCertificates()) {
+			if certificate.Issuer != issuer || ListsRevokedDevice(rotation, certificate.DeviceKey) {
+				continue
+			}
+			if err := checkRange(key, certificate); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func checkRange(key record.EnrollmentKey, certificate *record.Certificate) error {
+	if certificate.Serial < key.FirstSerial || certificate.Serial > key.LastSerial {
+		return fmt.Errorf("the range %d to %d would exclude %q, serial %d", key.FirstSerial, key.LastSerial, certificate.Name, certificate.Serial)
+	}
+	return nil
+}

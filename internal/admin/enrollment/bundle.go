@@ -51,15 +51,24 @@ func (b Bundle) Encode() ([]byte, error) {
 	return append(content, '\n'), err
 }
 
-// isFirstEnrollmentFile reports whether path holds a result of Encode that is the first enrollment of key.
-func isFirstEnrollmentFile(path string, key record.DeviceKey) bool {
-	var encoded encodedBundle
+// inheritFromFile takes what b omits from the file at path, if that is a result of Encode for the same device key.
+// That file may not have been installed yet.
+func (b *Bundle) inheritFromFile(path string) {
+	var earlier encodedBundle
 	content, err := safefile.Read(path, record.MaxFileSize)
-	if err != nil || json.Unmarshal(content, &encoded) != nil || !encoded.IsFirstEnrollment {
-		return false
+	if err != nil || json.Unmarshal(content, &earlier) != nil {
+		return
 	}
-	certificate, err := record.ParseCertificate([]byte(encoded.Certificate))
-	return err == nil && certificate.DeviceKey == key
+	if certificate, err := record.ParseCertificate([]byte(earlier.Certificate)); err != nil || certificate.DeviceKey != b.Certificate.DeviceKey {
+		return
+	}
+	b.IsFirstEnrollment = b.IsFirstEnrollment || earlier.IsFirstEnrollment
+	if len(b.Bootstrap) == 0 {
+		b.Bootstrap = earlier.Bootstrap
+	}
+	if len(b.Witnesses) == 0 {
+		b.Witnesses = earlier.Witnesses
+	}
 }
 
 // ParseBundle parses an enrollment file and verifies its certificate against its chain.

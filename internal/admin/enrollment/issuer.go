@@ -191,13 +191,12 @@ func (i *Issuer) buildBundle(result Result) Bundle {
 		IsRestoredKey: result.isRestoredKey, RestorationID: result.Entry.RestorationID}
 }
 
-// encodeBundle returns the enrollment file of result. If one of earlierPaths holds the first enrollment of the same key,
-// which may not have been installed yet, the new file is a first enrollment too.
+// encodeBundle returns the enrollment file of result, which replaces those at earlierPaths.
 func (i *Issuer) encodeBundle(result Result, earlierPaths ...string) ([]byte, error) {
 	bundle := i.buildBundle(result)
-	bundle.IsFirstEnrollment = bundle.IsFirstEnrollment || slices.ContainsFunc(earlierPaths, func(path string) bool {
-		return isFirstEnrollmentFile(path, bundle.Certificate.DeviceKey)
-	})
+	for _, path := range slices.Backward(earlierPaths) {
+		bundle.inheritFromFile(path)
+	}
 	return bundle.Encode()
 }
 

@@ -4,7 +4,7 @@
 - **Symptom.** Under the second release, a consumer lost its `--subject`. After the upgrade it was healthy without the standing setpoint of a subject that it now obeyed.
 - **Cause.** The upgrade inferred earlier groups, but took the present filter for the earlier one.
 - **Fix.** The upgrade reopens a passed current setpoint if only a filter explains it: the consumer has never skipped a setpoint, and it follows the first handout and the first acknowledgement without a result.
-  It reports each other one as skipped, unless the state is one of the first release.
+  It reports each other one as skipped.
 - **Tests.** `TestUpgradeReopensSetpointOfWidenedFilter` and `TestUpgradeReportsSetpointOfWidenedFilterThatMayHaveBeenSkipped`, which has the expected failure.
 - **Cost.** The upgrade can report a setpoint that was skipped on purpose, or whose result the first release did not store. That takes a dismissal.
 

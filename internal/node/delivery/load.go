@@ -76,18 +76,22 @@ func (c *Consumers) upgradeState(state *consumerState) {
 		state.View.Targets = slices.DeleteFunc(slices.Clone(state.View.Targets), record.IsDeviceTarget)
 	}
 	state.upgradeVersion()
-	passed := l.listPassedSetpoints(state)
-	certainTargets, unmatchedAfter := l.inferTargets(state, passed), l.findUnmatchedBound(state)
+	passed, unmatchedAfter, ignoredThrough := l.listPassedSetpoints(state), l.findUnmatchedBound(state), uint64(0)
+	if state.Epoch > 1 { // The state has only the options of the last opening, and the first may have had StartAtEnd.
+		ignoredThrough = l.findLatestStart(state)
+	}
+	evidence := slices.DeleteFunc(slices.Clone(passed), func(entry store.Entry) bool { return entry.Sequence <= ignoredThrough })
+	certainTargets := l.inferTargets(state, evidence)
 	// A setpoint that can expire may have been skipped for that, so it shows no change of groups. It is reopened by itself.
-	state.View.Targets = l.inferTargets(state, slices.DeleteFunc(slices.Clone(passed), func(entry store.Entry) bool { return entry.ExpiresAt != 0 }))
+	state.View.Targets = l.inferTargets(state, slices.DeleteFunc(evidence, func(entry store.Entry) bool { return entry.ExpiresAt != 0 }))
 	c.markUncertainCommands(state)
 	var unexplained []store.Entry
 	for _, entry := range passed {
 		switch {
 		case !state.View.matches(entry): // updateView reopens it.
-		case entry.State == store.StatePruned || !isTargeted(entry, certainTargets) || entry.Sequence > unmatchedAfter:
+		case entry.Sequence > ignoredThrough && (entry.State == store.StatePruned || !isTargeted(entry, certainTargets) || entry.Sequence > unmatchedAfter):
 			l.reopenPassedSetpoint(state, entry)
-		case state.Version != 0: // The first release kept too few results.
+		default:
 			unexplained = append(unexplained, entry)
 		}
 	}
@@ -104,7 +108,7 @@ func (c *Consumers) upgradeState(state *consumerState) {
 			state.Unresolved.add(sequence)
 		}
 	}
-	for _, entry := range unexplained { // It was outside the filter, or was rightly skipped, as for a successor that is still missing.
+	for _, entry := range unexplained { // It was outside the filters, or was rightly passed, as for StartAtEnd or a missing successor.
 		state.recordSkip(entry, ReasonPassed, true)
 	}
 	if state.Options.StartAtEnd { // The view is only inferred, so its change must reopen nothing that StartAtEnd may have excluded.

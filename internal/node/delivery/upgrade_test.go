@@ -332,3 +332,25 @@ func TestUpgradeWithholdsNoSetpointForALaterCommandOfTheFormerGroup(t *testing.T
 		d.expectPayloads("valve", expected...)
 	}
 }
+
+func TestUpgradeReportsSetpointFromBeforeAStartAtEndThatALaterOpeningOmitted(t *testing.T) {
+	for _, isPruned := range []bool{false, true} {
+		d, valves := newDevice(t), []string{"valves"}
+		ignored := newOrder("ignored", record.Header{TargetGroups: valves})
+		d.deliverOrders(ignored)
+		d.openConsumer("valve", client.ConsumerOptions{StartAtEnd: true})
+		d.deliverOrders(newOrder("first", record.Header{TargetGroups: valves}))
+		d.expectPayloads("valve", "first")
+		if d.openConsumer("valve", client.ConsumerOptions{}); isPruned {
+			d.pruneAndUpgrade()
+		} else {
+			d.upgradeWithGroups("valves")
+		}
+		if lists := d.consumers.ListRefetchCandidates(); len(lists) != 0 {
+			t.Errorf("refetch candidates %+v, expected none", lists)
+		}
+		d.expectPayloads("valve")
+		d.expectOutcome(ignored, eligibility.OutcomeSkipped, ReasonPassed)
+		d.expectProblems(client.ProblemCommandSkipped)
+	}
+}

@@ -21,25 +21,29 @@ import (
 const (
 	// watchdogScript is descendants.killProcesses for its last input line, once its input ends. That line has the results of
 	// listWatchdogTargets. It is a shell so that a signal to every process with this program's name does not end it.
+	// It starts one grep for each target, since one for each process takes many seconds on a busy host.
 	watchdogScript = `trap '' HUP INT TERM
 read_status() { read -r status <"$1/stat" && set -- ${status##*) } && state=$1 group=$3 session=$4 start_time=${20}; }
-matches_target() {
+list_matches() {
 	case $1 in
-	all | session) scope=$1; return 1 ;;
-	esac
-	[ "$scope" = all ] || [ "$session" = "$own_session" ] || return 1
-	case $1 in
-	-*) [ "-$group" = "$1" ] ;;
-	*=*) grep -qF "$1" "$process/environ" ;;
-	*) grep -q "^Max file locks  *$1 " "$process/limits" ;;
+	-*) for path in $status_paths; do read_status "${path%/*}" && [ "-$group" = "$1" ] && echo "$path"; done ;;
+	*=*) grep -lsF "$1" /dev/null $environment_paths ;;
+	*) grep -ls "^Max file locks  *$1 " /dev/null $limit_paths ;;
 	esac
 }
 kill_matches() {
-	is_found=false
+	is_found=false status_paths= environment_paths= limit_paths=
 	for process in /proc/[0-9]*; do
-		read_status "$process" && [ "$state" != Z ] && [ "$start_time" -ge "$own_start_time" ] || continue
-		for target in $targets; do
-			matches_target "$target" && is_found=true && { kill -9 "${process#/proc/}" || is_refused=true; break; }
+		read_status "$process" && [ "$start_time" -ge "$own_start_time" ] || continue
+		status_paths="$status_paths $process/stat" environment_paths="$environment_paths $process/environ" limit_paths="$limit_paths $process/limits"
+	done
+	for target in $targets; do
+		case $target in all | session) scope=$target; continue ;; esac
+		for path in $(list_matches "$target"); do
+			process=${path%/*}
+			read_status "$process" && [ "$state" != Z ] && { [ "$scope" = all ] || [ "$session" = "$own_session" ]; } || continue
+			is_found=true
+			kill -9 "${process#/proc/}" || is_refused=true
 		done
 	done
 	$is_found

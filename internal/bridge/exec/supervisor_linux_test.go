@@ -1,10 +1,12 @@
 package exec
 
 import (
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -66,5 +68,29 @@ func TestReleaseLocksTheSubjectsThatStillHaveAProcess(t *testing.T) {
 	stopping.attempts["valve"] = descendants{}
 	if stopping.releaseLock(); !other.isSubjectLocked("valve") {
 		t.Error("the subject is not locked after releaseLock")
+	}
+}
+
+func TestWatchdogStartsOneGrepForEachTarget(t *testing.T) {
+	logPath := filepath.Join(t.TempDir(), "calls")
+	watchdog := exec.Command("/bin/sh", "-c", `grep() { echo >>"$0"; command grep "$@"; }; `+watchdogScript, logPath)
+	input, err := watchdog.StdinPipe()
+	if err == nil {
+		err = watchdog.Start()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 3 { // These are newer than the watchdog, so it examines them.
+		unrelated := exec.Command("sleep", "600")
+		if err := unrelated.Start(); err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _, _ = unrelated.Process.Kill(), unrelated.Wait() }()
+	}
+	fmt.Fprintln(input, strings.Join(descendants{token: rand.Text()}.listWatchdogTargets(), " "))
+	_, _ = input.Close(), watchdog.Wait()
+	if calls, err := os.ReadFile(logPath); len(calls) != 1 {
+		t.Errorf("%d calls of grep, error %v, expected 1", len(calls), err)
 	}
 }

@@ -24,7 +24,7 @@ const (
 	visitBurst           = 3
 	visitInterval        = 10 * time.Minute
 	meteredVisitInterval = time.Hour
-	// A round that has not succeeded after visitRoundTime is repeated after a delay that doubles between these limits.
+	// A round that has not succeeded visitRoundTime after roundAt is repeated after a delay that doubles between these limits.
 	visitRoundTime     = time.Minute
 	minVisitRoundDelay = 10 * time.Minute
 	maxVisitRoundDelay = 24 * time.Hour
@@ -54,8 +54,12 @@ type counter struct {
 	hasAnswer, hasEmptyAnswer bool
 	holdUntil                 time.Duration
 
+	// roundAt is the start of the current or next round, or the latest progress of a sequential one.
 	roundAt, roundDelay time.Duration
 	visitBudget         wire.Budget
+	// deferredCount, unless it is 0, is the visitCount of the round that follows the current one, at deferredRoundAt.
+	deferredCount   uint64
+	deferredRoundAt time.Duration
 }
 
 // exchange is the state of the counter at one witness, in this run.
@@ -128,15 +132,43 @@ func (s *Service) RecordHandout(now time.Duration, isOneShot bool) {
 	c.count++
 	c.saveAt = min(c.saveAt, now+s.getSaveDelay(isOneShot))
 	if isOneShot {
-		c.visitCount = c.count
-		slotAt := max(c.saveAt, c.visitBudget.ReadyAt(now, 1)) + time.Duration(s.config.Certificate.Serial%visitSlotCount)*visitSlotTime
-		if slotAt < c.roundAt {
-			c.visitBudget.Charge(now, 1)
-			c.roundAt = slotAt
-		}
-		c.roundDelay = minVisitRoundDelay
+		s.scheduleCommandRound(now)
 	}
 	s.wakeAt(c.saveAt)
+}
+
+// scheduleCommandRound follows the handout of a one-shot command. On a slow link, it leaves the visitCount of a running
+// round unchanged, since that round would have to repeat its finished visits.
+func (s *Service) scheduleCommandRound(now time.Duration) {
+	c := &s.counter
+	c.roundDelay = minVisitRoundDelay
+	slotAt := max(c.saveAt, c.visitBudget.ReadyAt(now, 1)) + time.Duration(s.config.Certificate.Serial%visitSlotCount)*visitSlotTime
+	if now >= c.roundAt && s.config.Endpoint.GetAccessEstimate().IsSlow() {
+		if c.deferredCount == 0 {
+			c.visitBudget.Charge(now, 1)
+			c.deferredRoundAt = slotAt
+		}
+		c.deferredCount = c.count
+		return
+	}
+	if slotAt < c.roundAt {
+		c.visitBudget.Charge(now, 1)
+	}
+	c.scheduleRound(now, min(slotAt, c.roundAt), c.count)
+}
+
+// scheduleRound also schedules the save of visitCount, without which no visit of the round can succeed.
+func (c *counter) scheduleRound(now, roundAt time.Duration, visitCount uint64) {
+	c.roundAt, c.visitCount = roundAt, max(c.visitCount, visitCount)
+	if c.syncedCount < c.visitCount {
+		c.saveAt = min(c.saveAt, max(now, roundAt))
+	}
+}
+
+// isRoundSequential reports whether this device visits one witness at a time. No consumer waits for those visits, and
+// concurrent handshakes would overflow the queue of a slow downlink, which then drops live orders.
+func (s *Service) isRoundSequential() bool {
+	return s.counter.isCompared && s.config.Endpoint.GetAccessEstimate().IsSlow()
 }
 
 // isConstrained reports whether handshakes cost this device deadlines or money.
@@ -228,6 +260,10 @@ func (s *Service) advanceCounter(now time.Duration) {
 		s.wakeAt(c.holdUntil)
 	}
 	switch {
+	case c.deferredCount != 0 && (holderCount >= writeCount || now-visitRoundTime >= c.roundAt):
+		c.scheduleRound(now, max(now, c.deferredRoundAt), c.deferredCount)
+		c.deferredCount = 0
+		s.wakeAt(now)
 	case holderCount >= writeCount:
 		c.roundAt = wire.Never
 	case c.roundAt == wire.Never:
@@ -248,6 +284,9 @@ func (s *Service) visitWitnesses(now time.Duration, count int) {
 	}}
 	if now < c.holdUntil {
 		d.maxRetryDelay = minEscalationDelay
+	}
+	if s.isRoundSequential() {
+		d.count = 1
 	}
 	s.acquireWitnesses(now, d)
 	s.wakeAt(c.roundAt + visitRoundTime)
@@ -313,6 +352,9 @@ func (s *Service) handleCounterAnswer(now time.Duration, l *link.Link, body []by
 	case c.isFromOtherDisk(held):
 		s.adoptStatement(now, key, held)
 	case held.runID == c.getCurrentRun().id && isStored && held.count > e.storedCount:
+		if e.storedCount < c.visitCount && held.count >= c.visitCount && now >= c.roundAt && s.isRoundSequential() {
+			c.roundAt = now
+		}
 		e.storedCount, e.request = held.count, request{}
 		if held.epoch == c.logEpoch {
 			c.addHolder(now, key)

@@ -5,4 +5,4 @@
 - **Cause.** The fix of H51. The bridge's acknowledgement of the retry has no result, and replaced the failure.
 - **Fix.** The consumer's state records which failures came from a subscriber. The bridge's report on a retry leaves those, and the subscriber's next failure starts the next retry, unless the order was dismissed.
 - **Test.** `TestForwardingOfARetryKeepsTheFailureOfTheSubscriber`.
-- **Cost.** One more set in the consumer's state. Each forwarded retry adds 1 to `failed_count`, since the subscriber may never report again.
+- **Cost.** One more set in the consumer's state. The fix caused B72 and B74.

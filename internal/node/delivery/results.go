@@ -29,6 +29,12 @@ type results struct {
 	Acknowledged sequenceSet `json:"acknowledged,omitempty"`
 	// FailedBySubscriber has the entries of Failed whose retry was requested without an epoch, as a bridge's subscriber does.
 	FailedBySubscriber sequenceSet `json:"failed_by_subscriber,omitempty"`
+	// ForwardedRetries has the passed entries of FailedBySubscriber whose last attempt has no result yet, so that their failure is not counted.
+	ForwardedRetries sequenceSet `json:"forwarded_retries,omitempty"`
+	// UncertainForwards has the forwarded entries with an attempt before the last one that may have had an effect.
+	UncertainForwards sequenceSet `json:"uncertain_forwards,omitempty"`
+	// WithheldAttempts has the last attempt, or 0, at recent setpoints that were passed for ReasonFollowedByCommand.
+	WithheldAttempts map[uint64]uint32 `json:"withheld_attempts,omitempty"`
 	// ForwardedAttempts has the last attempt at recent forwarded entries, unless that was the first. It is replaced, never modified.
 	ForwardedAttempts map[uint64]uint32 `json:"forwarded_attempts,omitempty"`
 	// Interrupted has the one-shot commands that were skipped after an attempt without a result, so they may have run.
@@ -87,12 +93,12 @@ func (r *results) getUndeliveredCount(sequence uint64) uint32 {
 	return r.UndeliveredCounts[sequence]
 }
 
-// setUndeliveredCount must follow setResult, after which the map is not shared.
+// setUndeliveredCount removes the element of UndeliveredCounts if count is 0.
 func (r *results) setUndeliveredCount(sequence uint64, count uint32) {
-	if r.UndeliveredCounts == nil {
+	if r.UndeliveredCounts = maps.Clone(r.UndeliveredCounts); r.UndeliveredCounts == nil {
 		r.UndeliveredCounts = map[uint64]uint32{}
 	}
-	if count > 0 {
+	if delete(r.UndeliveredCounts, sequence); count > 0 {
 		r.UndeliveredCounts[sequence] = count
 	}
 }
@@ -115,6 +121,13 @@ func (r *results) finishAttempts(entry store.Entry, attemptCount uint32) {
 func addBounded(set sequenceSet, sequence uint64) sequenceSet {
 	set = slices.Clone(set[max(0, len(set)+1-maxResultRanges):])
 	set.add(sequence)
+	return set
+}
+
+// copyWithout returns a copy of set that lacks sequence.
+func copyWithout(set sequenceSet, sequence uint64) sequenceSet {
+	set = slices.Clone(set)
+	set.remove(sequence)
 	return set
 }
 
@@ -173,8 +186,7 @@ func (r *results) addUnresolved(sequence uint64) {
 
 // dismissEntry keeps the result of an entry, but stops listing it as unresolved.
 func (r *results) dismissEntry(sequence uint64) {
-	r.Unresolved = slices.Clone(r.Unresolved)
-	r.Unresolved.remove(sequence)
+	r.Unresolved = copyWithout(r.Unresolved, sequence)
 }
 
 func (r *results) isDismissed(sequence uint64) bool {
@@ -191,12 +203,15 @@ func (r *results) findFailureReason(sequence uint64) string {
 
 // removeResults removes first to last, inclusive. Afterwards r shares no slice.
 func (r *results) removeResults(first, last uint64) {
-	for _, set := range []*sequenceSet{&r.Applied, &r.Failed, &r.FailedBySubscriber, &r.Acknowledged, &r.Interrupted, &r.Undelivered, &r.Unresolved} {
+	for _, set := range []*sequenceSet{&r.Applied, &r.Failed, &r.FailedBySubscriber, &r.ForwardedRetries, &r.UncertainForwards,
+		&r.Acknowledged, &r.Interrupted, &r.Undelivered, &r.Unresolved} {
 		*set = slices.Clone(*set)
 		set.removeRange(first, last)
 	}
-	r.UndeliveredCounts = maps.Clone(r.UndeliveredCounts)
-	maps.DeleteFunc(r.UndeliveredCounts, func(sequence uint64, _ uint32) bool { return first <= sequence && sequence <= last })
+	for _, counts := range []*map[uint64]uint32{&r.UndeliveredCounts, &r.WithheldAttempts} {
+		*counts = maps.Clone(*counts)
+		maps.DeleteFunc(*counts, func(sequence uint64, _ uint32) bool { return first <= sequence && sequence <= last })
+	}
 	for _, reports := range []*[]report{&r.Failures, &r.SkippedCommands} {
 		*reports = slices.DeleteFunc(slices.Clone(*reports), func(r report) bool { return first <= r.Sequence && r.Sequence <= last })
 	}

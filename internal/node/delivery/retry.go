@@ -23,6 +23,8 @@ const (
 	runningRetryLimit = 4
 	// After crashLoopLength interruptions, an order is reported as failed, and its attempts follow the new orders like retries.
 	crashLoopLength = 3
+	// maxWithheldCount bounds results.WithheldAttempts. The earliest entry is forgotten first.
+	maxWithheldCount = 1024
 )
 
 // reasonInterrupted is the reason of a failure under client.OneShotRetryNever.
@@ -35,6 +37,9 @@ const reasonCrashLoop = "the consumer keeps stopping before it reports a result"
 func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, acknowledgement client.Acknowledgement, hasEpoch bool) error {
 	sequence := entry.Sequence
 	isActive := state.Outstanding == sequence || state.Running.contains(sequence)
+	isForwarding := hasEpoch && (acknowledgement.Retry || acknowledgement.Result == client.ResultNone)
+	// The forwarding of a retry does not replace the subscriber's failure.
+	keepsFailure := isForwarding && state.FailedBySubscriber.contains(sequence)
 	switch {
 	case acknowledgement.Result == client.ResultDismissed:
 		return l.applyDismissal(state, entry, isActive)
@@ -46,7 +51,7 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 			state.withdrawOutstanding()
 		}
 		return nil
-	case hasEpoch && state.ReportedBySubscriber == sequence && (acknowledgement.Retry || acknowledgement.Result == client.ResultNone):
+	case isForwarding && (state.ReportedBySubscriber == sequence || keepsFailure && !isActive):
 		return nil // A bridge reports on the forwarding of an order whose receiver has already reported on its effect.
 	case !hasEpoch && isActive && acknowledgement.Result != client.ResultRunning:
 		state.ReportedBySubscriber = sequence
@@ -59,6 +64,7 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 		state.deferEntry(sequence, max(state.ForwardedAttempts[sequence], 1))
 	}
 	attempt, wasDismissed := state.DeferredAttempts[sequence], state.isDismissed(sequence)
+	undeliveredCount, hasEarlierEffect := state.countUndeliveredAttempts(sequence, acknowledgement, isActive), state.getUndeliveredCount(sequence)+1 != attempt
 	switch {
 	case sequence > state.Position || attempt == 0 && state.Deferred.contains(sequence):
 		return client.NewError(client.CodeInvalidRequest, "order %s has not been handed to this consumer yet", entry.ID)
@@ -69,20 +75,14 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 		}
 		state.handedSinceStart.add(sequence)
 		return nil
-	case hasEpoch && state.FailedBySubscriber.contains(sequence) && (acknowledgement.Retry || acknowledgement.Result == client.ResultNone):
-		// The forwarding of a retry does not replace the subscriber's failure.
+	case keepsFailure:
+		state.setUndeliveredCount(sequence, undeliveredCount)
 	case acknowledgement.Result != client.ResultNone || attempt > 0:
-		if acknowledgement.Result == client.ResultFailed && state.hasPassed(sequence) && !state.Failed.contains(sequence) {
+		if acknowledgement.Result == client.ResultFailed && state.hasPassed(sequence) && (!state.Failed.contains(sequence) || state.ForwardedRetries.contains(sequence)) {
 			state.countFailure(entry)
 		}
 		if acknowledgement.Blocked && isActive {
 			state.setBlockedCount(sequence, state.BlockedCounts[sequence]+1)
-		}
-		undeliveredCount := state.getUndeliveredCount(sequence)
-		if acknowledgement.Undelivered && isActive && undeliveredCount+1 == attempt {
-			undeliveredCount++
-		} else if !acknowledgement.Undelivered || isActive { // Otherwise the request is a repetition.
-			undeliveredCount = 0
 		}
 		state.setResult(entry, acknowledgement.Result, acknowledgement.Reason)
 		if acknowledgement.Result == client.ResultFailed {
@@ -94,18 +94,86 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 		}
 	}
 	if acknowledgement.Result == client.ResultNone && attempt > 1 {
-		state.recordForwardedAttempt(sequence, attempt)
+		if state.recordForwardedAttempt(sequence, attempt); hasEarlierEffect {
+			state.UncertainForwards = addBounded(state.UncertainForwards, sequence)
+		}
 	}
 	state.Running.remove(sequence)
 	if wasDismissed {
 		state.dismissEntry(sequence)
 	}
-	if acknowledgement.Retry && !wasDismissed && attempt > 0 && len(state.retryTimes) < maxRetryCount && state.allowsRetry(entry) {
+	switch {
+	case acknowledgement.Retry && !wasDismissed && attempt > 0 && len(state.retryTimes) < maxRetryCount && state.allowsRetry(entry):
 		state.scheduleRetry(sequence, l.config.Clock()+computeRetryDelay(&state.Options, attempt))
-	} else {
+	case keepsFailure && !wasDismissed && acknowledgement.Result == client.ResultNone:
+		state.removeDeferred(sequence) // Otherwise passEntry would count the failure.
+		state.passEntry(entry)
+		state.ForwardedRetries = addBounded(state.ForwardedRetries, sequence)
+	default:
 		state.passEntry(entry)
 	}
+	if entry.OneShot && state.isUndelivered(sequence) {
+		l.resumeWithheldSetpoint(state, entry.Subject)
+	}
 	return nil
+}
+
+// countUndeliveredAttempts returns the value of getUndeliveredCount that follows from acknowledgement.
+func (s *consumerState) countUndeliveredAttempts(sequence uint64, acknowledgement client.Acknowledgement, isActive bool) uint32 {
+	count, forwardedAttempt := s.getUndeliveredCount(sequence), max(s.ForwardedAttempts[sequence], 1)
+	switch {
+	case !acknowledgement.Undelivered:
+	case isActive:
+		if count+1 == s.DeferredAttempts[sequence] {
+			return count + 1
+		}
+	case !s.awaitsSubscriber(sequence): // The request is a repetition.
+		return count
+	case !s.UncertainForwards.contains(sequence) && cmp.Or(acknowledgement.Attempt, forwardedAttempt) == forwardedAttempt:
+		return forwardedAttempt
+	}
+	return 0
+}
+
+// recordWithheldSetpoint adds an element to WithheldAttempts.
+func (r *results) recordWithheldSetpoint(sequence uint64, attempt uint32) {
+	attempts := map[uint64]uint32{}
+	if maps.Copy(attempts, r.WithheldAttempts); len(attempts) >= maxWithheldCount {
+		delete(attempts, slices.Min(slices.Collect(maps.Keys(attempts))))
+	}
+	attempts[sequence], r.WithheldAttempts = attempt, attempts
+}
+
+// resumeWithheldSetpoint makes the current setpoint of subject due again, if it was passed for commands that had no effect.
+func (l *Log) resumeWithheldSetpoint(state *consumerState, subject string) {
+	setpoint, _ := l.findCurrentEntry(subject, state.View.Targets)
+	sequence := setpoint.Sequence
+	attempt, isWithheld := state.WithheldAttempts[sequence]
+	if !isWithheld || !state.hasPassed(sequence) || !state.Unresolved.contains(sequence) {
+		return
+	}
+	resumed := state.clone()
+	resumed.WithheldAttempts = maps.Clone(state.WithheldAttempts)
+	if delete(resumed.WithheldAttempts, sequence); !state.Failed.contains(sequence) {
+		resumed.removeResults(sequence, sequence)
+		resumed.deferEntry(sequence, attempt)
+		resumed.isRescanDue = true
+	} else {
+		if state.Undelivered.contains(sequence) {
+			resumed.Undelivered = copyWithout(state.Undelivered, sequence)
+			resumed.setUndeliveredCount(sequence, attempt)
+		}
+		resumed.deferEntry(sequence, attempt)
+		resumed.scheduleRetry(sequence, l.config.Clock())
+	}
+	if l.decideEntry(resumed, sequence, l.config.Assess).skipReason == "" {
+		*state = *resumed
+	}
+}
+
+// awaitsSubscriber reports whether the last attempt at the entry was acknowledged without a result.
+func (r *results) awaitsSubscriber(sequence uint64) bool {
+	return r.Acknowledged.contains(sequence) || r.ForwardedRetries.contains(sequence)
 }
 
 // setBlockedCount also discards the elements of BlockedCounts that are no longer needed.
@@ -146,6 +214,9 @@ func (l *Log) applyDismissal(state *consumerState, entry store.Entry, isActive b
 		state.setResult(entry, client.ResultFailed, reasonCrashLoop)
 	}
 	switch {
+	case state.ForwardedRetries.contains(sequence):
+		state.ForwardedRetries = copyWithout(state.ForwardedRetries, sequence)
+		state.countFailure(entry)
 	case state.Failed.contains(sequence):
 		if !isActive { // Otherwise the attempt in progress is the last.
 			state.passEntry(entry)

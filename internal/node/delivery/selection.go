@@ -311,6 +311,9 @@ func (s *selection) applyDecision(decided decision) bool {
 	state.passEntry(decided.entry)
 	s.recordRevocableSkip(decided)
 	state.recordEndedAttempt(sequence, lastAttempt)
+	if decided.skipReason == ReasonFollowedByCommand {
+		state.recordWithheldSetpoint(sequence, lastAttempt)
+	}
 	if state.isNewUncertainCommand(decided) {
 		s.log.recordUncertainCommand(state, decided, s.log.config.Assess)
 	}

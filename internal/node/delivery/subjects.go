@@ -20,7 +20,7 @@ func (c *Consumers) ListSubjects(name string, epoch uint64, knownRevision string
 		return client.SubjectList{}, err
 	}
 	inputs := fmt.Appendln(nil, c.log.config.LogEpoch, c.log.store.LastSequence(), *state.View, state.wakeCount,
-		state.SkippedCount, state.AppliedCount, state.FailedCount, state.Failed.countElements())
+		state.SkippedCount, state.AppliedCount, state.FailedCount, state.Failed.countElements(), state.ForwardedRetries)
 	list := client.SubjectList{Revision: fmt.Sprint(crc32.ChecksumIEEE(inputs))}
 	if list.Revision == knownRevision {
 		return list, nil
@@ -91,7 +91,7 @@ func (l *Log) describeSubject(state *consumerState, subject string) (client.Subj
 	}
 	sequence := entry.Sequence
 	current := l.decideEntry(state, sequence, l.config.Assess)
-	isAcknowledged := state.Applied.contains(sequence) || state.Acknowledged.contains(sequence) ||
+	isAcknowledged := state.Applied.contains(sequence) || state.awaitsSubscriber(sequence) ||
 		sequence <= state.ForgottenThrough && state.hasPassed(sequence) && !state.Failed.contains(sequence)
 	switch status.ID = entry.ID.String(); {
 	case current.Hold != eligibility.HoldNone || current.hasPendingSuccessor() && !current.IsSuccessorOverdue:

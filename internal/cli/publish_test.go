@@ -16,8 +16,8 @@ import (
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
-// startStubPeer returns the client of a peer that answers every request with response.
-func startStubPeer(t *testing.T, response any) *client.Client {
+// startStubPeer returns the data directory of a peer that answers every request with response.
+func startStubPeer(t *testing.T, response any) (dataDirectory string) {
 	dataDirectory, err := os.MkdirTemp("", "peer") // The path of t.TempDir can be too long for a socket.
 	if err != nil {
 		t.Fatal(err)
@@ -32,13 +32,13 @@ func startStubPeer(t *testing.T, response any) *client.Client {
 	})}}
 	server.Start()
 	t.Cleanup(server.Close)
-	return client.New(dataDirectory)
+	return dataDirectory
 }
 
 func TestPublishWarnsOfAPossiblyExpiredOrder(t *testing.T) {
 	order := credentials.New(1).NewOrder("siren", credentials.Epoch, nil)
 	for _, isPossiblyExpired := range []bool{true, false} {
-		peer := startStubPeer(t, client.EffectResponse{Effects: []client.Effect{{PossiblyExpired: isPossiblyExpired}}})
+		peer := client.New(startStubPeer(t, client.EffectResponse{Effects: []client.Effect{{PossiblyExpired: isPossiblyExpired}}}))
 		published := &publication{PublishResult: client.PublishResult{ID: order.ID.String()}, file: order.File, confirmation: client.StatusConfirmed}
 		var stderr strings.Builder
 		var command cobra.Command

@@ -202,6 +202,10 @@ func checkSealSource(ctx context.Context, warnings io.Writer, dataPath string) e
 	if missingCount := status.CatchUp.MissingCount; missingCount > 0 {
 		return fmt.Errorf("--data %s: the peer still lacks %d orders, which the seal would miss; wait until 'quorumcast status' shows it synchronized", dataPath, missingCount)
 	}
+	if slices.ContainsFunc(status.Problems, func(problem client.Problem) bool { return problem.Code == client.ProblemOrdersUnavailable }) {
+		return fmt.Errorf("--data %s: the peer lacks at least %d orders that its witnesses or neighbors have pruned or do not serve, which the seal would miss; "+
+			"draft at a peer that 'quorumcast status' shows synchronized, such as a witness", dataPath, status.CatchUp.UnavailableCount)
+	}
 	if err != nil || !status.Synchronized {
 		fmt.Fprintln(warnings, "Warning: this peer is not running, or is not synchronized. Orders and revocations that it lacks will not be in the rotation.")
 	}

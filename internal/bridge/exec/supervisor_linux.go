@@ -59,6 +59,8 @@ const (
 	stoppingSubjectLockBase = 1 << 32
 	processLockBase         = 2 << 32
 	stoppingProcessLockBase = 3 << 32
+	// stoppingSerialLockOffset is locked by each stopping process whose Options.Concurrency is 1.
+	stoppingSerialLockOffset = 4 << 32
 	// Each consumer has attemptLockCount bytes, and locks one for each subject that may have a process.
 	attemptLockBase  = 1 << 60
 	attemptLockCount = 1 << 28
@@ -74,6 +76,8 @@ type supervisor struct {
 	watchdog                    *exec.Cmd
 	// consumerOffset is the consumer's byte. The offsets of the other locks are derived from it.
 	consumerOffset int64
+	// isSerial means that Options.Concurrency is 1.
+	isSerial bool
 
 	// mutex guards the fields below.
 	mutex         sync.Mutex
@@ -91,7 +95,7 @@ func startSupervisor(ctx context.Context, options Options) (*supervisor, error) 
 		return nil, err
 	}
 	s := &supervisor{directory: directory, watchdog: exec.Command("/bin/sh", "-c", watchdogScript), attempts: map[string]descendants{},
-		consumerOffset: int64(crc32.ChecksumIEEE([]byte(options.ConsumerName)))}
+		consumerOffset: int64(crc32.ChecksumIEEE([]byte(options.ConsumerName))), isSerial: options.Concurrency == 1}
 	s.watchdog.ExtraFiles, s.watchdog.SysProcAttr = []*os.File{directory}, &syscall.SysProcAttr{Setpgid: true}
 	if s.privateDirectory, err = os.Open(options.DataDirectory); err == nil {
 		err = s.lockConsumer(ctx, options)
@@ -111,6 +115,7 @@ func startSupervisor(ctx context.Context, options Options) (*supervisor, error) 
 
 // lockConsumer need not test and lock atomically: of two processes that pass the test together, the peer serves only one.
 // If only the previous watchdog remains, it waits as long as for an attempt, and then leaves the rest to hasInheritedProcess.
+// A serial process also waits for each serial one that is stopping, since that may be its earlier name.
 func (s *supervisor) lockConsumer(ctx context.Context, options Options) error {
 	logWait := sync.OnceFunc(func() {
 		options.Logger.Warn("waiting for the previous process of this consumer and its handlers to end")
@@ -120,7 +125,8 @@ func (s *supervisor) lockConsumer(ctx context.Context, options Options) error {
 		if s.isLocked(processLockBase+s.consumerOffset, 1) || !s.isLocked(s.getAttemptLockBase(), attemptLockCount) {
 			exitTime = time.Now()
 		}
-		if !s.isLocked(s.consumerOffset, 1) || options.Concurrency > 1 && time.Since(exitTime)-killTimeout > options.Timeout {
+		isReleased := !s.isLocked(s.consumerOffset, 1) || !s.isSerial && time.Since(exitTime)-killTimeout > options.Timeout
+		if isReleased && (!s.isSerial || !s.isLocked(stoppingSerialLockOffset, 1)) {
 			return errors.Join(setLock(s.privateDirectory, processLockBase+s.consumerOffset, true), setLock(s.directory, s.consumerOffset, true))
 		}
 		logWait()
@@ -234,6 +240,7 @@ func (s *supervisor) lockSubjects() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isStopping = true
+	_ = setLock(s.privateDirectory, stoppingSerialLockOffset, s.isSerial)
 	for subject := range s.attempts {
 		s.updateSubjectLocks(subject)
 	}

@@ -48,7 +48,7 @@ func (d *Daemon) isCaughtUp() bool {
 func (d *Daemon) estimateWallTime() (unixMilliseconds int64, isKnown bool) {
 	d.loop.mutex.Lock()
 	defer d.loop.mutex.Unlock()
-	return d.loop.core.EstimateWallTime(time.Since(d.loop.origin))
+	return d.loop.core.EstimateDeliveryTime(time.Since(d.loop.origin))
 }
 
 func (d *Daemon) isCertainlyBefore(expiresAt int64) bool {

@@ -53,3 +53,8 @@ func (p *Peer) RenewClocks(now time.Duration, expiresAt int64) (isAwaited bool) 
 	p.setTime(now)
 	return p.witnesses.RenewClocks(now, expiresAt)
 }
+
+// EstimateDeliveryTime is witness.Service.EstimateDeliveryTime.
+func (p *Peer) EstimateDeliveryTime(now time.Duration) (unixMilliseconds int64, isKnown bool) {
+	return p.witnesses.EstimateDeliveryTime(now)
+}

@@ -213,7 +213,7 @@ func TestTwoWitnessesWithDifferentErrorsOutvoteNoStationWhileAThirdAnswers(t *te
 
 // startContestedExpiry returns a station without a clock that polls only the first witness, and an order that expires in 5 minutes.
 // The other two witnesses are 4 minutes slow until the call of correctClocks.
-func (f *testFleet) startContestedExpiry() (station *testPeer, order credentials.Order, correctClocks func()) {
+func (f *testFleet) startContestedExpiry() (station *testPeer, order credentials.Order, slowWitnesses []*testPeer, correctClocks func()) {
 	witnesses := f.addClockedWitnesses(0, -4*time.Minute, -4*time.Minute)
 	relay, station := f.addPeer(wiredClass, witnesses...), f.addClockedStation(-50*year)
 	station.setWitnesses(witnesses...)
@@ -226,7 +226,7 @@ func (f *testFleet) startContestedExpiry() (station *testPeer, order credentials
 	order = f.newExpiringOrder("flush", 5*time.Minute)
 	f.publishAt(order, witnesses[0])
 	f.requireDelivery(order, liveDeadline, station)
-	return station, order, func() {
+	return station, order, witnesses[1:], func() {
 		for _, w := range witnesses[1:] {
 			w.setClock(0)
 			f.restart(w, relay)
@@ -237,7 +237,7 @@ func (f *testFleet) startContestedExpiry() (station *testPeer, order credentials
 func TestStationWithoutAClockLearnsOfACorrectionAfterTheArrivalOfAnOrder(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t, 1)
-	station, order, correctClocks := f.startContestedExpiry()
+	station, order, _, correctClocks := f.startContestedExpiry()
 	f.Run(2 * time.Minute)
 	correctClocks()
 	f.Run(4 * time.Minute)
@@ -250,7 +250,7 @@ func TestHandoutOfAContestedOrderWaitsForNewSamples(t *testing.T) {
 	t.Parallel()
 	for isCorrected, expected := range map[bool]eligibility.Expiry{true: eligibility.ExpiryReached, false: eligibility.ExpiryNotReached} {
 		f := newTestFleet(t, 1)
-		station, order, correctClocks := f.startContestedExpiry()
+		station, order, _, correctClocks := f.startContestedExpiry()
 		renewClocks := func() bool { return station.RenewClocks(f.Now(), order.Verified.Header().ExpiresAt) }
 		if f.Run(3 * time.Minute); renewClocks() {
 			t.Error("an order that no clock calls expired waits for a round")
@@ -268,5 +268,21 @@ func TestHandoutOfAContestedOrderWaitsForNewSamples(t *testing.T) {
 		if assessment := station.assessOrder(order.ID); assessment.Expiry != expected || assessment.Hold != eligibility.HoldNone || renewClocks() {
 			t.Errorf("corrected %t: %+v, expected expiry %d and no further wait", isCorrected, assessment, expected)
 		}
+	}
+}
+
+func TestUnansweredRoundLeavesAContestedExpiryUnknown(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	station, order, slowWitnesses, _ := f.startContestedExpiry()
+	setOffline(true, slowWitnesses...)
+	f.Run(7 * time.Minute)
+	station.RenewClocks(f.Now(), order.Verified.Header().ExpiresAt)
+	f.Run(20 * time.Second)
+	if assessment := station.assessOrder(order.ID); assessment.Expiry != eligibility.ExpiryUnknown || assessment.Hold != eligibility.HoldNone {
+		t.Errorf("%+v, expected an unknown expiry without a hold", assessment)
+	}
+	if wallTime, isKnown := station.EstimateDeliveryTime(f.Now()); isKnown {
+		t.Errorf("wall time %d, expected none, since it would end the report of a suspect handout", wallTime)
 	}
 }

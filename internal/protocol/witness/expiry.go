@@ -104,7 +104,7 @@ func (s *Service) AssessExpiry(now time.Duration, entry *orderset.Entry) (expiry
 		return eligibility.ExpiryUnknown, true
 	case isReached:
 		return eligibility.ExpiryReached, false
-	case isMajority(clockCount-reachedCount, clockCount) && (reachedCount == 0 || !c.hasStaleMajority(now)):
+	case isMajority(clockCount-reachedCount, clockCount) && (reachedCount == 0 || !c.isDeniedByStaleSample(now, entry.ExpiresAt)):
 		return eligibility.ExpiryNotReached, false
 	case c.reachedOffset+now.Milliseconds() >= entry.ExpiresAt:
 		return eligibility.ExpiryReached, false

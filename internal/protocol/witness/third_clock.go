@@ -56,15 +56,26 @@ func (s *Service) refreshAtNextExpiry(now time.Duration) {
 	s.refreshContestedSamples(now + time.Duration(delay)*time.Millisecond)
 }
 
-// hasStaleMajority reports whether isContested holds for samples that are too old to deny an expiry.
-func (c *clock) hasStaleMajority(now time.Duration) bool {
-	return now >= c.askedAt+contestedSampleMaxAge && c.isContested()
+// isDeniedByStaleSample reports whether isContested holds, and a sample that has not reached expiresAt is too old to deny that expiry.
+// A round that its witness does not answer leaves it so.
+func (c *clock) isDeniedByStaleSample(now time.Duration, expiresAt int64) bool {
+	return c.isContested() && slices.ContainsFunc(c.samples, func(sample clockSample) bool {
+		return now >= sample.receivedAt+contestedSampleMaxAge && sample.offset+now.Milliseconds() < expiresAt
+	})
+}
+
+// EstimateDeliveryTime is EstimateWallTime, but unknown while isContested holds and orders wait for a round, or that is overdue.
+func (s *Service) EstimateDeliveryTime(now time.Duration) (unixMilliseconds int64, isKnown bool) {
+	if c := &s.clock; c.isAsking && (now < c.holdUntil || now >= c.askedAt+clockHoldTime) && c.isContested() {
+		return 0, false
+	}
+	return s.EstimateWallTime(now)
 }
 
 // RenewClocks precedes the handout of an order. If one witness calls that expired and two old samples outvote it,
 // it starts a round and returns true. AssessExpiry then holds the order until the round ends or times out.
 func (s *Service) RenewClocks(now time.Duration, expiresAt int64) (isAwaited bool) {
-	if !s.clock.hasStaleMajority(now) || !s.IsExpiredByAnyClock(now, &orderset.Entry{ExpiresAt: expiresAt}) {
+	if c := &s.clock; now < c.askedAt+contestedSampleMaxAge || !c.isContested() || !s.IsExpiredByAnyClock(now, &orderset.Entry{ExpiresAt: expiresAt}) {
 		return false
 	}
 	s.holdForClocks(now)

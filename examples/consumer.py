@@ -55,8 +55,10 @@ def apply_order(database, order):
         is_new = database.execute("INSERT OR IGNORE INTO applied VALUES (?)", (order["id"],)).rowcount
         if not is_new and not is_returning_setpoint(database, order):
             return
-        if not order["one_shot"]:
-            database.execute("INSERT OR REPLACE INTO setpoint VALUES (?, ?)", (order["subject"], order["id"]))
+        if order["one_shot"]:  # A late command displaces a later setpoint, which may then return.
+            database.execute("DELETE FROM setpoint WHERE subject = ? AND issued_at > ?", (order["subject"], order["issued_at"]))
+        else:
+            database.execute("INSERT OR REPLACE INTO setpoint VALUES (?, ?, ?)", (order["subject"], order["id"], order["issued_at"]))
         database.execute("INSERT OR REPLACE INTO opening VALUES (?, ?)", (order["subject"], percent))
     print(f"set {order['subject']!r} to {percent}%", flush=True)
 
@@ -64,7 +66,7 @@ def apply_order(database, order):
 def run_consumer(data_directory, database_path):
     database = sqlite3.connect(database_path)
     database.execute("CREATE TABLE IF NOT EXISTS applied (order_id TEXT PRIMARY KEY)")
-    database.execute("CREATE TABLE IF NOT EXISTS setpoint (subject TEXT PRIMARY KEY, order_id TEXT)")
+    database.execute("CREATE TABLE IF NOT EXISTS setpoint (subject TEXT PRIMARY KEY, order_id TEXT, issued_at TEXT)")
     database.execute("CREATE TABLE IF NOT EXISTS opening (subject TEXT PRIMARY KEY, percent INTEGER)")
     # The table of applied IDs makes it safe to retry one-shot commands too.
     epoch = call_api(data_directory, "PUT", CONSUMER_PATH, {"subjects": ["intake/*"], "one_shot_retry": "always"})["epoch"]

@@ -17,8 +17,9 @@ import (
 func TestPythonConsumerExampleAppliesOnlyAReturningSetpointAgain(t *testing.T) {
 	t.Parallel()
 	deliveries := make(chan client.Delivery, 10)
+	issueTimes := map[string]int64{"0": 1000, "100": 2000, "50": 3000, "25": 4000, "10": 4500}
 	addDelivery := func(percent string, isOneShot bool, attempt uint32) {
-		order := client.Order{ID: percent, Subject: "intake/14", OneShot: isOneShot, Payload: []byte(percent)}
+		order := client.Order{ID: percent, Subject: "intake/14", OneShot: isOneShot, Payload: []byte(percent), IssuedAt: client.NewTimestamp(issueTimes[percent])}
 		deliveries <- client.Delivery{Order: order, Attempt: attempt}
 	}
 	addDelivery("0", false, 1)
@@ -28,6 +29,9 @@ func TestPythonConsumerExampleAppliesOnlyAReturningSetpointAgain(t *testing.T) {
 	addDelivery("50", true, 1)
 	addDelivery("50", true, 2)
 	addDelivery("0", false, 2) // repeated after a command
+	addDelivery("10", false, 1)
+	addDelivery("25", true, 1)
+	addDelivery("10", false, 2) // repeated after a late command
 	close(deliveries)
 
 	directory, err := os.MkdirTemp("", "example") // Keeps the socket address short.
@@ -49,7 +53,8 @@ func TestPythonConsumerExampleAppliesOnlyAReturningSetpointAgain(t *testing.T) {
 
 	example := exec.Command(requireProgram(t, "python3"), filepath.Join(examplesDirectory, "consumer.py"), directory, filepath.Join(directory, "state.db"))
 	output, err := example.Output()
-	if expected := "set 'intake/14' to 0%\nset 'intake/14' to 100%\nset 'intake/14' to 0%\nset 'intake/14' to 50%\n"; string(output) != expected {
+	if expected := "set 'intake/14' to 0%\nset 'intake/14' to 100%\nset 'intake/14' to 0%\nset 'intake/14' to 50%\n" +
+		"set 'intake/14' to 10%\nset 'intake/14' to 25%\nset 'intake/14' to 10%\n"; string(output) != expected {
 		t.Errorf("output %q, error %v, expected %q", output, err, expected)
 	}
 }

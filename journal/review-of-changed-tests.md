@@ -78,3 +78,14 @@ Since 755ed9b6, witnesses that omit themselves from `bootstrap` wait for each ot
 | Three, one down | 0.3 s | 10.1 s | 0.1 s |
 
 That row of the test keeps its setup and its 8 s, and passes since [the second fix](bug-E75-only-witness-ends-the-wait.md). A further row, in which one witness lists itself, covers the renewal on request.
+
+## Third review
+
+A developer (a model), who wrote none of these changes, compared them with ff4ce500. Mutants were applied with `go test -overlay`.
+
+| Test and change | Verdict | Evidence | Action |
+|---|---|---|---|
+| `TestBlockedAttemptsDoNotCountTowardMaxAttempts/restart` (a3670a63) | Stricter | The expected failure became an assertion of the same count. The long retry delay only keeps the signal out of a second attempt, and the daemon now restarts too. On real processes it fails if the bridge ignores `blocked_count`, and if the peer does not save it. | None needed. |
+| `TestStationWithoutAClockLearnsOfACorrectionAfterTheArrivalOfAnOrder` (d2480b8f) | Stricter | The setup and times are the same. The expiry is required after one minute; the dropped check allowed five. It fails without `refreshAtNextExpiry`. | None needed. |
+| `upgradeWithGroups` sets `Version = 2` (b877b399) | As strict | That is the version which the earlier releases wrote. Five tests fail without `markUncertainCommands`, and two without `markUnassessedCommands`. | None needed. |
+| `newDeviceWithUnrecordedRecovery` sets `Version = 2` (b877b399) | The fixture is right, but **one test became weaker** | The new assessment also covers the reported command, so the tests of the upgrade passed without `markReportedCommands`. | `TestLeavingAGroupUndoesNoCommandReportedBeforeTheUpgrade` has a second case, in which only the report remains. It fails for that mutant. |

@@ -31,6 +31,7 @@ type device struct {
 	directory    string
 	targets      []string
 	trustedClock func() time.Time
+	hasLostState bool
 	now          time.Duration
 	assessments  map[record.OrderID]eligibility.Assessment
 	store        *store.Store
@@ -68,7 +69,7 @@ func (d *device) restart(changeFiles func()) {
 	d.log = NewLog(Config{
 		Storage: d.store, LogEpoch: d.store.GetEpoch(), Targets: d.targets,
 		Assess: func(id record.OrderID, _ []string) eligibility.Assessment { return d.assessments[id] },
-		Clock:  func() time.Duration { return d.now }, TrustedClock: d.trustedClock,
+		Clock:  func() time.Duration { return d.now }, TrustedClock: d.trustedClock, HasLostState: d.hasLostState,
 	})
 	d.consumers, err = LoadConsumers(d.log, states)
 	requireSuccess(d.t, err)

@@ -151,3 +151,13 @@ func TestCommandThatRanOnlyBeforeTheImageIsNotSuspect(t *testing.T) {
 	d.detectRestore(1)
 	knownbug.ExpectFailure(t, "K2", d.checkNoProblem())
 }
+
+func TestCommandOfABusySubjectLetsNoLaterCommandExpire(t *testing.T) {
+	d := newDeviceWithConsumer(t)
+	d.deliverOrders(newPumpCommand("stop", 0), newOrder("siren", record.Header{IssuedAt: 1, ExpiresAt: 2, OneShot: true}))
+	delivery, _, err := d.consumers.TakeNext("valve", 0, "pump") // An unrelated bridge is stopping during its handler of that subject.
+	if requireSuccess(t, err); string(delivery.Payload) != "siren" {
+		err = fmt.Errorf("received %q, expected siren", delivery.Payload)
+	}
+	knownbug.ExpectFailure(t, "F75", err)
+}

@@ -38,19 +38,19 @@ func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.states)) {
 		state := c.states[name]
-		lacksView := state.View == nil
+		lacksView, isOlder := state.View == nil, state.Version < stateVersion
 		if lacksView {
 			c.upgradeState(state)
 		}
 		state.upgradeUndeliveredCounts()
-		if state.Version < stateVersion {
+		if isOlder {
 			state.markReportedCommands()
 			log.markUnassessedCommands(state)
 			state.Version = stateVersion
 		}
 		state.earlierAttempts = max(state.Attempt, 1) - 1
 		isAhead := state.Position > log.store.LastSequence()
-		if log.adaptState(state) || lacksView {
+		if log.adaptState(state) || lacksView || isOlder {
 			// A position beyond the log must not survive a crash, or it would cover new
 			// orders. Otherwise a full disk is no reason to refuse to start.
 			if err := c.saveState(name, state); err != nil && isAhead {
@@ -71,14 +71,14 @@ func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
 // upgradeState converts a state that has no view, and that lists unresolved orders only in its reports.
 func (c *Consumers) upgradeState(state *consumerState) {
 	l := c.log
-	state.View = &view{Subjects: state.Options.Subjects, Targets: l.listObeyedTargets(state.Options.Groups)}
+	state.View = &view{Subjects: state.Options.Subjects, Targets: l.listObeyedTargets(state.Options.Groups), IsInferred: true}
 	if state.Version == 0 { // The first release ignored the orders that name a device.
 		state.View.Targets = slices.DeleteFunc(slices.Clone(state.View.Targets), record.IsDeviceTarget)
 	}
 	state.upgradeVersion()
 	passed, unmatchedAfter, ignoredThrough := l.listPassedSetpoints(state), l.findUnmatchedBound(state), uint64(0)
 	if state.Epoch > 1 { // The state has only the options of the last opening, and the first may have had StartAtEnd.
-		ignoredThrough = l.findLatestStart(state)
+		ignoredThrough = min(l.findLatestStart(state), l.findStartBySkipCount(state))
 	}
 	evidence := slices.DeleteFunc(slices.Clone(passed), func(entry store.Entry) bool { return entry.Sequence <= ignoredThrough })
 	certainTargets := l.inferTargets(state, evidence)
@@ -88,10 +88,12 @@ func (c *Consumers) upgradeState(state *consumerState) {
 	var unexplained []store.Entry
 	for _, entry := range passed {
 		switch {
+		case entry.Sequence <= ignoredThrough:
+			unexplained = append(unexplained, entry)
 		case !state.View.matches(entry): // updateView reopens it.
-		case entry.Sequence > ignoredThrough && (entry.State == store.StatePruned || !isTargeted(entry, certainTargets) || entry.Sequence > unmatchedAfter):
+		case entry.State == store.StatePruned || !isTargeted(entry, certainTargets) || entry.Sequence > unmatchedAfter:
 			l.reopenPassedSetpoint(state, entry)
-		default:
+		case state.Version != 0 || state.Epoch > 1: // Otherwise the filters never changed, and the first release stored no client.ResultNone.
 			unexplained = append(unexplained, entry)
 		}
 	}
@@ -111,6 +113,7 @@ func (c *Consumers) upgradeState(state *consumerState) {
 	for _, entry := range unexplained { // It was outside the filters, or was rightly passed, as for StartAtEnd or a missing successor.
 		state.recordSkip(entry, ReasonPassed, true)
 	}
+	l.inferReversals(state)
 	if state.Options.StartAtEnd { // The view is only inferred, so its change must reopen nothing that StartAtEnd may have excluded.
 		*state = *l.updateViewAfter(state, l.findLatestStart(state))
 	}
@@ -169,6 +172,36 @@ func (l *Log) findLatestStart(state *consumerState) uint64 {
 	return state.Position
 }
 
+// findStartBySkipCount is like findLatestStart, but uses that the consumer has counted only the skips after its creation.
+func (l *Log) findStartBySkipCount(state *consumerState) uint64 {
+	sequence, skipCount, targets := state.Position, state.SkippedCount-state.SkippedCommandCount, l.inferTargets(state, nil)
+	for ; skipCount > 0 && sequence > 0; sequence-- {
+		if entry, _ := l.store.GetEntry(sequence); !entry.OneShot && isTargeted(entry, targets) && !state.wasHandedOut(sequence) {
+			skipCount--
+		}
+	}
+	if skipCount > 0 || state.UncertainThrough > 0 { // The count includes other targets, or entries that a restore has made unread again.
+		return state.Position
+	}
+	return sequence
+}
+
+// inferReversals fills state.Reversals for the first two releases, which handed out the orders of a subject in the order of the log.
+func (l *Log) inferReversals(state *consumerState) {
+	latestEntries := map[string]store.Entry{}
+	for entry := range l.iterateEntries(0) {
+		if state.Options.IncludeSuperseded || !state.hasResult(entry.Sequence) {
+			continue
+		}
+		if latest := latestEntries[entry.Subject]; l.isIssuedAfter(entry, latest) {
+			latestEntries[entry.Subject] = entry
+			delete(state.Reversals, entry.Subject)
+		} else if (entry.OneShot || latest.OneShot) && state.View.matches(latest) {
+			state.Reversals[entry.Subject] = reversal{Last: entry.Sequence, Latest: latest.Sequence, Reported: latest.Sequence}
+		}
+	}
+}
+
 // markUncertainCommands fills the UncertainCommands of an older state, since earlier releases kept no record of what other names ran.
 // It omits the subjects whose current setpoint the consumer was handed or has yet to read. A command of a former group may have followed
 // the change of groups, so the inferred view is no evidence for it.
@@ -185,11 +218,26 @@ func (c *Consumers) markUncertainCommands(state *consumerState) {
 		}
 		for _, sequence := range c.log.listOrderedSequences(state, subject) {
 			if command, _ := c.log.store.GetEntry(sequence); command.OneShot && state.isPassedWithoutHandout(sequence) &&
-				(state.View.matches(command) && isTargeted(command, targets) || hasReport(state.SkippedCommands, sequence) || c.mayHaveBeenHandedOut(command)) {
+				(c.mayHaveBeenHandedOut(command) || !c.hasExpiredUnread(state, sequence) &&
+					(state.View.matches(command) && isTargeted(command, targets) || hasReport(state.SkippedCommands, sequence))) {
 				state.UncertainCommands.add(sequence)
 			}
 		}
 	}
+}
+
+// hasExpiredUnread reports whether the consumer has skipped a command as expired, and no lost disk or deleted consumer can have got it earlier.
+func (c *Consumers) hasExpiredUnread(state *consumerState, sequence uint64) bool {
+	return findReason(state.SkippedCommands, sequence) == ReasonExpired && !c.log.hasLostState() && sequence > c.findDeletedThrough()
+}
+
+// findDeletedThrough returns the last entry that any deleted consumer has covered.
+func (c *Consumers) findDeletedThrough() uint64 {
+	coveredThrough := max(c.tombstones.MergedThrough, c.tombstones.EvictedThrough)
+	for _, sequence := range c.tombstones.CoveredThrough {
+		coveredThrough = max(coveredThrough, sequence)
+	}
+	return coveredThrough
 }
 
 // markReportedCommands adds to UncertainCommands what a state from before that field has only in SkippedCommands.
@@ -202,9 +250,14 @@ func (s *consumerState) markReportedCommands() {
 }
 
 // markUnassessedCommands fills UnassessedCommands under the saved view. The core, which knows their history, does not exist yet.
+// It omits those that no loss so far can cover, since after a later restore the core would call them recovered.
 func (l *Log) markUnassessedCommands(state *consumerState) {
+	hasLostDisk := l.hasLostState() || state.IsRestored || state.RestoreEpoch != 0
 	for entry := range l.iterateEntries(0) {
-		if sequence := entry.Sequence; entry.OneShot && state.View.matches(entry) && state.isPassedWithoutHandout(sequence) &&
+		sequence := entry.Sequence
+		mayBeCovered := hasLostDisk || entry.Recovered || state.isCoveredByLostState(sequence) ||
+			state.InheritedCommands.contains(sequence) || state.InheritedAttempts.contains(sequence)
+		if entry.OneShot && mayBeCovered && state.View.matches(entry) && state.isPassedWithoutHandout(sequence) &&
 			!state.UnmatchedCommands.contains(sequence) && !state.UncertainCommands.contains(sequence) {
 			state.UnassessedCommands.add(sequence)
 		}
@@ -213,16 +266,12 @@ func (l *Log) markUnassessedCommands(state *consumerState) {
 
 // mayHaveBeenHandedOut reports whether any consumer got command, or a deleted one may have got it under an earlier group of the device.
 func (c *Consumers) mayHaveBeenHandedOut(command store.Entry) bool {
-	coveredThrough := max(c.tombstones.MergedThrough, c.tombstones.EvictedThrough)
-	for _, sequence := range c.tombstones.CoveredThrough {
-		coveredThrough = max(coveredThrough, sequence)
-	}
 	for _, state := range c.states {
 		if state.wasHandedOut(command.Sequence) {
 			return true
 		}
 	}
-	return command.Sequence <= coveredThrough && hasGroupTarget(command)
+	return command.Sequence <= c.findDeletedThrough() && hasGroupTarget(command)
 }
 
 func (s *consumerState) isPassedWithoutHandout(sequence uint64) bool {

@@ -16,6 +16,8 @@ type view struct {
 	Targets  []string `json:"targets,omitempty"`
 	// PrecedenceDigest is the value of Log.getPrecedenceDigest.
 	PrecedenceDigest uint64 `json:"precedence_digest,omitempty"`
+	// IsInferred marks the result of Consumers.upgradeState, which can lack a target that the consumer had.
+	IsInferred bool `json:"inferred,omitempty"`
 }
 
 func (l *Log) buildView(options *client.ConsumerOptions) *view {
@@ -46,7 +48,8 @@ func (l *Log) updateViewAfter(state *consumerState, ignoredThrough uint64) *cons
 		if sequence <= ignoredThrough || !present.matches(history.current) {
 			continue
 		}
-		hasBecomeCurrent := history.hasLostSuccessor || !previous.matches(history.current) || state.Withdrawn.contains(sequence)
+		wasMatched := previous.matches(history.current) || previous.IsInferred && state.Unresolved.contains(sequence)
+		hasBecomeCurrent := history.hasLostSuccessor || !wasMatched || state.Withdrawn.contains(sequence)
 		state.Withdrawn.remove(sequence)
 		lastHanded, isRecorded := state.LastHanded[subject]
 		if !isRecorded {

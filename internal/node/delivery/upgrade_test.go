@@ -202,6 +202,7 @@ func TestUpgradeReopensNoSetpointFromBeforeStartAtEnd(t *testing.T) {
 // with a state that has a view but no UncertainCommands.
 func newDeviceWithUnrecordedRecovery(t *testing.T, isCommandReported bool) (*device, credentials.Order) {
 	d, run, stop := newDeviceWithConsumer(t), newPumpSetpoint("run", 0), newPumpCommand("stop", 1, "valves")
+	d.hasLostState = true
 	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run, stop)
 	d.deliverOrders(run, stop)
 	d.expectPayloads("valve")
@@ -214,10 +215,15 @@ func newDeviceWithUnrecordedRecovery(t *testing.T, isCommandReported bool) (*dev
 }
 
 func TestLeavingAGroupUndoesNoCommandReportedBeforeTheUpgrade(t *testing.T) {
-	d, run := newDeviceWithUnrecordedRecovery(t, true)
-	d.restartWithGroups("south")
-	d.expectPayloads("valve")
-	d.expectOutcome(run, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
+	for _, isOnlyReported := range []bool{false, true} {
+		d, run := newDeviceWithUnrecordedRecovery(t, true)
+		if isOnlyReported {
+			clear(d.assessments)
+		}
+		d.restartWithGroups("south")
+		d.expectPayloads("valve")
+		d.expectOutcome(run, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
+	}
 }
 
 func TestLeavingAGroupUndoesNoUnreportedCommandRecoveredBeforeTheUpgrade(t *testing.T) {
@@ -325,6 +331,7 @@ func TestUpgradeWithholdsNoSetpointForALaterCommandOfTheFormerGroup(t *testing.T
 		d, flush := newDeviceWithConsumer(t), newPumpCommand("flush", 2, "pumps")
 		d.deliverOrders(newPumpSetpoint("open", 0, "pumps"), newPumpSetpoint("close", 1, "flood"))
 		d.expectPayloads("valve", "open")
+		d.hasLostState = history == eligibility.HistoryRecovered
 		d.setAssessment(eligibility.Assessment{History: history}, flush)
 		d.deliverOrders(flush)
 		d.consumers.states["valve"].Position = d.store.LastSequence() // The second release has passed it without a report.
@@ -352,5 +359,125 @@ func TestUpgradeReportsSetpointFromBeforeAStartAtEndThatALaterOpeningOmitted(t *
 		d.expectPayloads("valve")
 		d.expectOutcome(ignored, eligibility.OutcomeSkipped, ReasonPassed)
 		d.expectProblems(client.ProblemCommandSkipped)
+	}
+}
+
+func TestUpgradeRetriesNoFailedSetpointForAnInferredJoin(t *testing.T) {
+	d, valves := newDevice(t), []string{"valves"}
+	d.openConsumer("valve", client.ConsumerOptions{Subjects: []string{"first", "close"}})
+	failed := newOrder("close", record.Header{TargetGroups: valves})
+	d.deliverOrders(newOrder("first", record.Header{}))
+	d.expectPayloads("valve", "first")
+	d.deliverOrders(newOrder("filtered", record.Header{TargetGroups: valves}), failed)
+	d.expectAttempt("close", 1)
+	requireSuccess(t, d.consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: failed.ID.String(), Result: client.ResultFailed}))
+	d.consumers.states["valve"].Options.Subjects = nil
+	d.upgradeWithGroups("valves")
+	d.restart(func() {})
+	d.expectPayloads("valve", "filtered")
+	d.expectOutcome(failed, eligibility.OutcomeFailed, "valve: ")
+}
+
+func TestUpgradeRunsNoSetpointFromBeforeAnOmittedStartAtEndForAnInferredJoin(t *testing.T) {
+	d, valves := newDevice(t), []string{"valves"}
+	ignored := newOrder("ignored", record.Header{TargetGroups: valves})
+	d.deliverOrders(ignored)
+	d.openConsumer("valve", client.ConsumerOptions{StartAtEnd: true, Subjects: []string{"ignored", "first", "second"}})
+	d.deliverOrders(newOrder("first", record.Header{}), newOrder("filtered", record.Header{TargetGroups: valves}), newOrder("second", record.Header{TargetGroups: valves}))
+	d.expectPayloads("valve", "first", "second")
+	state := d.consumers.states["valve"]
+	state.Epoch, state.Options = 2, client.ConsumerOptions{}
+	d.upgradeWithGroups("valves")
+	d.expectPayloads("valve", "filtered")
+	d.expectOutcome(ignored, eligibility.OutcomeSkipped, ReasonPassed)
+	d.acknowledge(ignored, client.ResultDismissed)
+	d.restart(func() {})
+	d.expectPayloads("valve")
+}
+
+func TestUpgradeReopensOnlyThePrunedSetpointsThatTheSkipCountCovers(t *testing.T) {
+	d, ignored, skipped := newDevice(t), newOrder("ignored", record.Header{}), newOrder("close", record.Header{})
+	d.deliverOrders(ignored, skipped)
+	d.openConsumer("valve", client.ConsumerOptions{StartAtEnd: true})
+	d.deliverOrders(newOrder("first", record.Header{}))
+	d.expectPayloads("valve", "first")
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.consumers.states["valve"].SkippedCount = 1 // The consumer was created before skipped, which was pruned.
+	d.pruneAndUpgrade()
+	if lists := d.consumers.ListRefetchCandidates(); len(lists) != 1 || len(lists[0]) != 1 || lists[0][0].ID != skipped.ID {
+		t.Errorf("refetch candidates %+v, expected only the skipped setpoint", lists)
+	}
+	d.expectOutcome(ignored, eligibility.OutcomeSkipped, ReasonPassed)
+}
+
+func TestUpgradeReportsNoAcknowledgementThatTheFirstReleaseDidNotStore(t *testing.T) {
+	for _, epoch := range []int{1, 2} {
+		d := newDevice(t)
+		d.deliverOrders(newOrder("applied", record.Header{}), newOrder("acknowledged", record.Header{}))
+		requireSuccess(t, d.store.WriteState(stateNamePrefix+"valve", fmt.Appendf(nil, `{"epoch":%d,"position":2,"applied":[[1,1]],"applied_count":1}`, epoch)))
+		d.restart(func() {})
+		d.expectPayloads("valve")
+		var violation error
+		if problems := d.consumers.ListProblems(); len(problems) > 0 {
+			violation = fmt.Errorf("problems %+v, expected none", problems)
+		}
+		if epoch == 1 {
+			requireSuccess(t, violation)
+		} else { // A narrower filter of the first opening leaves the same state.
+			knownbug.ExpectFailure(t, "Q73", violation)
+		}
+	}
+}
+
+func TestUpgradeReportsAReversalOfTheSecondRelease(t *testing.T) {
+	setpoint, command := newPumpSetpoint("run", 1), newPumpCommand("stop", 2)
+	for name, c := range map[string]struct {
+		orders     []credentials.Order
+		isReversed bool
+	}{
+		"late command":  {[]credentials.Order{setpoint, newPumpCommand("flush", 0)}, true},
+		"late setpoint": {[]credentials.Order{command, setpoint}, true},
+		"in sequence":   {[]credentials.Order{setpoint, command}, false},
+		"resolved":      {[]credentials.Order{command, setpoint, newPumpSetpoint("idle", 3)}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDeviceWithConsumer(t)
+			d.deliverOrders(c.orders...)
+			state := d.consumers.states["valve"]
+			state.Position = d.store.LastSequence()
+			state.Applied = sequenceSet{{1, state.Position}}
+			d.upgradeWithGroups("pumps")
+			if d.expectPayloads("valve"); c.isReversed {
+				d.expectOutcome(c.orders[0], eligibility.OutcomeFailed, "valve: "+ReasonReversed)
+				d.expectProblems(client.ProblemOrderReversed)
+				d.acknowledge(c.orders[0], client.ResultDismissed)
+			}
+			d.restart(func() {})
+			d.expectOutcome(c.orders[0], eligibility.OutcomeApplied, "")
+			d.expectProblems()
+		})
+	}
+}
+
+func TestRestoreRevivesNoCommandThatExpiredBeforeTheUpgrade(t *testing.T) {
+	for _, c := range []struct{ hasView, hasLostState bool }{{}, {hasView: true}, {hasLostState: true}} {
+		d, flush := newDeviceWithConsumer(t), newOrder("flush", record.Header{Subject: "pump", IssuedAt: 1, ExpiresAt: 2, OneShot: true, TargetGroups: []string{"valves"}})
+		d.setAssessment(eligibility.Assessment{Expiry: eligibility.ExpiryReached}, flush)
+		d.deliverOrders(newPumpSetpoint("run", 0, "south"), flush)
+		d.expectPayloads("valve")
+		if d.hasLostState = c.hasLostState; c.hasView {
+			d.consumers.states["valve"].Version = 2
+			requireSuccess(t, d.consumers.saveState("valve", d.consumers.states["valve"]))
+			d.restart(func() {})
+		} else {
+			d.upgradeWithGroups("valves")
+		}
+		d.hasLostState = true
+		d.setAssessment(eligibility.Assessment{Expiry: eligibility.ExpiryReached, History: eligibility.HistoryRecovered}, flush)
+		if d.restartWithGroups("south"); c.hasLostState {
+			knownbug.ExpectFailure(t, "F79", d.checkNextPayload("run"))
+		} else {
+			d.expectPayloads("valve", "run")
+		}
 	}
 }

@@ -1,0 +1,8 @@
+# Q82: a reversal under an earlier release stayed `applied` after the upgrade
+
+- **Found by** an independent tester (a model) of the operator's tools, as a lead from a run on real processes.
+- **Symptom.** Under the second release, a command ran after a later setpoint of its subject. The upgraded station was healthy, and coverage showed that setpoint as `applied`.
+- **Cause.** Only a handout recorded a reversal ([U12](bug-U12-catch-up-reverses-orders.md)).
+- **Fix.** Those releases handed out the orders of a subject in the order of the log, so the upgrade derives the reversals from the results.
+- **Test.** `TestUpgradeReportsAReversalOfTheSecondRelease`.
+- **Cost.** The state does not show a retry or a hold that departed from the log's order. Such a reversal stays unreported, and one that it resolved takes a dismissal.

@@ -130,8 +130,7 @@ func (r *Reconciler) addPrunedRequest(now time.Duration, p *partner, entry *orde
 	return request
 }
 
-// withdrawPrunedRequests withdraws the requests of p other than those for keptPrefixes. An order that was fetched for p
-// does not count against its quota, which covers only what this peer holds at one time.
+// withdrawPrunedRequests withdraws the requests of p other than those for keptPrefixes.
 func (r *Reconciler) withdrawPrunedRequests(now time.Duration, p *partner, keptPrefixes []uint64) {
 	requests := r.prunedRequests[p.link.Certificate().Serial]
 	for _, request := range requests {
@@ -139,8 +138,6 @@ func (r *Reconciler) withdrawPrunedRequests(now time.Duration, p *partner, keptP
 			continue
 		}
 		if request.wasFetched {
-			entry, _ := r.orderSet.Index().Find(request.ID)
-			r.transfer.RefundQuota(p.link, int(entry.PayloadSize))
 			for _, other := range requests {
 				other.RequestedAt = now
 			}
@@ -163,11 +160,12 @@ func (r *Reconciler) deleteEndedRequests(now time.Duration) {
 	}
 }
 
-// countDownload charges the arrival of the order id to each client that has requested it.
-func (r *Reconciler) countDownload(id record.OrderID) {
+// countDownload charges the arrival of order to each client that has requested it.
+func (r *Reconciler) countDownload(order *record.VerifiedOrder) {
 	for _, requests := range r.prunedRequests {
 		for _, request := range requests {
-			if request.ID == id {
+			if request.ID == order.ID() {
+				r.transfer.AddRefetchCredit(order)
 				request.wasFetched = true
 				r.downloads.addDownload(request.getDownloadKey())
 			}

@@ -273,7 +273,7 @@ func (r *Reconciler) HandleTimer(now time.Duration) {
 // handleAccepted is called for every order that the order set accepts, from any origin.
 func (r *Reconciler) handleAccepted(now time.Duration, write orderset.Write) {
 	r.detectGap(write.Origin)
-	r.countDownload(write.Order.ID())
+	r.countDownload(write.Order)
 	if write.Origin != orderset.OriginCatchUp {
 		r.lastLiveAt = now
 		return

@@ -121,13 +121,6 @@ func (t *Transfer) AllowQuotaRenewal(l *link.Link) {
 	}
 }
 
-// RefundQuota returns byteCount bytes of its quota to the client on l.
-func (t *Transfer) RefundQuota(l *link.Link, byteCount int) {
-	if n := t.byLink.Get(l); n != nil {
-		n.usage.servedBytes -= float64(byteCount)
-	}
-}
-
 // server holds the limits that all clients share.
 type server struct {
 	cache                      orderCache
@@ -140,6 +133,8 @@ type server struct {
 	// formerClients keeps the usage of identities without a link, so that reconnecting does not reset it.
 	formerClients []usage
 	servedBytes   int64
+	// refetchCredits is sorted by the time of the download.
+	refetchCredits []refetchCredit
 }
 
 func newServer(publicKeyCost time.Duration) server {
@@ -294,5 +289,6 @@ func (t *Transfer) chargeJob(now time.Duration, j *job, size int) {
 	}
 	size = n.deductLosses(size)
 	t.server.servedBytes += int64(size)
+	size -= t.server.drawRefetchCredit(j, size)
 	n.usage.servedBytes, n.usage.updatedAt = n.usage.getServedBytes(now, t.computeQuota())+float64(size), now
 }

@@ -57,7 +57,7 @@ type Order struct {
 	// device may have acted on the order before.
 	Recovered bool `json:"recovered"`
 	// Held is empty, or says why nothing may act on the order yet: HeldRecovery,
-	// HeldUnsealed, HeldPublication, HeldClock or HeldRepair. A Consumer never receives such an entry.
+	// HeldUnsealed, HeldPublication, HeldClock, HeldBacklog or HeldRepair. A Consumer never receives such an entry.
 	Held string `json:"held,omitempty"`
 	// Unavailable is empty, or says why Payload is nil: PayloadPruned or
 	// PayloadDamaged. A Consumer never receives such an entry.
@@ -87,6 +87,8 @@ const (
 	HeldPublication = "publication"
 	// HeldClock lasts until the witnesses' clocks have answered, at most 10 s after a start or the order's arrival, or 20 s on a slow link.
 	HeldClock = "clock"
+	// HeldBacklog lasts until a witness has supplied the earlier orders that it had pruned, at most a minute after the order's arrival.
+	HeldBacklog = "backlog"
 	// HeldRepair lasts until an order that was unreadable has been fetched again.
 	HeldRepair = "repair"
 )

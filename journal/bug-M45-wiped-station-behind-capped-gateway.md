@@ -12,4 +12,4 @@ One-shot commands are now fetched too: a listing does not mark them, and they wo
 **Tests.** `TestNewStationBehindACappedGatewayGetsTheOrdersThatTheGatewayHasPruned` and `TestPollsAboutMissingOrdersWithoutASourcePause`.
 
 **Cost.** For each such station, the gateway downloads every pruned order of the retention window again, a few at a time, whatever its targets.
-Four orders in a range that nobody has, or that the station refuses, still hide the older ones; the station then keeps `orders_unavailable`.
+This first design caused E71 to E74, G74 and G75, and `reconcile/backlog.go` has replaced it.

@@ -177,3 +177,39 @@ func TestNewStationBehindACappedGatewayGetsTheOrdersThatTheGatewayHasPruned(t *t
 	station.requireValveSetpoint("close")
 	station.waitForStatus("the end of the catch-up", func(status client.Status) bool { return status.Synchronized && status.Healthy })
 }
+
+// The gateway has pruned "open", and cannot fetch it again until the station has "close".
+func TestNewStationBehindACappedGatewayRunsPrunedCommandsInSequence(t *testing.T) {
+	t.Parallel()
+	const fillerCount = 20
+	signCommand := func(offset time.Duration, payload string) credentials.Order {
+		return network.SignOrder(record.Header{Subject: "valve", IssuedAt: credentials.Epoch + offset.Milliseconds(), OneShot: true}, []byte(payload))
+	}
+	witness := enrollPeer(t, 1)
+	witness.LossPercent = 0
+	gateway := enrollPeer(t, 2, witness.start())
+	gateway.Config.Storage.MaxMiB, gateway.LossPercent = 1, 0
+	witness.storeOrders(signCommand(0, "open"))
+	gateway.start().waitForOrderCount(1)
+	witness.storeLargeSetpoints("map/", time.Minute, fillerCount)
+	gateway.waitForOrderCount(1 + fillerCount)
+	gateway.waitForStatus("the pruning", func(client.Status) bool { return gateway.isSubjectPruned("valve") })
+	witness.storeOrders(signCommand(time.Hour, "close"))
+	gateway.waitForOrderCount(2 + fillerCount)
+	witness.Config.Listen, gateway.Config.Listen = witness.listenAddress, gateway.listenAddress
+	witness.stop()
+	gateway.stop() // After the restart, it offers no order as a new one.
+	station := enrollPeer(t, 3, gateway.start())
+	station.LossPercent = 0
+	_, err := station.startBehindGateway(gateway).consumers.Open(actuatorName, client.ConsumerOptions{Subjects: []string{"valve"}, IncludeRecovered: true})
+	requireSuccess(t, err)
+	station.waitForStatus("the hold", func(client.Status) bool {
+		return slices.ContainsFunc(station.readLog(), func(order client.Order) bool { return order.Subject == "valve" && order.Held == client.HeldBacklog })
+	})
+	if delivery, isFound, err := station.consumers.TakeNext(actuatorName, 0); isFound || err != nil {
+		t.Fatalf("payload %q and error %v, expected no order", delivery.Payload, err)
+	}
+	witness.start()
+	station.requireValveSetpoint("open")
+	station.requireValveSetpoint("close")
+}

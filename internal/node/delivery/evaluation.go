@@ -42,7 +42,7 @@ var holdReasons = [...]string{
 	eligibility.HoldSnapshotOpen: client.HeldRecovery, eligibility.HoldSnapshotListing: client.HeldRecovery,
 	eligibility.HoldUnsealed: client.HeldUnsealed, eligibility.HoldClock: client.HeldClock, eligibility.HoldRepair: client.HeldRepair,
 	eligibility.HoldCounter: client.HeldRecovery, eligibility.HoldLaterCommand: client.HeldRecovery,
-	eligibility.HoldPublication: client.HeldPublication,
+	eligibility.HoldPublication: client.HeldPublication, eligibility.HoldBacklog: client.HeldBacklog,
 }
 
 // evaluation is what the log and the core know about an entry, for a reader that obeys some of the device's targets.

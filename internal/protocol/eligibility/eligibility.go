@@ -45,7 +45,7 @@ const (
 
 // HasHoldTimeout reports whether the order is held for answers of the witnesses that are awaited only until a timeout.
 func (a Assessment) HasHoldTimeout() bool {
-	return a.Hold == HoldCounter || a.Hold == HoldClock || a.IsInquiryOpen || a.IsTimedHoldMasked
+	return a.Hold == HoldCounter || a.Hold == HoldClock || a.Hold == HoldBacklog || a.IsInquiryOpen || a.IsTimedHoldMasked
 }
 
 // Hold is the reason why an order cannot be handed out yet.
@@ -71,6 +71,8 @@ const (
 	HoldPublication
 	// HoldLaterCommand means that a setpoint could undo a command of the lost disk. Only package delivery sets it.
 	HoldLaterCommand
+	// HoldBacklog means that the order has come by a catch-up, and that a witness is fetching earlier ones that it has pruned.
+	HoldBacklog
 )
 
 // History says whether a lost disk of this device may have held an order.

@@ -45,6 +45,9 @@ func (p *Peer) AssessOrder(now time.Duration, id record.OrderID, targets []strin
 	if assessment.Hold == eligibility.HoldNone && isCounterAwaited {
 		assessment.Hold = eligibility.HoldCounter
 	}
+	if assessment.Hold == eligibility.HoldNone && !entry.Pruned && p.reconciler.AwaitsBacklog(now, &entry) {
+		assessment.Hold = eligibility.HoldBacklog
+	}
 	assessment.IsTimedHoldMasked = assessment.Hold == eligibility.HoldUnsealed && (isClockAwaited || isCounterAwaited)
 	return assessment
 }

@@ -21,8 +21,11 @@ func (p *Peer) newTransfer(now time.Duration, random *rand.Rand) *transfer.Trans
 		Observer: (*transferObserver)(p), Witnesses: (*transferObserver)(p),
 		Chain: p.chain, IsBlocked: p.chain.IsBlocked, IsSealPendingAt: p.chain.IsSealPendingAt,
 		IsResuming: p.isResuming, HasBetterSources: func(now time.Duration, l *link.Link) bool { return p.reconciler.HasBetterSources(now, l) },
-		SendDigest:    func(now time.Duration, l *link.Link) { p.reconciler.SendDigest(now, l) },
-		IsPinned:      p.isPinnedContact,
+		SendDigest: func(now time.Duration, l *link.Link) { p.reconciler.SendDigest(now, l) },
+		IsPinned:   p.isPinnedContact,
+		OnPrunedOrderRequested: func(now time.Duration, l *link.Link, entry *orderset.Entry) {
+			p.reconciler.HandlePrunedOrderRequested(now, l, entry)
+		},
 		GetNeededFrom: func(l *link.Link) int64 { return p.reconciler.GetNeededFrom(l) },
 		EncodePieces:  p.config.EncodePieces, DecodePayload: p.config.DecodePayload, DecodeCompactShards: p.config.DecodeCompactShards,
 	})
@@ -37,6 +40,10 @@ func (p *Peer) newReconciler(savedState []byte, random *rand.Rand) *reconcile.Re
 		ListWitnessClaims: func() []*reconcile.Claims { return p.checkpoints.ListResidualClaims() },
 		IsCurrent:         func(now time.Duration) bool { return p.checkpoints.GetStatus(now).IsCurrent },
 		OnPrunedRequest:   func() { p.pending.HasPrunedRequest = true },
+		OnHoldChanged:     func() { p.pending.IsEligibilityChanged = true }, Targets: p.config.Certificate.ListTargets(),
+		IsAbandoned: func(entry *orderset.Entry) bool {
+			return p.chain.IsOmittedFromSeal(entry) && !p.chain.IsSealPendingAt(entry.IssuedAt)
+		},
 	})
 }
 

@@ -142,7 +142,10 @@ func (n *node) start() {
 		IsResuming:       func(time.Duration) bool { return false },
 		HasBetterSources: func(now time.Duration, l *link.Link) bool { return n.HasBetterSources(now, l) },
 		SendDigest:       func(now time.Duration, l *link.Link) { n.SendDigest(now, l) },
-		GetNeededFrom:    func(l *link.Link) int64 { return n.GetNeededFrom(l) },
+		OnPrunedOrderRequested: func(now time.Duration, l *link.Link, entry *orderset.Entry) {
+			n.HandlePrunedOrderRequested(now, l, entry)
+		},
+		GetNeededFrom: func(l *link.Link) int64 { return n.GetNeededFrom(l) },
 	})
 	n.Reconciler = New(Config{
 		OrderSet: held, Endpoint: n.endpoint, Transfer: scheduler, Random: random, Logger: slog.New(slog.NewTextHandler(&n.log, nil)),

@@ -117,6 +117,8 @@ type QueryRange struct {
 	Fingerprint uint64
 	Checksum    uint32 // lets the receiver identify a single missing order without another round trip
 	ShortIDs    []uint32
+	// IsPrunedOnly makes a list ask for all pruned orders, and for no others.
+	IsPrunedOnly bool
 }
 
 // Query asks which orders the receiver holds and the sender does not know.
@@ -132,6 +134,7 @@ const (
 	rangeIsAdjacent // its upper bound is the previous range's lower bound, and is omitted
 	rangeHasToPrefix
 	rangeHasFromPrefix
+	rangeIsPrunedOnly
 )
 
 // Encode returns the body of a KindQuery message.
@@ -160,7 +163,9 @@ func (q *Query) Encode() []byte {
 			encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(encoded, r.Fingerprint), r.Checksum)
 			continue
 		}
-		encoded[flagsIndex] |= rangeIsList
+		if encoded[flagsIndex] |= rangeIsList; r.IsPrunedOnly {
+			encoded[flagsIndex] |= rangeIsPrunedOnly
+		}
 		encoded = binary.AppendUvarint(encoded, uint64(len(r.ShortIDs)))
 		for _, shortID := range r.ShortIDs {
 			encoded = binary.BigEndian.AppendUint32(encoded, shortID)
@@ -204,6 +209,7 @@ func readQueryRange(reader *wire.Reader, previous orderset.Key) QueryRange {
 		r.Fingerprint, r.Checksum = reader.Uint64(), reader.Uint32()
 		return r
 	}
+	r.IsPrunedOnly = flags&rangeIsPrunedOnly != 0
 	for range reader.Count(MaxShortIDs) {
 		r.ShortIDs = append(r.ShortIDs, reader.Uint32())
 	}

@@ -72,9 +72,7 @@ type partner struct {
 	service     *service
 	poll        *prunedPoll
 	hasReported bool // it has answered a poll
-	// It is not polled about sourcelessPrefixes until missingPollAt.
-	sourcelessPrefixes []uint64
-	missingPollAt      time.Duration
+	backlog     backlog
 }
 
 func (p *partner) isComparing() bool { return p.comparison != nil || p.evaluateAt != wire.Never }

@@ -14,8 +14,8 @@ import (
 )
 
 // A peer that fetches pruned orders again polls its witnesses about them. One that has pruned them too fetches them
-// for the peer, and so polls its own witnesses. A peer also polls a witness about the orders that it has never held, and
-// that the witness lists as pruned. This file has the asking side, and pruned_server.go the other.
+// for the peer, and so polls its own witnesses. A peer also polls a witness about its backlog (backlog.go).
+// This file has the asking side, and pruned_server.go the other.
 const (
 	// MaxPrunedRequests limits the orders of a KindPrunedRequest or a KindAvailability.
 	MaxPrunedRequests = 64
@@ -24,8 +24,6 @@ const (
 	maxPollInterval = 20 * time.Second
 	// maxHopCount ends the wait of witnesses that only wait for each other.
 	maxHopCount = 4
-	// A witness that has no source of the missing orders is not polled about them for missingPollBackoff.
-	missingPollBackoff = time.Hour
 )
 
 // Availability tells how the fetch of a pruned order stands.
@@ -52,10 +50,6 @@ type prunedPoll struct {
 	prefixes         []uint64 // of the latest request
 	reports          map[uint64]availabilityReport
 	sentAt, interval time.Duration
-	// missingPrefixes are those of prefixes that this peer has never held.
-	missingPrefixes []uint64
-	// pendingAt is the last time at which one of those was added, or the witness had or sought one.
-	pendingAt time.Duration
 }
 
 // PollWitnesses asks the witnesses for the pruned orders that are being fetched again, and for the missing ones that they
@@ -71,63 +65,26 @@ func (r *Reconciler) PollWitnesses(now time.Duration, witnessLinks []*link.Link)
 	for _, id := range r.awaitedIDs[max(len(r.awaitedIDs)-MaxPrunedRequests, 0):] {
 		awaited = append(awaited, id.Prefix())
 	}
+	hasBacklog := false
 	for l, p := range r.partners.All() {
 		var prefixes []uint64
-		if slices.Contains(witnessLinks, l) {
-			if p.poll == nil && (len(awaited) > 0 || r.isMissingPollDue(now, p)) {
-				p.poll = &prunedPoll{sentAt: minTime}
-			}
-			if p.poll != nil {
-				r.updateMissingPrefixes(now, p)
-				prefixes = slices.Concat(awaited, p.poll.missingPrefixes)
-			}
+		if p.backlog.isUnpolled = !slices.Contains(witnessLinks, l); !p.backlog.isUnpolled {
+			prefixes = slices.Concat(awaited, r.advanceBacklog(now, p, MaxPrunedRequests-len(awaited)))
+			hasBacklog = hasBacklog || p.backlog.newestIssuedAt != 0 || p.backlog.isPending(now)
+		}
+		if p.poll == nil && len(prefixes) > 0 {
+			p.poll = &prunedPoll{sentAt: minTime}
 		}
 		if p.poll != nil {
-			r.pollWitness(now, p, prefixes[:min(len(prefixes), MaxPrunedRequests)])
+			r.pollWitness(now, p, prefixes)
 		}
 		isPolling = isPolling || p.poll != nil
 	}
-	return isPolling
-}
-
-// listMissingPruned returns the orders that p has listed as pruned, and that this peer has never held.
-func (r *Reconciler) listMissingPruned(p *partner) (prefixes []uint64) {
-	for _, entry := range p.unavailable {
-		if _, isKnown := r.orderSet.Index().Find(entry.ID); entry.IsPruned && !isKnown && !r.isSettled(entry) {
-			prefixes = append(prefixes, entry.ID.Prefix())
-		}
+	if hasBacklog || r.hadBacklog {
+		r.reportHoldChange()
 	}
-	return prefixes
-}
-
-// isMissingPollDue reports whether to begin polling p about listMissingPruned. Other partners may serve those during a catch-up.
-func (r *Reconciler) isMissingPollDue(now time.Duration, p *partner) bool {
-	return slices.ContainsFunc(r.listMissingPruned(p), func(prefix uint64) bool {
-		return now >= p.missingPollAt || !slices.Contains(p.sourcelessPrefixes, prefix)
-	}) && r.IsCaughtUp(now)
-}
-
-func (r *Reconciler) updateMissingPrefixes(now time.Duration, p *partner) {
-	poll, missing := p.poll, r.listMissingPruned(p)
-	if slices.ContainsFunc(poll.missingPrefixes, func(prefix uint64) bool { return !slices.Contains(missing, prefix) }) {
-		// An answer lists only maxPrunedEntries, so the next comparison finds older ones. The digests of p change with each
-		// order that it fetches, which may have used up the budget.
-		p.residual = residual{}
-		if slices.ContainsFunc(poll.missingPrefixes, r.transfer.HasHeader) {
-			p.exchangeBudget.Charge(now, -exchangeBurst)
-		}
-		r.scheduleEvaluation(p, now)
-	} else if len(poll.missingPrefixes) == 0 && !r.isMissingPollDue(now, p) {
-		return
-	}
-	if slices.ContainsFunc(missing, func(prefix uint64) bool {
-		return !slices.Contains(poll.missingPrefixes, prefix) || poll.reports[prefix].availability != AvailabilityNone
-	}) {
-		poll.pendingAt = now
-	}
-	if poll.missingPrefixes = missing; now >= poll.pendingAt+prunedRequestLifetime {
-		poll.missingPrefixes, p.sourcelessPrefixes, p.missingPollAt = nil, missing, now+missingPollBackoff
-	}
+	r.hasPollDriver, r.hadBacklog = true, hasBacklog
+	return isPolling || hasBacklog
 }
 
 func (r *Reconciler) pollWitness(now time.Duration, p *partner, prefixes []uint64) {
@@ -177,8 +134,10 @@ func (r *Reconciler) handleAvailability(now time.Duration, p *partner, body []by
 			addIfStored(describeEntry(&entry))
 		}
 	}
-	for _, entry := range p.unavailable {
-		addIfStored(entry.Listing)
+	for _, entry := range p.backlog.entries {
+		if entry.isPolled {
+			addIfStored(entry.Listing)
+		}
 	}
 	return nil
 }

@@ -47,6 +47,12 @@ type Config struct {
 	IsCurrent func(now time.Duration) bool
 	// OnPrunedRequest tells the driver to call ListPrunedRequests and PollWitnesses.
 	OnPrunedRequest func()
+	// OnHoldChanged reports that the result of AwaitsBacklog may have changed.
+	OnHoldChanged func()
+	// IsAbandoned reports that a held order is known to be in no seal of its generation, so that no peer accepts it.
+	IsAbandoned func(*orderset.Entry) bool
+	// Targets is record.Certificate.ListTargets of this peer.
+	Targets []string
 }
 
 // Reconciler runs the protocol on every link of a peer.
@@ -63,6 +69,8 @@ type Reconciler struct {
 	awaitedIDs []record.OrderID
 	// Until reportsDueUntil, a witness whose link has closed may still be fetching one of those.
 	reportsDueUntil time.Duration
+	// hasPollDriver is set by the first PollWitnesses, and hadBacklog if a backlog has been pending since the start of the latest.
+	hasPollDriver, hadBacklog bool
 
 	probeAt     time.Duration // next periodic digest
 	notifyAt    time.Duration // next digest to partners that may lack what catch-up has added
@@ -139,7 +147,7 @@ func (r *Reconciler) HandleMessage(now time.Duration, l *link.Link, kind wire.Ki
 	case KindAvailability:
 		return r.handleAvailability(now, p, body)
 	case KindEvicted:
-		return r.handleEvictedOrders(p, body)
+		return r.handleEvictedOrders(now, p, body)
 	}
 	return nil
 }
@@ -194,12 +202,11 @@ func (r *Reconciler) HasReconciled(l *link.Link, count int, newestIssuedAt int64
 func (r *Reconciler) HandleChainChanged(now time.Duration) {
 	r.progress.isRecheckDue = true
 	r.wakeAt(now)
-	if !r.transfer.HasRefusals() {
-		return
-	}
 	for _, p := range r.partners.All() {
-		p.residual = residual{}
-		r.scheduleEvaluation(p, now)
+		// A partner does not list an abandoned order that it has pruned, so a residual may stand for one without a refusal.
+		if p.residual = (residual{}); r.transfer.HasRefusals() {
+			r.scheduleEvaluation(p, now)
+		}
 	}
 }
 
@@ -260,11 +267,7 @@ func (r *Reconciler) HandleTimer(now time.Duration) {
 	r.advanceComparisons(now)
 	r.sendDueDigests(now)
 	r.updateProgress(now)
-	for l, p := range r.partners.All() {
-		if p.poll == nil && r.config.OnPrunedRequest != nil && r.isMissingPollDue(now, p) && r.config.IsWitness(l) {
-			r.config.OnPrunedRequest()
-		}
-	}
+	r.signalBacklogs(now)
 	if r.transfer.CountListed() > 0 {
 		r.wakeAt(now + pollInterval)
 	}
@@ -274,6 +277,7 @@ func (r *Reconciler) HandleTimer(now time.Duration) {
 func (r *Reconciler) handleAccepted(now time.Duration, write orderset.Write) {
 	r.detectGap(write.Origin)
 	r.countDownload(write.Order)
+	r.cancelHolds(now, write)
 	if write.Origin != orderset.OriginCatchUp {
 		r.lastLiveAt = now
 		return

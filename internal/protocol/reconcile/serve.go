@@ -22,6 +22,8 @@ const (
 	rationRate       = 1
 	// maxPrunedEntries pruned orders are listed in one range, which tells the client that it cannot be complete.
 	maxPrunedEntries = 4
+	// A client is told of denialRate requested orders a second that they are pruned, in bursts of MaxPrunedRequests.
+	denialRate = 4
 	// servedIdleTimeout, plus a few round trips, is how long after its last query a client counts as comparing.
 	servedIdleTimeout = 3 * time.Second
 )
@@ -29,15 +31,17 @@ const (
 // service holds the budgets of one client. It is created at the client's first query.
 type service struct {
 	// answerBudget is in shares of computeAnswerBurst, which grows with the order set.
-	queryBudget, answerBudget, rationBudget wire.Budget
-	refetch                                 refetch
+	queryBudget, answerBudget, rationBudget, denialBudget wire.Budget
+	refetch                                               refetch
+	// digestDueAt is when HandlePrunedOrderRequested may send the next digest.
+	digestDueAt time.Duration
 }
 
 func (p *partner) getService() *service {
 	if p.service == nil {
 		p.service = &service{
 			queryBudget: wire.NewBudget(queryRate, 2*queryRate), answerBudget: wire.NewBudget(1/answerPeriod.Seconds(), 1),
-			rationBudget: wire.NewBudget(rationRate, rationBurstBytes),
+			rationBudget: wire.NewBudget(rationRate, rationBurstBytes), denialBudget: wire.NewBudget(denialRate, MaxPrunedRequests),
 		}
 	}
 	return p.service
@@ -63,7 +67,7 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 			asked.Keys.From = neededFrom
 		}
 	}
-	answer := AnswerQuery(r.orderSet.HeldIndex(), &q)
+	answer := answerSource{r.orderSet.HeldIndex(), r.orderSet.Index(), r.isAbandoned}.answerQuery(&q)
 	r.noteEvictedOrders(now, p, answer)
 	message := link.Message{Kind: KindAnswer, Priority: link.PriorityCatchUp, Body: answer.Encode()}
 	if len(message.Body) <= p.link.MaxUnfragmentedSize() { // It may repair a lost live order.
@@ -112,23 +116,40 @@ func (r *Reconciler) HasBetterSources(now time.Duration, l *link.Link) bool {
 
 // AnswerQuery returns the answer to q of a peer that holds orders.
 func AnswerQuery(orders *orderset.Index, q *Query) *Answer {
+	return answerSource{orders, orders, func(*orderset.Entry) bool { return false }}.answerQuery(q)
+}
+
+// answerSource is the orders of an answering peer. known also has those that are being fetched again.
+// A list includes the pruned ones of those, since a second client must wait for them too.
+type answerSource struct {
+	held, known *orderset.Index
+	// isAbandoned keeps a pruned order out of answers. No peer can fetch it, and a client without its header cannot refuse it.
+	isAbandoned func(*orderset.Entry) bool
+}
+
+func (r *Reconciler) isAbandoned(entry *orderset.Entry) bool {
+	return r.config.IsAbandoned != nil && r.config.IsAbandoned(entry)
+}
+
+func (s answerSource) answerQuery(q *Query) *Answer {
 	answer, remaining := &Answer{Salt: q.Salt, Ranges: make([]RangeAnswer, len(q.Ranges))}, q.EntryLimit
 	for index := range q.Ranges {
-		answer.Ranges[index] = answerRange(orders, q.Salt, &q.Ranges[index], remaining)
+		answer.Ranges[index] = s.answerRange(q.Salt, &q.Ranges[index], remaining)
 		remaining -= len(answer.Ranges[index].Entries)
 	}
 	return answer
 }
 
-func answerRange(index *orderset.Index, salt uint32, asked *QueryRange, entryLimit int) RangeAnswer {
+func (s answerSource) answerRange(salt uint32, asked *QueryRange, entryLimit int) RangeAnswer {
 	var result RangeAnswer
+	index := s.held
 	if asked.IsList {
 		if len(asked.ShortIDs) == 0 {
 			result.Entries = slices.Grow(result.Entries, min(index.Summarize(asked.Keys).Count, entryLimit))
 		}
-		for entry := range index.Descending(asked.Keys) {
+		for entry := range s.known.Descending(asked.Keys) {
 			isKnown := len(asked.ShortIDs) > 0 && slices.Contains(asked.ShortIDs, computeShortID(salt, &entry.ID))
-			if !isKnown && !result.addEntry(entry, entryLimit) {
+			if !isKnown && s.isListed(asked, entry) && !result.addEntry(entry, entryLimit, asked.IsPrunedOnly) {
 				break
 			}
 		}
@@ -142,16 +163,25 @@ func answerRange(index *orderset.Index, salt uint32, asked *QueryRange, entryLim
 	if entry, found := index.FindByChecksum(summary.Checksum() - asked.Checksum); found && asked.Keys.Contains(entry.Key()) {
 		rest := summary
 		if rest.Remove(&entry.ID); computeFingerprint(salt, rest) == asked.Fingerprint {
-			result.addEntry(&entry, entryLimit)
+			if s.isListed(asked, &entry) {
+				result.addEntry(&entry, entryLimit, false)
+			}
 			return result
 		}
 	}
 	return RangeAnswer{Outcome: OutcomeDifferent, Count: summary.Count}
 }
 
+func (s answerSource) isListed(asked *QueryRange, entry *orderset.Entry) bool {
+	if !entry.Pruned {
+		return !asked.IsPrunedOnly && !entry.Damaged
+	}
+	return !s.isAbandoned(entry)
+}
+
 // addEntry lists entry, unless it is one pruned order too many. It returns false if entryLimit has been reached.
-func (a *RangeAnswer) addEntry(entry *orderset.Entry, entryLimit int) bool {
-	if entry.Pruned && len(a.prunedEntries) >= maxPrunedEntries {
+func (a *RangeAnswer) addEntry(entry *orderset.Entry, entryLimit int, isPrunedOnly bool) bool {
+	if entry.Pruned && !isPrunedOnly && len(a.prunedEntries) >= maxPrunedEntries {
 		a.prunedEntries = append(a.prunedEntries, entry)
 		return true
 	}

@@ -212,7 +212,8 @@ func (r *Reconciler) Status(now time.Duration) Status {
 	unavailableCount, isIncomplete := r.assessUnavailable()
 	status := Status{
 		Synchronized:     r.IsCaughtUp(now) && !isIncomplete,
-		UnavailableCount: unavailableCount, LacksUnavailable: r.IsCaughtUp(now) && isIncomplete, Gap: state.gap,
+		LacksUnavailable: isIncomplete && (r.IsCaughtUp(now) || r.hasSourcelessDenial(now)),
+		UnavailableCount: unavailableCount, Gap: state.gap,
 		FetchedCount: state.fetchedCount, QueryCount: state.queryCount, ServedBytes: missing.ServedBytes,
 	}
 	if missing.MissingCount == 0 {

@@ -26,13 +26,18 @@ type refetchCredit struct {
 func (t *Transfer) AddRefetchCredit(order *record.VerifiedOrder) {
 	prefix := order.ID().Prefix()
 	credits := slices.DeleteFunc(t.server.refetchCredits, func(c refetchCredit) bool { return c.prefix == prefix })
-	credits = append(credits, refetchCredit{prefix, refetchCreditFactor * (order.Header().PayloadSize + envelopeOverhead), map[uint32]int{}})
+	byteCount := refetchCreditFactor * (order.Header().PayloadSize + envelopeOverhead)
+	credits = append(credits, refetchCredit{prefix, byteCount, map[uint32]int{}})
 	t.server.refetchCredits = credits[max(len(credits)-maxRefetchCredits, 0):]
+}
+
+func (s *server) findRefetchCredit(prefix uint64) int {
+	return slices.IndexFunc(s.refetchCredits, func(c refetchCredit) bool { return c.prefix == prefix })
 }
 
 // drawRefetchCredit returns how many of byteCount bytes for j a refetchCredit covers.
 func (s *server) drawRefetchCredit(j *job, byteCount int) int {
-	index := slices.IndexFunc(s.refetchCredits, func(c refetchCredit) bool { return c.prefix == j.Prefix })
+	index := s.findRefetchCredit(j.Prefix)
 	if index < 0 || j.ID != nil && j.ID.Prefix() != j.Prefix {
 		return 0
 	}

@@ -93,6 +93,10 @@ func (t *Transfer) startJob(now time.Duration, j *job) bool {
 	if !isHeld {
 		return t.serveChainData(now, j)
 	}
+	if (entry.Pruned || j.IsLive && t.server.findRefetchCredit(j.Prefix) >= 0) && t.config.OnPrunedOrderRequested != nil {
+		prunedEntry := entry // Only this copy escapes to the heap.
+		t.config.OnPrunedOrderRequested(now, j.neighbor.link, &prunedEntry)
+	}
 	n, readSize := j.neighbor, int(entry.PayloadSize)+envelopeOverhead
 	if len(n.jobs) >= maxClientJobs || !t.admitJob(now, j, entry.IssuedAt) {
 		return false

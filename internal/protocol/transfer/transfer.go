@@ -55,6 +55,9 @@ type Config struct {
 	HasBetterSources func(now time.Duration, l *link.Link) bool
 	// IsPinned reports whether the operator has pinned the remote peer of a link. It may be nil.
 	IsPinned func(*link.Link) bool
+	// OnPrunedOrderRequested reports a request for an order that this peer has pruned, or a live request for one
+	// that it has fetched again since. It may be nil.
+	OnPrunedOrderRequested func(now time.Duration, l *link.Link, entry *orderset.Entry)
 	// SendDigest starts a reconciliation on a link.
 	SendDigest func(now time.Duration, l *link.Link)
 	// GetNeededFrom returns the issue time before which a client on a link claims to hold every order of this peer.

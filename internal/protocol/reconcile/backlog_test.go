@@ -1,0 +1,221 @@
+package reconcile
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// backlogSite is an empty station whose witness is gateway.
+type backlogSite struct {
+	*fleet
+	gateway, station *node
+	// isSourceless has the orders that the driver of gateway declines to fetch.
+	isSourceless map[record.OrderID]bool
+}
+
+// newBacklogSite returns a site whose gateway and its source hold orders. The gateway has pruned the first prunedCount.
+func newBacklogSite(t *testing.T, orders []credentials.Order, prunedCount int) *backlogSite {
+	f := newFleet(t, 1)
+	s := &backlogSite{f, f.addNode(cellular, orders), f.addNode(cellular, nil), map[record.OrderID]bool{}}
+	s.pruneOrders(orders[:prunedCount])
+	s.gateway.dial(f.addNode(cellular, orders))
+	s.station.config.IsWitness = func(*link.Link) bool { return true }
+	s.station.PollWitnesses(f.Now(), nil)
+	s.station.dial(s.gateway)
+	return s
+}
+
+func (s *backlogSite) pruneOrders(orders []credentials.Order) {
+	for _, order := range orders {
+		s.gateway.orderSet.MarkPruned([]record.OrderID{order.ID})
+	}
+}
+
+// runDrivers acts as the drivers of station and gateway until condition holds, and fails the test after timeout.
+func (s *backlogSite) runDrivers(timeout time.Duration, condition func() bool) {
+	s.t.Helper()
+	for deadline := s.Now() + timeout; !s.RunUntil(time.Second, condition); {
+		if s.Now() >= deadline {
+			s.t.Fatalf("condition false after %v: the station has %d orders and status %+v", timeout, len(s.station.disk), s.station.getStatus())
+		}
+		s.station.PollWitnesses(s.Now(), []*link.Link{s.station.endpoint.FindLink(s.gateway.serial)})
+		isDamaged := map[record.OrderID]bool{}
+		for _, request := range s.gateway.ListPrunedRequests(s.Now(), func(id record.OrderID) bool { return s.isSourceless[id] }) {
+			entry, _ := s.gateway.orderSet.Index().Find(request.ID)
+			isDamaged[request.ID] = entry.Pruned
+		}
+		for _, id := range s.gateway.orderSet.SetDamaged(isDamaged) {
+			s.gateway.transfer.CancelFetch(s.Now(), id.Prefix())
+		}
+	}
+}
+
+func (s *backlogSite) waitForOrderCount(timeout time.Duration, count int) {
+	s.t.Helper()
+	s.runDrivers(timeout, func() bool { return len(s.station.disk) >= count })
+}
+
+func (s *backlogSite) isHeld(order credentials.Order) bool {
+	entry, _ := s.station.orderSet.Index().Find(order.ID)
+	return s.station.AwaitsBacklog(s.Now(), &entry)
+}
+
+func TestOrderOfACatchUpIsHeldUntilTheEarlierPrunedOnesAreInTheLog(t *testing.T) {
+	orders := getMonth()[:100]
+	s := newBacklogSite(t, orders, 90)
+	s.runDrivers(backlogHoldTimeout/2, func() bool {
+		firstMissing := slices.IndexFunc(orders, func(order credentials.Order) bool { return !s.station.orderSet.IsDurable(order.ID) })
+		for index, order := range orders {
+			if firstMissing >= 0 && firstMissing < min(index, 90) && s.station.orderSet.IsDurable(order.ID) && !s.isHeld(order) {
+				t.Fatalf("order %d is released, although order %d is missing", index, firstMissing)
+			}
+		}
+		return firstMissing < 0
+	})
+	if slices.ContainsFunc(orders, s.isHeld) {
+		t.Error("an order is held, although the log is complete")
+	}
+}
+
+func TestOrderIsHeldForAnEarlierOneThatTheGatewayIsFetchingForAnotherClient(t *testing.T) {
+	orders := getMonth()[:2]
+	s := newBacklogSite(t, orders, 1)
+	s.gateway.config.IsBlocked = func(l *link.Link) bool { return l.Certificate().Serial != s.station.serial }
+	s.gateway.orderSet.SetDamaged(map[record.OrderID]bool{orders[0].ID: true})
+	if s.station.waitForOrders(1, 10*time.Second); !s.isHeld(orders[1]) {
+		t.Error("the later order is released, although the earlier one is missing")
+	}
+}
+
+func TestDenialsOfTheNewestPrunedOrdersHideNoOlderOnes(t *testing.T) {
+	orders := getMonth()[:2*maxPrunedEntries]
+	s := newBacklogSite(t, orders, len(orders))
+	s.gateway.filter = func(_ *link.Link, message *link.Message) bool { return message.Kind != KindAnswer }
+	s.waitUntil(time.Minute, "the query", func() bool { return s.gateway.receivedCounts[KindQuery] > 0 })
+	for _, order := range orders[maxPrunedEntries:] {
+		entry := orderset.NewEntry(order.Verified)
+		s.gateway.HandlePrunedOrderRequested(s.Now(), s.gateway.endpoint.FindLink(s.station.serial), &entry)
+	}
+	p := s.station.partners.Get(s.station.endpoint.FindLink(s.gateway.serial))
+	s.waitUntil(time.Minute, "the denials", func() bool { return len(p.backlog.entries) == maxPrunedEntries })
+	s.gateway.filter = nil
+	s.waitUntil(time.Minute, "the comparison", func() bool { return p.isConfirmed })
+	if oldest := describeOrder(orders[0]); !p.backlog.unlistedKeys.Contains(oldest.Key()) {
+		t.Errorf("unlistedKeys %v, expected it to contain the oldest order", p.backlog.unlistedKeys)
+	}
+}
+
+func TestRequestForAPrunedOrderRevealsTheEarlierOnes(t *testing.T) {
+	orders := getMonth()[:3]
+	s := newBacklogSite(t, orders[:1], 0)
+	s.waitUntil(time.Minute, "synchronization", func() bool { return len(s.station.disk) == 1 && s.station.getStatus().Synchronized })
+	s.Run(10 * time.Second)
+	s.station.probeAt, s.gateway.probeAt = wire.Never, wire.Never
+	s.gateway.accept(orders[1:]...)
+	s.pruneOrders(orders[1:])
+	s.station.transfer.AddListing(s.Now(), s.station.endpoint.FindLink(s.gateway.serial), describeOrder(orders[2]), false)
+	p := s.station.partners.Get(s.station.endpoint.FindLink(s.gateway.serial))
+	s.waitUntil(10*time.Second, "both entries", func() bool { return len(p.backlog.entries) == 2 })
+}
+
+func TestHoldForABacklogEndsEarly(t *testing.T) {
+	orders := getMonth()[:2]
+	newOrder := func(subject string) credentials.Order {
+		return administrators.SignOrder(record.Header{Subject: subject, IssuedAt: orders[1].Verified.Header().IssuedAt + 1, OneShot: true}, []byte("stop"))
+	}
+	for name, endHold := range map[string]func(*backlogSite){
+		"timeout":   func(s *backlogSite) { s.Run(backlogHoldTimeout) },
+		"new order": func(s *backlogSite) { s.station.accept(newOrder("intake/14")) },
+		"no source": func(s *backlogSite) {
+			s.isSourceless[orders[0].ID] = true
+			s.runDrivers(backlogHoldTimeout/3, func() bool { return !s.isHeld(orders[1]) })
+		},
+	} {
+		s := newBacklogSite(t, orders, 1)
+		s.station.waitForOrders(1, 10*time.Second)
+		unrelated := newOrder("gate")
+		if s.station.accept(unrelated); !s.isHeld(orders[1]) || s.isHeld(unrelated) {
+			t.Fatalf("%s: held %t and %t, expected a hold of the old order and none of the new one", name, s.isHeld(orders[1]), s.isHeld(unrelated))
+		}
+		if endHold(s); s.isHeld(orders[1]) || len(s.station.disk) > 3 || s.station.orderSet.Contains(orders[0].ID) {
+			t.Errorf("%s: held %t, expected a release without the pruned order", name, s.isHeld(orders[1]))
+		}
+	}
+}
+
+func TestBacklogOfPrunedOrdersArrivesInFullPolls(t *testing.T) {
+	orders := getMonth()
+	s := newBacklogSite(t, orders, len(orders))
+	s.waitForOrderCount(catchUpDeadline, len(orders))
+	s.runDrivers(time.Minute, func() bool { return s.station.getStatus().Synchronized })
+}
+
+func TestBacklogArrivesFromAGatewayThatIgnoresIsPrunedOnly(t *testing.T) {
+	orders := getMonth()[:40]
+	s := newBacklogSite(t, orders, 30)
+	s.station.filter = func(_ *link.Link, message *link.Message) bool {
+		if q, err := DecodeQuery(message.Body); message.Kind == KindQuery && err == nil {
+			q.Ranges[0].IsPrunedOnly = false
+			message.Body = q.Encode()
+		}
+		return true
+	}
+	s.waitForOrderCount(catchUpDeadline, len(orders))
+}
+
+func TestPrunedOrdersWithoutASourceHideNoOlderOnes(t *testing.T) {
+	const availableCount = 10
+	orders := getMonth()[:availableCount+MaxPrunedRequests+1]
+	s := newBacklogSite(t, orders, len(orders))
+	for _, order := range orders[availableCount:] {
+		s.isSourceless[order.ID] = true
+	}
+	s.waitForOrderCount(2*prunedRequestLifetime, availableCount)
+	s.runDrivers(time.Minute, func() bool { return s.station.getStatus().LacksUnavailable })
+}
+
+func TestAbandonedOrdersThatAGatewayHasPrunedAreNotMissing(t *testing.T) {
+	orders := getMonth()[:30]
+	s := newBacklogSite(t, orders, 25)
+	for _, order := range orders[5:25] {
+		s.isSourceless[order.ID] = true
+	}
+	s.gateway.config.IsAbandoned = func(entry *orderset.Entry) bool { return s.isSourceless[entry.ID] }
+	s.runDrivers(time.Minute, func() bool { return len(s.station.disk) == 10 && s.station.getStatus().Synchronized })
+}
+
+// newSiteWithPrunedListings returns a site whose gateway has pruned orders after the station got their headers.
+func newSiteWithPrunedListings(t *testing.T, orders []credentials.Order) *backlogSite {
+	s := newBacklogSite(t, orders, 0)
+	s.gateway.filter = func(_ *link.Link, message *link.Message) bool {
+		return message.Kind == transfer.KindEnvelope || !message.Unreliable
+	}
+	s.waitUntil(time.Minute, "the headers", func() bool { return len(s.station.transfer.ListPendingHeaders()) == len(orders) })
+	s.pruneOrders(orders)
+	s.gateway.filter = nil
+	s.gateway.transfer.HandleChainChanged(s.Now()) // This empties its cache.
+	if len(s.station.disk) > 0 {
+		t.Fatalf("the station has %d orders before the pruning, expected 0", len(s.station.disk))
+	}
+	return s
+}
+
+func TestOrdersThatArePrunedAfterTheirListingArrive(t *testing.T) {
+	orders := newOrders(3, credentials.Epoch, 1, 20000)
+	newSiteWithPrunedListings(t, orders).waitForOrderCount(time.Minute, len(orders))
+}
+
+func TestOrderThatEveryPeerHasPrunedAfterItsListingIsReported(t *testing.T) {
+	orders := newOrders(1, credentials.Epoch, 1, 20000)
+	s := newSiteWithPrunedListings(t, orders)
+	s.isSourceless[orders[0].ID] = true
+	s.runDrivers(2*prunedRequestLifetime, func() bool { return s.station.getStatus().LacksUnavailable })
+}

@@ -64,6 +64,7 @@ func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand
 		LogEpoch: config.LogEpoch, IsNeverRun: config.IsNeverRun, HasConsumers: config.HasConsumers, Published: config.Published, State: config.State,
 		SaveState: p.saveState, IsCaughtUp: p.isCaughtUp, IsResuming: p.isResuming,
 		Offer: p.transfer.Offer, Compare: p.reconciler.Compare, OnStored: p.transfer.HandleHolder, OnWindowChanged: p.handleWindowChanged,
+		OnStorageRequested:   p.reconciler.HandleRepublication,
 		OnEligibilityChanged: func() { p.pending.IsEligibilityChanged = true },
 	})
 }

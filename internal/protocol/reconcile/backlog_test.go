@@ -219,3 +219,31 @@ func TestOrderThatEveryPeerHasPrunedAfterItsListingIsReported(t *testing.T) {
 	s.isSourceless[orders[0].ID] = true
 	s.runDrivers(2*prunedRequestLifetime, func() bool { return s.station.getStatus().LacksUnavailable })
 }
+
+func TestRepublishedOrderReachesAStationWhosePollsHavePaused(t *testing.T) {
+	orders := getMonth()[:1]
+	s := newBacklogSite(t, orders, 1)
+	s.isSourceless[orders[0].ID], s.gateway.config.OnPrunedRequest = true, func() {}
+	pausedAt := s.Now() + 2*prunedRequestLifetime
+	if s.runDrivers(3*prunedRequestLifetime, func() bool { return s.Now() >= pausedAt }); len(s.station.disk) > 0 {
+		t.Fatal("the station has the order, although the gateway declines to fetch it")
+	}
+	s.gateway.HandleRepublication(s.Now(), s.gateway.endpoint.FindLink(s.nodes[2].serial), orders[0].ID)
+	s.waitForOrderCount(20*time.Second, 1)
+}
+
+func TestFalseRepublicationsCauseOnlyAFewFetches(t *testing.T) {
+	orders := getMonth()[:1]
+	s := newBacklogSite(t, orders, 1)
+	s.gateway.config.OnPrunedRequest = func() {}
+	s.Run(10 * time.Second)
+	fetchCount := 0
+	for range 2 * maxRefetchCount {
+		s.gateway.HandleRepublication(s.Now(), s.gateway.endpoint.FindLink(s.station.serial), orders[0].ID)
+		fetchCount += len(s.gateway.ListPrunedRequests(s.Now(), func(record.OrderID) bool { return true }))
+		s.Run(prunedRequestLifetime)
+	}
+	if fetchCount == 0 || fetchCount > maxRefetchCount {
+		t.Errorf("%d fetches, expected 1 to %d", fetchCount, maxRefetchCount)
+	}
+}

@@ -20,6 +20,7 @@ const (
 	KindPrunedRequest                             // ID prefixes
 	KindAvailability                              // an availabilityReport for each of those
 	KindEvicted                                   // Answer
+	KindRepublished                               // Answer
 )
 
 // Limits of the wire format. A message above them is malformed.

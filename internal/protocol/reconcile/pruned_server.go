@@ -33,6 +33,8 @@ type PrunedRequest struct {
 	polledAt time.Duration
 	// wasPruned means that serving the request takes a download, and wasFetched that a download has ended.
 	wasPruned, wasFetched, isDeclined bool
+	// isRepublished means that the client claims to be a source. The request then ends after prunedRequestLifetime.
+	isRepublished bool
 }
 
 func (request *PrunedRequest) isPolled(now time.Duration) bool {
@@ -77,6 +79,7 @@ func (r *Reconciler) handlePrunedRequest(now time.Duration, p *partner, body []b
 	if err := reader.Finish(); err != nil || !p.getService().queryBudget.Take(now, 1) {
 		return err
 	}
+	p.service.hasPolled = true
 	r.transfer.AllowQuotaRenewal(p.link)
 	r.withdrawPrunedRequests(now, p, prefixes)
 	var reports []byte
@@ -122,7 +125,9 @@ func (r *Reconciler) addPrunedRequest(now time.Duration, p *partner, entry *orde
 		r.prunedRequests[serial] = append(r.prunedRequests[serial], request)
 	}
 	request := r.prunedRequests[serial][index]
-	request.polledAt = now
+	if !request.isRepublished {
+		request.polledAt = now
+	}
 	if entry.Pruned && !request.isDeclined && r.config.OnPrunedRequest != nil {
 		request.wasPruned = true
 		r.config.OnPrunedRequest()
@@ -134,7 +139,7 @@ func (r *Reconciler) addPrunedRequest(now time.Duration, p *partner, entry *orde
 func (r *Reconciler) withdrawPrunedRequests(now time.Duration, p *partner, keptPrefixes []uint64) {
 	requests := r.prunedRequests[p.link.Certificate().Serial]
 	for _, request := range requests {
-		if slices.Contains(keptPrefixes, request.ID.Prefix()) {
+		if request.isRepublished || slices.Contains(keptPrefixes, request.ID.Prefix()) {
 			continue
 		}
 		if request.wasFetched {
@@ -162,14 +167,18 @@ func (r *Reconciler) deleteEndedRequests(now time.Duration) {
 
 // countDownload charges the arrival of order to each client that has requested it.
 func (r *Reconciler) countDownload(order *record.VerifiedOrder) {
+	isRepublished := false
 	for _, requests := range r.prunedRequests {
 		for _, request := range requests {
 			if request.ID == order.ID() {
 				r.transfer.AddRefetchCredit(order)
-				request.wasFetched = true
+				request.wasFetched, isRepublished = true, isRepublished || request.isRepublished
 				r.downloads.addDownload(request.getDownloadKey())
 			}
 		}
+	}
+	if isRepublished {
+		r.announceRepublication(order)
 	}
 }
 
@@ -181,7 +190,7 @@ func (r *Reconciler) ListPrunedRequests(now time.Duration, isDeclined func(recor
 	for _, serial := range slices.Sorted(maps.Keys(r.prunedRequests)) {
 		for _, request := range r.prunedRequests[serial] {
 			entry, _ := r.orderSet.Index().Find(request.ID)
-			request.isDeclined = isDeclined(request.ID)
+			request.isDeclined = !request.isRepublished && isDeclined(request.ID)
 			if isAllowed := r.downloads.isAllowed(now, request.getDownloadKey()); !request.isDeclined && (isAllowed || !entry.Pruned) {
 				requests = append(requests, *request)
 			}

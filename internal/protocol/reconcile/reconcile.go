@@ -146,6 +146,8 @@ func (r *Reconciler) HandleMessage(now time.Duration, l *link.Link, kind wire.Ki
 		return r.handlePrunedRequest(now, p, body)
 	case KindAvailability:
 		return r.handleAvailability(now, p, body)
+	case KindRepublished:
+		return r.handleRepublished(now, p, body)
 	case KindEvicted:
 		return r.handleEvictedOrders(now, p, body)
 	}

@@ -33,6 +33,7 @@ type service struct {
 	// answerBudget is in shares of computeAnswerBurst, which grows with the order set.
 	queryBudget, answerBudget, rationBudget, denialBudget wire.Budget
 	refetch                                               refetch
+	hasPolled                                             bool
 	// digestDueAt is when HandlePrunedOrderRequested may send the next digest.
 	digestDueAt time.Duration
 }

@@ -77,6 +77,9 @@ func (s *Service) handleStorageRequest(now time.Duration, l *link.Link, body []b
 	if err := reader.Finish(); err != nil {
 		return err
 	}
+	if s.config.OnStorageRequested != nil {
+		s.config.OnStorageRequested(now, l, record.OrderID(id))
+	}
 	c := s.getClient(now, l)
 	if index := slices.IndexFunc(c.watches, func(w watch) bool { return w.id == id }); index >= 0 {
 		c.watches[index].needsForward = c.watches[index].needsForward || flags&1 != 0

@@ -72,6 +72,8 @@ type Config struct {
 	State     map[string][]byte
 
 	SaveState func(name string, encoded []byte)
+	// OnStorageRequested, if set, reports that a publisher on a link holds the record id, and awaits its storage.
+	OnStorageRequested func(now time.Duration, l *link.Link, id record.OrderID)
 	// IsCaughtUp reports whether the log has everything that the neighbors are known to hold.
 	IsCaughtUp func(now time.Duration) bool
 	// IsResuming reports that the process has just been suspended, so the packets that arrive may be old.

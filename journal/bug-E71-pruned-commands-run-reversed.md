@@ -14,9 +14,10 @@ That a catch-up has no live orders: after an outage of 15 s, the gateway's offer
 The second version failed for one of two stations. Answers now also list the orders that the gateway is fetching for another station, and a live order counts as new only by its age.
 The third still failed for 4 of 16 stations. One had learned of "close" from a refused request, and had no fresh digest, so a digest now precedes such a refusal.
 The fourth failed for 7 of 16: that digest waited for its retransmission, or the gateway had already fetched "close" for the other station. It now sends both messages in these cases too.
-By reading, four such refusals also kept a station from asking for the orders that an answer omits.
+By reading, four such refusals also kept a station from asking for the orders that an answer omits. The script then passed for 20 of 20 stations.
+A gateway whose uplink has just returned can briefly report no source, so the hold outlasts such a report by 10 s. Without that, a test of the sequence failed in 4 of 44 runs, and with it in none of 120.
 
-**Tests.** `TestNewStationBehindACappedGatewayRunsPrunedCommandsInSequence`, `TestOrderOfACatchUpIsHeldUntilTheEarlierPrunedOnesAreInTheLog` and `TestHoldForABacklogEndsEarly`.
+**Tests.** `TestCommandWaitsForAnEarlierOneThatACappedGatewayHasPruned`, `TestOrderOfACatchUpIsHeldUntilTheEarlierPrunedOnesAreInTheLog` and `TestHoldForABacklogEndsEarly`.
 
 **Cost.** The orders of such a catch-up reach consumers up to a minute later, and `current` fails meanwhile. A witness can cause that delay at will, but not for new orders.
-A command that arrives over a minute after the later order, after a restart, or after a new order of its subject, still runs last and is reported: that is [U12](bug-U12-catch-up-reverses-orders.md).
+The command still runs last, and is reported, if the later order has waited for a minute, the station has restarted, a new order of the subject has arrived, or the later order came before any listing of a pruned one: that is [U12](bug-U12-catch-up-reverses-orders.md).

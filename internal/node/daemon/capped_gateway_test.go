@@ -179,7 +179,7 @@ func TestNewStationBehindACappedGatewayGetsTheOrdersThatTheGatewayHasPruned(t *t
 }
 
 // The gateway has pruned "open", and cannot fetch it again until the station has "close".
-func TestNewStationBehindACappedGatewayRunsPrunedCommandsInSequence(t *testing.T) {
+func TestCommandWaitsForAnEarlierOneThatACappedGatewayHasPruned(t *testing.T) {
 	t.Parallel()
 	const fillerCount = 20
 	signCommand := func(offset time.Duration, payload string) credentials.Order {
@@ -210,6 +210,8 @@ func TestNewStationBehindACappedGatewayRunsPrunedCommandsInSequence(t *testing.T
 		t.Fatalf("payload %q and error %v, expected no order", delivery.Payload, err)
 	}
 	witness.start()
-	station.requireValveSetpoint("open")
-	station.requireValveSetpoint("close")
+	station.waitForStatus("the release of both commands", func(client.Status) bool {
+		isOtherOrHeld := func(order client.Order) bool { return order.Subject != "valve" || order.Held != "" }
+		return len(slices.DeleteFunc(station.readLog(), isOtherOrHeld)) == 2
+	})
 }

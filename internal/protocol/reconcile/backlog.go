@@ -20,6 +20,8 @@ const (
 	denialPollTimeout = 10 * time.Second
 	// backlogHoldTimeout limits the time for which an order of a catch-up waits for earlier ones of a backlog.
 	backlogHoldTimeout = time.Minute
+	// A hold outlasts a report of AvailabilityNone by sourcelessHoldTimeout, since a witness with a new link has yet to poll that.
+	sourcelessHoldTimeout = 10 * time.Second
 	// ageTolerance allows for the error of the age that a neighbor states for a live order.
 	ageTolerance = time.Second
 	// All holds end once new orders of more than maxCanceledSubjects subjects have arrived.
@@ -280,7 +282,7 @@ func (r *Reconciler) hasEarlierEntry(now time.Duration, p *partner, key orderset
 			return false
 		}
 		report, isReported := p.poll.reports[entry.ID.Prefix()]
-		return isReported && report.availability == AvailabilityNone
+		return isReported && report.availability == AvailabilityNone && now >= entry.pendingAt+sourcelessHoldTimeout
 	}
 	for _, entry := range slices.Backward(p.backlog.entries) {
 		if entry.Key().Compare(key) >= 0 {

@@ -136,7 +136,10 @@ func TestHoldForABacklogEndsEarly(t *testing.T) {
 		"new order": func(s *backlogSite) { s.station.accept(newOrder("intake/14")) },
 		"no source": func(s *backlogSite) {
 			s.isSourceless[orders[0].ID] = true
-			s.runDrivers(backlogHoldTimeout/3, func() bool { return !s.isHeld(orders[1]) })
+			startedAt := s.Now()
+			if s.runDrivers(backlogHoldTimeout/3, func() bool { return !s.isHeld(orders[1]) }); s.Now() < startedAt+sourcelessHoldTimeout {
+				t.Errorf("the hold ended after %v, expected at least %v", s.Now()-startedAt, sourcelessHoldTimeout)
+			}
 		},
 	} {
 		s := newBacklogSite(t, orders, 1)

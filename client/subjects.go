@@ -37,6 +37,8 @@ type SubjectStatus struct {
 	HasPredecessor bool `json:"has_predecessor,omitempty"`
 	// HasLaterCommand, with SubjectPending or SubjectVoid, means that a one-shot command has followed the order, which is unexpired.
 	HasLaterCommand bool `json:"has_later_command,omitempty"`
+	// Marked means that the order is acknowledged, and that it or an earlier setpoint of any subject had an Acknowledgement.Marker.
+	Marked bool `json:"marked,omitempty"`
 	// Delivery is set only by Consumer.GetSubject, with SubjectAcknowledged, unless a one-shot command of the subject has followed. Its Attempt is 2.
 	Delivery *Delivery `json:"delivery,omitempty"`
 }

@@ -6,4 +6,4 @@
 - **Fix.** It retries, with a delay of up to 15 s, while the setpoint is current and no command has followed. Before a retry it reads the other bridges' markers again, so that a lagging station does not follow a newer repetition.
 - **Test.** `TestLostSetpointIsRepeatedUntilASubscriberArrives`.
 - **Cost.** One message for each such subject and one read of the markers every 15 s, until a subscriber arrives.
-- **Limit.** As before, a bridge that restarts knows of no setpoint whose marker the broker has lost altogether.
+- **Follow-up.** T81 extends the repetition to a bridge that has restarted.

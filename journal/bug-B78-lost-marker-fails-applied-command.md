@@ -7,4 +7,4 @@
 - **Option rejected, by reasoning.** A second marker before the command would hide a crash whose last save lies between the two.
 - **Test.** `TestCommandWhoseMarkerIsLostFailsOnlyIfTheBrokerHasCrashed`.
 - **Cost.** One retained message for each bridge. A broker that refuses the will causes one more connection.
-- **Limit.** The command is still failed if that connection had no will, as after a failed CONNECT, or if the bridge restarts or loses the next connection before it has read the will.
+- **Follow-up.** T83 covers a restart of the bridge and a second lost connection. T82 is a connection without a will.

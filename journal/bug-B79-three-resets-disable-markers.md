@@ -6,4 +6,4 @@
 - **Fix.** The bridge ends such a connection itself, after 2 s, 16 s and so on up to a day. The first two times it also does so before a command.
 - **Tests.** `TestCommandHasAMarkerAfterResetsThatResembleARefusal`. `TestBrokerThatRefusesMarkersByDisconnectingGetsACommand` checks that the retries end.
 - **Cost.** A broker that does refuse by disconnecting gets six more pairs of reconnections on the first day and one on each later day, with their repetitions of setpoints.
-- **Limit.** Five consecutive resets at that request, with stable connections between the last three, leave the commands of the next 128 s without a marker. No number of resets differs from a refusal, and a bridge must forward to a broker that refuses.
+- **Follow-up.** T83 covers the commands of a connection that still has no markers.

@@ -27,3 +27,5 @@ the marker of a retired station would block a repair for good. Two bridges can b
 
 Proof: a broker that queues an order and one that drops it send the same PUBACK, and nothing else. The first history forbids a repetition of a command, and the second needs one.
 Likewise, a broker that has lost a command in a crash and one that delivered it before the crash return with the same retained messages, so the command can only be reported.
+A setpoint that an earlier release has forwarded has no marker, whether the broker has lost it or not. A loss needs a repetition, and otherwise a repetition by a lagging station reverts a newer setpoint (T43).
+`TestSetpointThatAnEarlierReleaseHasForwardedIsRepeatedAfterABrokerCrash` is the expected failure.

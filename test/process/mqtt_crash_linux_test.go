@@ -16,8 +16,9 @@ func (b *broker) saveState() {
 	b.waitForOutput("Saving in-memory database")
 }
 
-// expectUnresolvedSubjects waits until the bridge has checked the broker, and has forwarded another order.
-func (c *cluster) expectUnresolvedSubjects(b *broker, expected string) {
+// listUnresolvedSubjects waits until the bridge has checked the broker, and has forwarded another order.
+// It returns the subjects of the unresolved commands, separated by spaces.
+func (c *cluster) listUnresolvedSubjects(b *broker) string {
 	c.t.Helper()
 	subscriber := b.subscribe()
 	subscriber.waitForOutput(string(c.publishText("notice", "notice at "+strings.Repeat("+", len(c.published))+".").Payload))
@@ -30,8 +31,14 @@ func (c *cluster) expectUnresolvedSubjects(b *broker, expected string) {
 			subjects = append(subjects, order.Subject)
 		}
 	}
-	if strings.Join(subjects, " ") != expected {
-		c.t.Errorf("unresolved orders %+v, expected the commands of %q", consumers[0].Unresolved, expected)
+	c.t.Logf("unresolved orders: %+v", consumers[0].Unresolved)
+	return strings.Join(subjects, " ")
+}
+
+func (c *cluster) expectUnresolvedSubjects(b *broker, expected string) {
+	c.t.Helper()
+	if subjects := c.listUnresolvedSubjects(b); subjects != expected {
+		c.t.Errorf("unresolved commands of %q, expected those of %q", subjects, expected)
 	}
 }
 

@@ -145,3 +145,54 @@ func TestLostSetpointIsRepeatedUntilASubscriberArrives(t *testing.T) {
 		t.Errorf("messages %q, expected no setpoint from before the command", &subscriber.output)
 	}
 }
+
+func TestRestartedBridgeRepeatsASetpointOnlyIfTheBrokerHasLostIt(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		accessList    string
+		brokerSignal  syscall.Signal
+		expectedCount int
+	}{
+		"crash":            {"topic #\n", syscall.SIGKILL, 1},
+		"orderly restart":  {"topic #\n", syscall.SIGTERM, 0},
+		"withheld markers": {"topic quorumcast/orders/#\ntopic write quorumcast-bridge/#\n", syscall.SIGTERM, 0},
+		"refused markers":  {"topic quorumcast/orders/#\n", syscall.SIGTERM, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b, c := startPersistentBroker(t, "acl_file "+writeTemporaryFile(t, testCase.accessList)), startCluster(t, 2)
+			bridge := c.startRawBridge(b)
+			c.publishText("intake", "close")
+			c.publishText("siren", "silence")
+			c.publishOrder(c.Peers[0], c.newCommand("siren", "sound"))
+			c.waitForResults(0, 0)
+			_, _ = bridge.endWithSignal(syscall.SIGKILL), b.endWithSignal(testCase.brokerSignal)
+			c.restartFirstPeer()
+			subscriber := b.start().subscribe()
+			c.startRawBridge(b)
+			if testCase.expectedCount > 0 {
+				subscriber.waitForOutput("intake close")
+			}
+			c.publishText("notice", "last")
+			subscriber.waitForOutput("notice last")
+			if output := subscriber.output.String(); strings.Count(output, "intake close") != testCase.expectedCount || strings.Contains(output, "siren") {
+				t.Errorf("messages %q, expected %d repetitions of the intake's setpoint and none of the siren's", output, testCase.expectedCount)
+			}
+		})
+	}
+}
+
+func TestRetryOfARepetitionReadsOnlyTheMarkersOfItsSubject(t *testing.T) {
+	t.Parallel()
+	b, c := startPersistentBroker(t), startCluster(t, 2)
+	c.startRawBridge(b, "--client-id", "site/bridge")
+	c.publishText("intake", "close")
+	c.waitForResults(0, 0)
+	b.waitForOutput("'quorumcast-bridge/site%2Fbridge/")
+	_ = b.endWithSignal(syscall.SIGKILL)
+	b.start()
+	waitUntil(t, "a retry", func() bool { return strings.Count(b.errorOutput.String(), "'quorumcast/orders/intake'") >= 2 })
+	if log := b.errorOutput.String(); strings.Count(log, " 0 quorumcast-bridge/#") != 1 || !strings.Contains(log, " 0 quorumcast-bridge/+/") {
+		t.Errorf("broker log %q, expected one subscription to all markers, and then one to those of the subject", log)
+	}
+}

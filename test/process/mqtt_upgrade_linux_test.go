@@ -1,6 +1,7 @@
 package process
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // retainMessage publishes as a bridge of an earlier release does, without a marker. An empty payload deletes the message.
@@ -181,4 +183,45 @@ func TestUpgradeOfALaggingBridgeRevertsNoRetainedSetpoint(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSetpointThatAnEarlierReleaseHasForwardedIsRepeatedAfterABrokerCrash(t *testing.T) {
+	t.Parallel()
+	b, c := startPersistentBroker(t), startCluster(t, 2)
+	c.forwardAsEarlierRelease("intake", "close")
+	_ = b.endWithSignal(syscall.SIGKILL)
+	subscriber := b.start().subscribe()
+	c.startRawBridge(b)
+	c.publishText("notice", "last")
+	var violation error
+	if subscriber.waitForOutput("notice last"); !strings.Contains(subscriber.output.String(), "intake close") {
+		violation = errors.New("the subscriber never got a setpoint that the broker has lost")
+	}
+	knownbug.ExpectFailure(t, "K17", violation)
+}
+
+func TestRestartAfterAnUpgradeRepeatsNoSetpoint(t *testing.T) {
+	t.Parallel()
+	b, c := startPersistentBroker(t), startCluster(t, 2)
+	c.forwardAsEarlierRelease("intake", "close")
+	subscriber, bridge := b.subscribe(), c.startRawBridge(b)
+	c.publishText("pump", "run")
+	c.waitForResults(0, 0)
+	requireSuccess(t, bridge.endWithSignal(syscall.SIGTERM))
+	c.startRawBridge(b)
+	c.publishText("notice", "last")
+	if subscriber.waitForOutput("notice last"); strings.Contains(subscriber.output.String(), "intake") || strings.Count(subscriber.output.String(), "pump") != 1 {
+		t.Errorf("messages %q, expected no repetition", &subscriber.output)
+	}
+}
+
+// forwardAsEarlierRelease publishes a setpoint, and acknowledges it for the bridge's consumer without a marker.
+func (c *cluster) forwardAsEarlierRelease(subject, payload string) {
+	c.t.Helper()
+	c.publishText(subject, payload)
+	consumer, err := c.Peers[0].Client.OpenConsumer(c.t.Context(), "test", client.ConsumerOptions{})
+	requireSuccess(c.t, err)
+	delivery, err := consumer.Next(c.t.Context())
+	requireSuccess(c.t, err)
+	requireSuccess(c.t, consumer.Acknowledge(c.t.Context(), client.Acknowledgement{ID: delivery.ID}))
 }

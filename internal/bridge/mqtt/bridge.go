@@ -4,7 +4,6 @@ package mqtt
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
@@ -58,10 +57,12 @@ type forwarder struct {
 	// These cover readMarkers, readOtherMarkers, publishMarker and updateRetainedMarkers.
 	markerSubscriptionRefusal, otherSubscriptionRefusal, markerRefusal, orderSubscriptionRefusal refusalDetector
 	markerRetryDelay                                                                             time.Duration
-	// isWillRefused means that a connection with a will has failed, and that the broker has stored no marker since.
-	isWillRefused bool
-	// unconfirmedMarker is the last command marker whose connection ended before its PUBACK.
-	unconfirmedMarker unconfirmedMarker
+	// willRefusal covers a CONNECT with a will. Another is tried once a marker was stored, or a CONNECT without a will has failed too.
+	willRefusal refusalDetector
+	// isMarkerDenied means that the broker has refused a marker and then disconnected. That lasts until a stable connection ends.
+	isMarkerDenied bool
+	// lastCommandMarker is that of the last forwarded command.
+	lastCommandMarker uint64
 	// repairBackoffs has the subjects during whose last repair the connection ended.
 	repairBackoffs map[string]repairBackoff
 	// hasRepairFailed means that the last connection ended in that way.
@@ -77,7 +78,7 @@ type session struct {
 	// markerRetryTime is zero unless a suspected refusal keeps this connection from using markers.
 	markerRetryTime time.Time
 	// connectionID is the value of the connection's will.
-	connectionID string
+	connectionID uint64
 	// hasLeftovers means that the broker retains orders although this bridge does not, as after a change of its options.
 	hasLeftovers bool
 	// markers maps the topic of a marker to its value. A marker that is missing says nothing.
@@ -95,9 +96,10 @@ type session struct {
 	// hasDeletionNoSubscriber means that the broker had no subscriber for the last deletion.
 	hasDeletionNoSubscriber bool
 	// revision is that of the last client.SubjectList with which the broker agrees.
-	revision          string
-	repairTime        time.Time
-	lastCommandMarker uint64
+	revision   string
+	repairTime time.Time
+	// storedCommandMarker is the command marker that this connection has read, or 0.
+	storedCommandMarker uint64
 	// otherMarkers has the markers of other bridges, by the last level of their topic and by topic.
 	otherMarkers map[string]map[string]string
 	// repeatedIDs has, by subject, the repetitions that are checked at recheckTime. That happens once in a connection, and after each retry.
@@ -119,15 +121,23 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 		return fmt.Errorf("topic prefix %q must not be empty or contain '+', '#' or unprintable characters", options.TopicPrefix)
 	}
 	b := &forwarder{consumer: consumer, options: options, forwardedSubjects: map[string]bool{}, repairBackoffs: map[string]repairBackoff{}}
+	if err := b.loadLastCommandMarker(ctx); err != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
 	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
-		startTime := time.Now()
+		startTime, wasMarkerDenied := time.Now(), b.isMarkerDenied
 		err := b.runConnection(ctx)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		} else if !errors.Is(err, errBroker) {
 			return err
 		}
-		if time.Since(startTime) > connectTimeout+maxReconnectDelay || errors.Is(err, errMarkerRetry) {
+		isStable := time.Since(startTime) > connectTimeout+maxReconnectDelay
+		if isStable { // If each connection tried again, two refusals could end alternate ones forever.
+			b.isMarkerDenied = b.isMarkerDenied && !wasMarkerDenied
+			b.orderSubscriptionRefusal.allowRetry()
+		}
+		if isStable || errors.Is(err, errMarkerRetry) {
 			delay = minReconnectDelay
 		}
 		options.Logger.Warn("reconnecting to broker", "address", options.Address, "error", err)
@@ -143,10 +153,15 @@ func (b *forwarder) runConnection(parent context.Context) error {
 	if err := b.consumer.CheckEpoch(parent); err != nil {
 		return err
 	}
-	connectionID := rand.Text()
-	broker, err := connectBroker(parent, b.options, b.buildWill(connectionID))
+	connectionID := b.generateConnectionID()
+	will := b.buildWill(connectionID)
+	broker, err := connectBroker(parent, b.options, will)
+	if isRejected := errors.Is(err, errNotAccepted); will == nil && isRejected {
+		b.willRefusal.allowRetry()
+	} else if will != nil && (err == nil || isRejected) {
+		b.willRefusal.recordRequest(err == nil)
+	}
 	if err != nil {
-		b.isWillRefused = b.isWillRefused || errors.Is(err, errNotAccepted)
 		return fmt.Errorf("%w connection: %w", errBroker, err)
 	}
 	defer func() {
@@ -181,7 +196,7 @@ func (b *forwarder) runConnection(parent context.Context) error {
 
 // readBrokerState finds out from the markers which order of each subject the broker has got last.
 func (s *session) readBrokerState(ctx context.Context) error {
-	s.usesMarkers = s.broker.isRetainAvailable && !s.markerSubscriptionRefusal.isRefused() && s.markerRefusal.startConnection()
+	s.usesMarkers = s.broker.isRetainAvailable && !s.isMarkerDenied && !s.markerSubscriptionRefusal.isRefused() && s.markerRefusal.startConnection()
 	s.scheduleMarkerRetry()
 	if s.broker.isRetainAvailable && s.markerSubscriptionRefusal.startConnection() {
 		if err := s.readMarkers(slices.Compact([]string{s.buildRetainedMarkerPrefix(), s.buildCommandMarkerPrefix(), s.buildMarkerPrefix()})...); err != nil {
@@ -189,25 +204,22 @@ func (s *session) readBrokerState(ctx context.Context) error {
 		}
 	}
 	s.hasLeftovers = !s.isRetaining && s.hasRetainedOrder()
-	if err := s.restoreCommandMarker(); err != nil {
-		return err
-	}
 	list, err := s.consumer.ListSubjects(ctx, "")
 	if err == nil {
-		err = s.reportLostCommands(ctx, list.MarkedCommands)
+		err = s.checkCommands(ctx, list.MarkedCommands)
 	}
 	if err != nil || s.isRetaining {
 		return err
 	}
-	if s.findDoubtfulSubjects(list.Subjects); len(s.doubtfulSubjects) == 0 {
-		return nil
+	if err := s.findDoubtfulSubjects(list.Subjects); err != nil || len(s.doubtfulSubjects) == 0 {
+		return err
 	}
 	return s.readOtherMarkers()
 }
 
 // handleNextOrder waits for an order until ctx ends or a repair is due. Its acknowledgement outlasts parent.
 func (s *session) handleNextOrder(parent, ctx context.Context) error {
-	if err := s.checkMarkerRetry(false); err != nil {
+	if err := cmp.Or(s.broker.publishFailure, s.checkMarkerRetry(false)); err != nil {
 		return err
 	}
 	waitTime := time.Minute
@@ -238,8 +250,13 @@ func (s *session) attemptDelivery(ctx context.Context, delivery client.Delivery)
 		}
 		if err == nil && !s.isRepairDeferred(delivery.Subject) { // After a refusal, the command fails instead of blocking others.
 			err = s.recordRepairFailure(delivery.Subject, s.removeSetpointForCommand(ctx, delivery))
+			err = cmp.Or(err, s.broker.publishFailure) // The marker of the deletion can end the connection too.
 		}
 		if err != nil || delivery.ExpiresInSeconds != nil && *delivery.ExpiresInSeconds > 0 && computeRemainingLifetime(delivery, receiveTime) <= 0 {
+			return client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultUnstarted}, err
+		}
+	} else if len(delivery.Payload) > largePayloadSize {
+		if err := s.broker.sendPing(responseTimeout); err != nil {
 			return client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultUnstarted}, err
 		}
 	}
@@ -250,11 +267,13 @@ func (s *session) attemptDelivery(ctx context.Context, delivery client.Delivery)
 			s.repairTime, s.revision = time.Time{}, ""
 		}
 		return client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultFailed, Reason: failure.Error(),
-			Retry: true, Undelivered: !errors.Is(failure, errBroker)}, failure
+			Retry: true, Undelivered: !isUnanswered(failure)}, failure
 	}
 	acknowledgement := client.Acknowledgement{ID: delivery.ID}
 	if delivery.OneShot {
-		acknowledgement.Marker = s.writeCommandMarker()
+		acknowledgement.Marker = s.writeCommandMarker(delivery)
+	} else if !s.isRetaining && !delivery.Superseded && s.mayUseMarkers() {
+		acknowledgement.Marker = 1 // Any value sets client.SubjectStatus.Marked.
 	}
 	return acknowledgement, nil
 }

@@ -21,6 +21,8 @@ const (
 	keepAliveSeconds = 30
 	// A large packet extends responseTimeout by its transfer time at minBytesPerSecond. The keep-alive ends a dead connection sooner.
 	minBytesPerSecond = 1000
+	// A payload above largePayloadSize follows a ping, so that its longer timeout does not apply to a connection that is dead already.
+	largePayloadSize = minBytesPerSecond
 	// maxMessageSize bounds an order as JSON, with its topic and properties.
 	maxMessageSize = 2 * record.MaxPayloadSize
 )
@@ -29,6 +31,8 @@ var (
 	// errBroker wraps the failures that a reconnection may resolve.
 	errBroker       = errors.New("broker")
 	errNoSubscriber = errors.New("no MQTT subscriber")
+	// errRefused wraps a PUBACK with a failure code. It is also an errBroker if the connection has ended after that.
+	errRefused = errors.New("the broker refused a packet")
 	// errNotAccepted wraps a failure between the dial and the CONNACK.
 	errNotAccepted = errors.New("not accepted")
 )
@@ -42,6 +46,8 @@ type brokerConnection struct {
 	lifetime          context.Context
 	maxPacketSize     int64 // 0 if there is none
 	isRetainAvailable bool
+	// publishFailure is the errBroker of a message, after which the connection must not get another order.
+	publishFailure error
 }
 
 // pinger signals each PINGRESP.
@@ -144,7 +150,7 @@ func (b *brokerConnection) sendPing(timeout time.Duration) error {
 }
 
 // publishMessage returns errNoSubscriber if the broker accepted a message that matches no subscription, an
-// errBroker if it is unknown whether the message arrived, and another error if the broker refused it.
+// errBroker if the connection has failed, and another error if the broker refused it. After an errBroker that is no errRefused, the message may have arrived.
 func (b *brokerConnection) publishMessage(message *paho.Publish) error {
 	// MQTT 5.0, 3.2.2.3.6, forbids a packet above the broker's limit, and the library does not check that.
 	size, err := message.Packet().WriteTo(io.Discard)
@@ -155,11 +161,21 @@ func (b *brokerConnection) publishMessage(message *paho.Publish) error {
 	defer cancel()
 	switch response, err := b.Publish(ctx, message); {
 	case response == nil:
-		return fmt.Errorf("%w did not acknowledge a packet of %d bytes, which may have arrived: %w", errBroker, size, err)
+		b.publishFailure = fmt.Errorf("%w did not acknowledge a packet of %d bytes, which may have arrived: %w", errBroker, size, err)
+		return b.publishFailure
 	case response.ReasonCode == packets.PubackNoMatchingSubscribers:
 		return errNoSubscriber
 	case response.ReasonCode != packets.PubackSuccess:
-		return fmt.Errorf("the broker refused a packet of %d bytes with MQTT reason code %#x", size, response.ReasonCode)
+		err := fmt.Errorf("%w of %d bytes with MQTT reason code %#x", errRefused, size, response.ReasonCode)
+		// Mosquitto with max_queued_messages 0 closes the connection after a refusal.
+		if pingErr := b.sendPing(responseTimeout); pingErr != nil {
+			b.publishFailure = fmt.Errorf("%w; %w", err, pingErr)
+			return b.publishFailure
+		}
+		return err
 	}
 	return nil
 }
+
+// isUnanswered reports whether err, from publishMessage, leaves it unknown whether the broker has accepted the message.
+func isUnanswered(err error) bool { return errors.Is(err, errBroker) && !errors.Is(err, errRefused) }

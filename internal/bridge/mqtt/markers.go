@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"strings"
+	"sync"
 
 	"github.com/eclipse/paho.golang/paho"
 
@@ -15,7 +17,10 @@ import (
 // setpoint. The broker saves it with its queues, so it shows a bridge that retains no orders whether the broker has lost state.
 const markerTopicRoot = "quorumcast-bridge"
 
-func (s *session) buildMarkerPrefix() string { return buildTopic(markerTopicRoot, s.options.ClientID) }
+// buildMarkerPrefix has one level for the client identifier, so that a single wildcard matches every bridge.
+func (s *session) buildMarkerPrefix() string {
+	return markerTopicRoot + "/" + strings.ReplaceAll(escapeTopic(s.options.ClientID), "/", "%2F")
+}
 
 // buildMarkerTopic uses a digest, so that no subscriber's filter for a subject matches a marker.
 func (s *session) buildMarkerTopic(subject string) string {
@@ -48,21 +53,35 @@ func buildMarker(topic, value string, expiry *uint32) *paho.Publish {
 // publishMarker deletes the marker if value is empty. With a nil expiry, the marker never expires.
 func (s *session) publishMarker(topic, value string, expiry *uint32) error {
 	err := s.broker.publishMessage(buildMarker(topic, value, expiry))
-	s.markerRefusal.recordRequest(!errors.Is(err, errBroker))
+	s.markerRefusal.recordRequest(!isUnanswered(err))
 	if err == nil || errors.Is(err, errNoSubscriber) {
-		s.isWillRefused = false
+		s.willRefusal.allowRetry()
 		return nil
 	}
-	s.usesMarkers = errors.Is(err, errBroker) && !s.markerRefusal.isRefused()
+	s.usesMarkers = isUnanswered(err) && !s.markerRefusal.isRefused()
+	s.isMarkerDenied = errors.Is(err, errBroker) && errors.Is(err, errRefused)
 	s.options.Logger.Warn("a marker was not stored, so a reconnection can repeat setpoints and overlook lost commands", "topic_prefix", s.buildMarkerPrefix(), "reason", err)
 	return err
 }
 
 // findDoubtfulSubjects selects the subjects whose marker names another order, or is missing although this process forwarded one.
-func (s *session) findDoubtfulSubjects(subjects []client.SubjectStatus) {
+// For a setpoint that an earlier process has marked, a missing marker counts only if markers are readable. It returns only an errBroker.
+func (s *session) findDoubtfulSubjects(subjects []client.SubjectStatus) error {
+	probeMarkersOnce := sync.OnceValues(s.probeMarkers)
 	for _, status := range subjects {
-		if markedID, exists := s.markers[s.buildMarkerTopic(status.Subject)]; markedID != status.ID && (exists || s.forwardedSubjects[status.Subject]) {
+		markedID, exists := s.markers[s.buildMarkerTopic(status.Subject)]
+		if markedID == status.ID {
+			continue
+		}
+		if exists || s.forwardedSubjects[status.Subject] {
 			s.doubtfulSubjects[status.Subject] = true
+		} else if status.Marked && s.usesMarkers {
+			if isReadable, err := probeMarkersOnce(); err != nil {
+				return err
+			} else if isReadable {
+				s.doubtfulSubjects[status.Subject] = true
+			}
 		}
 	}
+	return nil
 }

@@ -22,9 +22,12 @@ func (d *refusalDetector) isRefused() bool { return d.failureCount >= refusalThr
 // startConnection reports whether a new connection may make the request. After one that may not, the next tries it once.
 func (d *refusalDetector) startConnection() (isAllowed bool) {
 	isAllowed = !d.isRefused()
-	d.failureCount = min(d.failureCount, refusalThreshold-1)
+	d.allowRetry()
 	return isAllowed
 }
+
+// allowRetry permits one more request after a refusal.
+func (d *refusalDetector) allowRetry() { d.failureCount = min(d.failureCount, refusalThreshold-1) }
 
 // A path that fails repeatedly looks like a refusal. So a connection without markers ends after a delay, and the next tries them again.
 const (
@@ -40,7 +43,7 @@ var errMarkerRetry = fmt.Errorf("%w may have refused the markers; trying them ag
 
 // scheduleMarkerRetry follows the decision whether a new connection uses markers.
 func (s *session) scheduleMarkerRetry() {
-	if s.usesMarkers || !s.broker.isRetainAvailable {
+	if s.usesMarkers || !s.broker.isRetainAvailable || s.isMarkerDenied {
 		if s.markerSubscriptionRefusal.failureCount+s.markerRefusal.failureCount == 0 {
 			s.markerRetryDelay = 0
 		}
@@ -49,6 +52,9 @@ func (s *session) scheduleMarkerRetry() {
 	s.markerRetryDelay = max(s.markerRetryDelay, minMarkerRetryDelay)
 	s.markerRetryTime = time.Now().Add(s.markerRetryDelay)
 }
+
+// mayUseMarkers is false only if the broker certainly takes no markers.
+func (s *session) mayUseMarkers() bool { return s.usesMarkers || !s.markerRetryTime.IsZero() }
 
 // checkMarkerRetry returns errMarkerRetry if the connection should end.
 func (s *session) checkMarkerRetry(hasCommand bool) error {

@@ -70,7 +70,7 @@ func (s *session) prepareRepetitions() (dueSubjects []string, err error) {
 		}
 	}
 	if hasRetry {
-		s.isRechecked, err = false, s.readOtherMarkers()
+		s.isRechecked, err = false, s.readOtherDoubtfulMarkers()
 	}
 	return dueSubjects, err
 }
@@ -172,7 +172,7 @@ func (s *session) repeatOrder(ctx context.Context, subject string) (isDecided bo
 	}
 	if status.Delivery != nil { // Otherwise a one-shot command has followed it.
 		backoff := s.repetitionBackoffs[subject]
-		if time.Now().Before(backoff.retryTime) {
+		if time.Now().Before(backoff.retryTime) || s.mayHideNewerOrder(ctx, subject) {
 			return false, nil
 		}
 		if err = s.forwardOrder(*status.Delivery, time.Now()); err == nil || errors.Is(err, errBroker) {

@@ -56,10 +56,17 @@ func (b *brokerConnection) collectRetainedMessages(subscribe func() error) (map[
 // readRetainedIDs maps the topics below prefixes to the values of their markers.
 func (b *brokerConnection) readRetainedIDs(prefixes ...string) (map[string]string, error) {
 	var filters []string
-	var request paho.Subscribe
 	for _, prefix := range prefixes {
 		filters = append(filters, prefix+"/#")
-		request.Subscriptions = append(request.Subscriptions, paho.SubscribeOptions{Topic: prefix + "/#"})
+	}
+	return b.readMatchingIDs(filters)
+}
+
+// readMatchingIDs maps the topics that match filters to the values of their markers.
+func (b *brokerConnection) readMatchingIDs(filters []string) (map[string]string, error) {
+	var request paho.Subscribe
+	for _, filter := range filters {
+		request.Subscriptions = append(request.Subscriptions, paho.SubscribeOptions{Topic: filter})
 	}
 	messages, err := b.collectRetainedMessages(func() error {
 		ctx, cancel := context.WithTimeout(b.lifetime, responseTimeout)
@@ -88,6 +95,9 @@ func (b *brokerConnection) readRetainedIDs(prefixes ...string) (map[string]strin
 // earlier data. The subscription therefore ends at once, even if this process stops. It returns only an errBroker.
 func (b *brokerConnection) readRetainedOrders(topics []string) (map[string]retainedMessage, error) {
 	return b.collectRetainedMessages(func() error {
+		if err := b.sendPing(responseTimeout); err != nil { // The timeout below is too long for a connection that is dead already.
+			return err
+		}
 		for _, topic := range topics {
 			// The library has no request in progress, and ignores the responses to these packet identifiers.
 			var request bytes.Buffer

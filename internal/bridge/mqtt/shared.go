@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -14,6 +15,12 @@ import (
 
 // recheckDelay lets every bridge that has read the broker's state before this one's repetition finish its own.
 const recheckDelay = 2 * repairInterval
+
+const (
+	// maxFilterSize bounds, in bytes, the share of a SUBSCRIBE that the filter for one subject's markers takes.
+	maxFilterSize    = 64
+	maxSubscribeSize = 16 << 10
+)
 
 // scheduleRecheck follows the repetition of a setpoint.
 func (s *session) scheduleRecheck(subject, id string) {
@@ -49,11 +56,25 @@ func (s *session) recheckRepetitions(ctx context.Context) error {
 }
 
 // readOtherMarkers fills otherMarkers.
-func (s *session) readOtherMarkers() error {
+func (s *session) readOtherMarkers() error { return s.readMatchingOtherMarkers(markerTopicRoot + "/#") }
+
+// readOtherDoubtfulMarkers fills otherMarkers only for the doubtful subjects, if their filters fit into one SUBSCRIBE.
+func (s *session) readOtherDoubtfulMarkers() error {
+	if int64(len(s.doubtfulSubjects)*maxFilterSize) > min(cmp.Or(s.broker.maxPacketSize, maxSubscribeSize), maxSubscribeSize) {
+		return s.readOtherMarkers()
+	}
+	var filters []string
+	for subject := range s.doubtfulSubjects {
+		filters = append(filters, markerTopicRoot+"/+/"+path.Base(s.buildMarkerTopic(subject)))
+	}
+	return s.readMatchingOtherMarkers(filters...)
+}
+
+func (s *session) readMatchingOtherMarkers(filters ...string) error {
 	if s.otherMarkers = map[string]map[string]string{}; !s.usesMarkers || !s.otherSubscriptionRefusal.startConnection() {
 		return nil
 	}
-	ids, err := s.broker.readRetainedIDs(markerTopicRoot)
+	ids, err := s.broker.readMatchingIDs(filters)
 	s.otherSubscriptionRefusal.recordRequest(err == nil)
 	maps.DeleteFunc(ids, func(topic, _ string) bool { return path.Dir(topic) == s.buildMarkerPrefix() })
 	for topic, id := range ids {
@@ -74,6 +95,12 @@ func (s *session) mayBeLagging(ctx context.Context, subject string) bool {
 		}
 	}
 	return false
+}
+
+// mayHideNewerOrder reports whether the peer is not synchronized, and neither a marker nor a read shows what the topic of subject retains.
+func (s *session) mayHideNewerOrder(ctx context.Context, subject string) bool {
+	_, isKnown := s.getRetainedID(subject)
+	return !isKnown && s.orderSubscriptionRefusal.isRefused() && !s.isPeerSynchronized(ctx)
 }
 
 func (s *session) isPeerSynchronized(ctx context.Context) bool {

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -13,7 +14,10 @@ const maxMarkerCount = 1024
 
 // recordMarker applies client.Acknowledgement.Marker.
 func (l *Log) recordMarker(state *consumerState, entry store.Entry, acknowledgement client.Acknowledgement) {
-	if acknowledgement.Marker == 0 || !entry.OneShot {
+	if acknowledgement.Marker == 0 {
+		return
+	} else if !entry.OneShot {
+		state.FirstMarkedSetpoint = min(cmp.Or(state.FirstMarkedSetpoint, entry.Sequence), entry.Sequence)
 		return
 	}
 	markers := map[uint64]uint64{}

@@ -92,6 +92,8 @@ type consumerState struct {
 	ReportedBySubscriber uint64 `json:"reported_by_subscriber,omitempty"`
 	// Markers has the client.Acknowledgement.Marker of recent commands. It is replaced, never modified.
 	Markers map[uint64]uint64 `json:"markers,omitempty"`
+	// FirstMarkedSetpoint is the earliest setpoint that was acknowledged with a marker, or 0.
+	FirstMarkedSetpoint uint64 `json:"first_marked_setpoint,omitempty"`
 	// Reservation is nil while an entry is Outstanding, and whenever the disk may have another one.
 	Reservation *reservation `json:"reservation,omitempty"`
 	results

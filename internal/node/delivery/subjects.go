@@ -93,6 +93,7 @@ func (l *Log) describeSubject(state *consumerState, subject string) (client.Subj
 	current := l.decideEntry(state, sequence, l.config.Assess)
 	isAcknowledged := state.Applied.contains(sequence) || state.awaitsSubscriber(sequence) ||
 		sequence <= state.ForgottenThrough && state.hasPassed(sequence) && !state.Failed.contains(sequence)
+	status.Marked = isAcknowledged && state.FirstMarkedSetpoint != 0 && sequence >= state.FirstMarkedSetpoint
 	switch status.ID = entry.ID.String(); {
 	case current.Hold != eligibility.HoldNone || current.hasPendingSuccessor() && !current.IsSuccessorOverdue:
 		status.State = client.SubjectPending

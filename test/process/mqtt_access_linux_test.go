@@ -1,0 +1,81 @@
+package process
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+	"testing"
+
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+)
+
+// startRestrictedBroker gives the user "bridge" bridgeRights. With its queue setting, Mosquitto disconnects after each refusal.
+func startRestrictedBroker(t *testing.T, bridgeRights string) *broker {
+	accessList := writeTemporaryFile(t, "topic #\nuser bridge\n"+bridgeRights)
+	return startPersistentBroker(t, "max_queued_messages 0", "acl_file "+accessList)
+}
+
+func TestBrokerThatDisconnectsAfterARefusedMarkerGetsLaterOrders(t *testing.T) {
+	t.Parallel()
+	for _, flag := range []string{"--retain=true", "--retain=false"} {
+		t.Run(flag, func(t *testing.T) {
+			t.Parallel()
+			b, c := startRestrictedBroker(t, "topic write quorumcast/orders/#\n"), startCluster(t, 2)
+			subscriber := b.subscribe()
+			c.startRawBridge(b, flag, "--username", "bridge")
+			c.publishText("valve", "open")
+			subscriber.waitForOutput("valve open")
+			c.publishText("pump", "run")
+			c.publishOrder(c.Peers[0], c.newCommand("valve", "close"))
+			subscriber.waitForOutput("pump run")
+			subscriber.waitForOutput("valve close")
+			c.waitForResults(0, 0)
+		})
+	}
+}
+
+func TestBrokerThatDisconnectsAfterARefusedSubjectGetsOtherOrders(t *testing.T) {
+	t.Parallel()
+	b, c := startRestrictedBroker(t, "topic quorumcast/orders/plant/#\ntopic quorumcast-bridge/#\n"), startCluster(t, 2)
+	subscriber, bridge := b.subscribe(), c.startRawBridge(b, "--retain", "--username", "bridge")
+	for _, payload := range []string{"first", "second"} {
+		bridge.waitForOutput(c.publishText("notice", payload).ID.String())
+	}
+	c.publishText("plant/valve", "open")
+	c.publishOrder(c.Peers[0], c.newCommand("plant/siren", "sound"))
+	subscriber.waitForOutput("valve open")
+	subscriber.waitForOutput("siren sound")
+}
+
+// prepareLaggingUpgrade returns a station without a bridge that lacks the retained setpoint "close", which has no marker.
+func prepareLaggingUpgrade(t *testing.T, b *broker) *cluster {
+	lagging, laggingBridge, currentBridge := startLaggingBridges(t, b, "--retain")
+	_, _ = currentBridge.endWithSignal(syscall.SIGTERM), laggingBridge.endWithSignal(syscall.SIGTERM)
+	b.removeMarkers()
+	return lagging
+}
+
+func TestUpgradeOfALaggingBridgeRevertsNoSetpointAfterResetsDuringItsRead(t *testing.T) {
+	t.Parallel()
+	b := startPersistentBroker(t)
+	lagging, proxy := prepareLaggingUpgrade(t, b), startBrokerProxy(t, b)
+	const topicPattern = "orders/intake\x00" // The options byte excludes the UNSUBSCRIBE of the same write.
+	proxy.pattern.Store(new(topicPattern))
+	lagging.startRawBridge(proxy.broker, "--retain", "--client-id", "lagging")
+	proxy.resetConnections(t, topicPattern, 3)
+	if messages := lagging.readRetainedOrders(b); !strings.Contains(messages, "intake close") {
+		t.Errorf("a new subscription got %q, expected the newer setpoint", messages)
+	}
+}
+
+func TestUpgradeOfALaggingBridgeWithoutReadAccessRevertsNoSetpoint(t *testing.T) {
+	t.Parallel()
+	b := startRestrictedBroker(t, "topic write quorumcast/orders/#\ntopic quorumcast-bridge/#\n")
+	lagging := prepareLaggingUpgrade(t, b)
+	lagging.startRawBridge(b, "--retain", "--client-id", "lagging", "--username", "bridge")
+	var violation error
+	if !strings.Contains(lagging.readRetainedOrders(b), "intake close") {
+		violation = errors.New("an older setpoint has replaced the retained one")
+	}
+	knownbug.ExpectFailure(t, "U73", violation)
+}

@@ -35,7 +35,7 @@ type SubjectStatus struct {
 	State string `json:"state"`
 	// HasPredecessor, with SubjectVoid, means that the consumer may have got another order that is unexpired and was not replaced.
 	HasPredecessor bool `json:"has_predecessor,omitempty"`
-	// HasLaterCommand, with SubjectPending or SubjectVoid, means that a one-shot command has followed the order, which is unexpired.
+	// HasLaterCommand means that a one-shot command has followed the order, which is unexpired.
 	HasLaterCommand bool `json:"has_later_command,omitempty"`
 	// Marked means that the order is acknowledged, and that it or an earlier setpoint of any subject had an Acknowledgement.Marker.
 	Marked bool `json:"marked,omitempty"`

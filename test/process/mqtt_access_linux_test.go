@@ -79,3 +79,19 @@ func TestUpgradeOfALaggingBridgeWithoutReadAccessRevertsNoSetpoint(t *testing.T)
 	}
 	knownbug.ExpectFailure(t, "U73", violation)
 }
+
+// The result depends on the version of Mosquitto.
+func TestAnonymousSubscriberGetsACommandThatFollowsARestartOfARestrictedBroker(t *testing.T) {
+	t.Parallel()
+	b, c := startRestrictedBroker(t, "topic #\n"), startCluster(t, 2)
+	requireSuccess(t, b.endWithSignal(syscall.SIGTERM))
+	c.startRawBridge(b.start(), "--username", "bridge")
+	failedCount := c.forwardCommand(func() {})
+	subscriber := b.subscribe("-c", "-i", "scada")
+	c.publishText("notice", "last")
+	var violation error
+	if subscriber.waitForOutput("notice last"); failedCount == 0 && !strings.Contains(subscriber.output.String(), "siren sound") {
+		violation = errors.New("the subscriber never got a command that the bridge acknowledged")
+	}
+	knownbug.AllowFailure(t, "K17", violation)
+}

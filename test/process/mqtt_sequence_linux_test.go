@@ -11,6 +11,7 @@ import (
 
 	"github.com/eclipse/paho.golang/paho"
 
+	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
@@ -95,4 +96,27 @@ func TestSubscriberGetsNoSecondFirstAttemptOfACommand(t *testing.T) {
 		violation = errors.New("the subscriber got the command as attempt 1 again")
 	}
 	knownbug.ExpectFailure(t, "B36", violation)
+}
+
+func TestCommandThatRunsAfterAnUndeliveredReportLeavesNoRetainedSetpoint(t *testing.T) {
+	t.Parallel()
+	for _, result := range []client.Result{client.ResultApplied, client.ResultFailed} {
+		t.Run(string(result), func(t *testing.T) {
+			t.Parallel()
+			b, c := startPersistentBroker(t), startCluster(t, 2)
+			subscriber := b.subscribe()
+			c.startRawBridge(b, "--retain")
+			c.publishText("valve", "open")
+			c.waitForResults(0, 0)
+			command := c.publishOrder(c.Peers[0], c.newCommand("valve", "close"))
+			c.waitForResults(0, 0)
+			requireSuccess(t, c.Peers[0].Client.ReportResult(t.Context(), "test", client.Acknowledgement{ID: command.ID.String(), Result: client.ResultFailed, Undelivered: true}))
+			waitUntil(t, "the repetition", func() bool {
+				return strings.HasSuffix(subscriber.output.String(), "valve close\nquorumcast/orders/valve open\n")
+			})
+			time.Sleep(5 * time.Second) // The bridge checks the subject again within that time. Otherwise the case is only easier.
+			c.reportSubscriberResult(command.ID, result)
+			waitUntil(t, "the deletion", func() bool { return strings.HasSuffix(subscriber.output.String(), "valve (null)\n") })
+		})
+	}
 }

@@ -121,7 +121,7 @@ func (s *session) repairSubject(ctx context.Context, status client.SubjectStatus
 	if isUndecided(status) || !s.isRetaining && retainedID == "" {
 		return nil
 	} else if isKnown && retainedID == status.ID {
-		return s.removeSetpointBeforeCommand(ctx, status.Subject)
+		return s.removeSetpointBeforeCommand(ctx, status)
 	}
 	if retainedID != "" {
 		// An order that this peer lacks comes from the bridge of another, and may be the newer one.
@@ -133,7 +133,7 @@ func (s *session) repairSubject(ctx context.Context, status client.SubjectStatus
 		}
 	}
 	if status.State == client.SubjectPending {
-		return s.removeSetpointBeforeCommand(ctx, status.Subject)
+		return s.removeSetpointBeforeCommand(ctx, status)
 	}
 	if status.State == client.SubjectAcknowledged && s.isRetaining {
 		isDecided, err := s.repeatOrder(ctx, status.Subject)
@@ -144,13 +144,14 @@ func (s *session) repairSubject(ctx context.Context, status client.SubjectStatus
 	} else if retainedID != "" || !isKnown && status.HasPredecessor {
 		return s.removeRetainedMessage(status.Subject)
 	}
-	return s.removeSetpointBeforeCommand(ctx, status.Subject)
+	return s.removeSetpointBeforeCommand(ctx, status)
 }
 
-// removeSetpointBeforeCommand deletes the retained setpoint of subject if a one-shot command has followed it. That can be
-// so only after a crash of the broker or with an earlier release, so one check for each connection suffices.
-func (s *session) removeSetpointBeforeCommand(ctx context.Context, subject string) error {
-	if id, _ := s.getRetainedID(subject); s.checkedSubjects[subject] || id == "" && s.emptiedSubjects[subject] {
+// removeSetpointBeforeCommand deletes the retained setpoint of a listed subject if a one-shot command has followed it.
+// The list omits only commands from before the connection, such as those of a lost disk, so one check finds those.
+func (s *session) removeSetpointBeforeCommand(ctx context.Context, listed client.SubjectStatus) error {
+	subject := listed.Subject
+	if id, _ := s.getRetainedID(subject); s.checkedSubjects[subject] && !listed.HasLaterCommand || id == "" && s.emptiedSubjects[subject] {
 		return nil
 	}
 	status, err := s.consumer.GetSubject(ctx, subject)

@@ -20,7 +20,7 @@ func (c *Consumers) ListSubjects(name string, epoch uint64, knownRevision string
 		return client.SubjectList{}, err
 	}
 	inputs := fmt.Appendln(nil, c.log.config.LogEpoch, c.log.store.LastSequence(), *state.View, state.wakeCount,
-		state.SkippedCount, state.AppliedCount, state.FailedCount, state.Failed.countElements(), state.ForwardedRetries)
+		state.SkippedCount, state.AppliedCount, state.FailedCount, state.Failed.countElements(), state.Undelivered.countElements(), state.ForwardedRetries)
 	list := client.SubjectList{Revision: fmt.Sprint(crc32.ChecksumIEEE(inputs))}
 	if list.Revision == knownRevision {
 		return list, nil
@@ -109,7 +109,7 @@ func (l *Log) describeSubject(state *consumerState, subject string) (client.Subj
 	default:
 		status.State = client.SubjectPending
 	}
-	if status.State != client.SubjectAcknowledged && !current.isExpired { // No end of a hold can undo the handout of a command.
+	if !current.isExpired { // No end of a hold can undo the handout of a command.
 		last := l.findLastHandout(state, subject)
 		status.HasLaterCommand = last.OneShot && (status.State == client.SubjectVoid || state.wasHandedOut(last.Sequence)) && l.isIssuedAfter(last, entry)
 	}

@@ -18,10 +18,10 @@ const cutOffAdvice = "draft the rotation again with the current roster, or first
 // reviewRanges compares each enrollment range that item narrows with fleet, which may be nil, and refuses one that cuts off a device.
 func reviewRanges(output io.Writer, chain *record.Chain, item recordItem, fleet *roster.Roster) error {
 	for _, key := range ceremony.ListNarrowedKeys(chain, item.file) {
-		if fleet == nil {
-			printField(output, "WARNING", "without --roster, nothing shows whether the narrower range of enrollment key %s cuts off a device", key.Key.Fingerprint())
-		} else if err := ceremony.CompareRange(item.file, key, fleet); err != nil {
+		if isCompared, err := ceremony.CompareRange(item.file, key, fleet); err != nil {
 			return fmt.Errorf("%s: %w; %s", item.path, err, cutOffAdvice)
+		} else if !isCompared {
+			printField(output, "WARNING", "without a roster that has its certificates, nothing shows whether the narrower range of enrollment key %s cuts off a device", key.Key.Fingerprint())
 		}
 	}
 	return nil

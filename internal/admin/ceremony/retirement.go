@@ -44,8 +44,12 @@ func ListNarrowedKeys(chain *record.Chain, rotation *record.File) (narrowed []re
 	return narrowed
 }
 
-// CompareRange returns an error if the range of key in rotation excludes an unrevoked device of fleet.
-func CompareRange(rotation *record.File, key record.EnrollmentKey, fleet *roster.Roster) error {
+// CompareRange returns an error if the range of key in rotation excludes an unrevoked device of fleet, which may be nil.
+// isCompared is false if fleet has no such certificate of key.
+func CompareRange(rotation *record.File, key record.EnrollmentKey, fleet *roster.Roster) (isCompared bool, err error) {
+	if fleet == nil {
+		return false, nil
+	}
 	issuer := key.Key.IssuerID()
 	for _, device := range fleet.Devices() {
 		for _, certificate := range slices.Concat(device.ReplacedCertificates, device.ListCertificates()) {
@@ -53,11 +57,12 @@ func CompareRange(rotation *record.File, key record.EnrollmentKey, fleet *roster
 				continue
 			}
 			if err := checkRange(key, certificate); err != nil {
-				return err
+				return true, err
 			}
+			isCompared = true
 		}
 	}
-	return nil
+	return isCompared, nil
 }
 
 func checkRange(key record.EnrollmentKey, certificate *record.Certificate) error {

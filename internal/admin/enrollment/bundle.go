@@ -52,7 +52,7 @@ func (b Bundle) Encode() ([]byte, error) {
 }
 
 // inheritFromFile takes what b omits from the file at path, if that is a result of Encode for the same device key.
-// That file may not have been installed yet.
+// That file may not have been installed yet. Only a file of the same network passes on its settings.
 func (b *Bundle) inheritFromFile(path string) {
 	var earlier encodedBundle
 	content, err := safefile.Read(path, record.MaxFileSize)
@@ -63,6 +63,12 @@ func (b *Bundle) inheritFromFile(path string) {
 		return
 	}
 	b.IsFirstEnrollment = b.IsFirstEnrollment || earlier.IsFirstEnrollment
+	if len(b.Bootstrap) > 0 && len(b.Witnesses) >= len(earlier.Witnesses) {
+		return
+	}
+	if chain, err := record.ParseChain([]byte(earlier.Chain)); err != nil || chain.NetworkID() != b.Chain.NetworkID() {
+		return
+	}
 	if len(b.Bootstrap) == 0 {
 		b.Bootstrap = earlier.Bootstrap
 	}

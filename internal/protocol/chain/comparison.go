@@ -261,7 +261,9 @@ func (s *Synchronizer) consultWitnesses() (timeout time.Duration) {
 			// An answer to an earlier request renews headStatedAt, but may leave or bring a flag from before the outage.
 			hasFreshFlag := state.head.isConfirmed && max(l.OpenedAt(), state.headQueriedAt) >= c.startedAt
 			hasUnflaggedHead = hasUnflaggedHead || !state.head.isUnconfirmed
-			hasDoubtedHead = hasDoubtedHead || state.head.isUnconfirmed && !state.needsConfirmedHead
+			// An answer has no flags, so a link from before the outage shows no doubt. A metered witness never states any.
+			mayDoubt := state.head.isUnconfirmed || l.OpenedAt() < c.startedAt && !l.GetRemoteAccess().IsMetered
+			hasDoubtedHead = hasDoubtedHead || mayDoubt && !state.needsConfirmedHead
 			isConfirmed = isConfirmed || hasFreshFlag || len(agreeing) >= agreeingWitnessCount ||
 				len(agreeing) >= contact.WitnessCount && (!hasDoubtedHead || contact.IsListed || s.wasInitial)
 		}

@@ -198,3 +198,42 @@ func TestOnlyWitnessThatDoubtsItsHeadDoesNotEndTheComparison(t *testing.T) {
 		t.Errorf("deliveries %v at generation %d, expected only %s at 2", station.deliveries, station.Chain().Generation(), sealed.ID)
 	}
 }
+
+// The link between the gateway and its station survives their suspension, and the uplink follows 7 s after it.
+func TestOnlyWitnessIsDoubtedAfterASuspensionUntilItConfirmsItsHead(t *testing.T) {
+	t.Parallel()
+	t.Run("confirmed head", func(t *testing.T) { checkSuspendedSite(t, false) })
+	t.Run("head without flags", func(t *testing.T) { checkSuspendedSite(t, true) })
+}
+
+func checkSuspendedSite(t *testing.T, isLinkedBeforeFirstOrder bool) {
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	current := f.addPeer(wiredClass)
+	gateway := f.addPeer(wiredClass, current)
+	station := f.addPeer(wiredClass, gateway)
+	attackers, sealed, forged := f.addPeers(1, wiredClass, station), f.newOrder(100), f.newOrder(100)
+	f.settle()
+	f.requirePublication(current, sealed.File, nil)
+	f.settle()
+	if !isLinkedBeforeFirstOrder {
+		f.restart(gateway, current)
+		f.settle()
+		f.restart(station, gateway)
+		f.settle()
+	}
+	setOffline(true, gateway, station, attackers[0])
+	resumeGateway, resumeStation := f.suspend(gateway), f.suspend(station)
+	f.rotateAt(current, sealed)
+	f.Run(36 * time.Second)
+	setOffline(true, current)
+	setOffline(false, gateway, station, attackers[0])
+	resumeGateway()
+	resumeStation()
+	f.restart(attackers[0], station)
+	f.pushUntil(7*time.Second, forged, station, attackers)
+	setOffline(false, current)
+	if f.Run(liveDeadline); slices.Contains(station.deliveries, forged.ID) || station.Chain().Generation() != 2 {
+		t.Errorf("deliveries %v at generation %d, expected only %s at 2", station.deliveries, station.Chain().Generation(), sealed.ID)
+	}
+}

@@ -159,6 +159,7 @@ func (l *Log) resumeWithheldSetpoint(state *consumerState, subject string) {
 		resumed.deferEntry(sequence, attempt)
 		resumed.isRescanDue = true
 	} else {
+		resumed.FailedCount-- // passEntry has counted the failure as final.
 		if state.Undelivered.contains(sequence) {
 			resumed.Undelivered = copyWithout(state.Undelivered, sequence)
 			resumed.setUndeliveredCount(sequence, attempt)

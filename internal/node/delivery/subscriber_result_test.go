@@ -138,6 +138,9 @@ func TestCommandThatASubscriberReportsAsUndeliveredEndsNoRetries(t *testing.T) {
 			d.forwardAttempt(setpoint, 2)
 			d.expectOutcome(setpoint, eligibility.OutcomeFailed, "valve: jammed")
 			d.expectPayloads("valve")
+			if count := d.consumers.List()[0].FailedCount; count != 1 {
+				t.Errorf("failed_count is %d, expected 1 for the command", count)
+			}
 		})
 	}
 }

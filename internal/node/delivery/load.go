@@ -175,12 +175,17 @@ func (l *Log) findLatestStart(state *consumerState) uint64 {
 // findStartBySkipCount is like findLatestStart, but uses that the consumer has counted only the skips after its creation.
 func (l *Log) findStartBySkipCount(state *consumerState) uint64 {
 	sequence, skipCount, targets := state.Position, state.SkippedCount-state.SkippedCommandCount, l.inferTargets(state, nil)
+	handedSubjects := map[string]bool{} // An earlier filter may have matched these too.
+	for entry := range l.iterateEntries(0) {
+		handedSubjects[entry.Subject] = handedSubjects[entry.Subject] || state.wasHandedOut(entry.Sequence)
+	}
 	for ; skipCount > 0 && sequence > 0; sequence-- {
-		if entry, _ := l.store.GetEntry(sequence); !entry.OneShot && isTargeted(entry, targets) && !state.wasHandedOut(sequence) {
+		if entry, _ := l.store.GetEntry(sequence); !entry.OneShot && isTargeted(entry, targets) && !state.wasHandedOut(sequence) &&
+			(handedSubjects[entry.Subject] || matchesSubject(state.Options.Subjects, entry.Subject)) {
 			skipCount--
 		}
 	}
-	if skipCount > 0 || state.UncertainThrough > 0 { // The count includes other targets, or entries that a restore has made unread again.
+	if skipCount > 0 || state.UncertainThrough > 0 { // The count includes other targets or subjects, or entries that a restore has made unread again.
 		return state.Position
 	}
 	return sequence
@@ -188,7 +193,7 @@ func (l *Log) findStartBySkipCount(state *consumerState) uint64 {
 
 // inferReversals fills state.Reversals for the first two releases, which handed out the orders of a subject in the order of the log.
 func (l *Log) inferReversals(state *consumerState) {
-	latestEntries := map[string]store.Entry{}
+	latestEntries, present := map[string]store.Entry{}, l.buildView(&state.Options)
 	for entry := range l.iterateEntries(0) {
 		if state.Options.IncludeSuperseded || !state.hasResult(entry.Sequence) {
 			continue
@@ -196,7 +201,7 @@ func (l *Log) inferReversals(state *consumerState) {
 		if latest := latestEntries[entry.Subject]; l.isIssuedAfter(entry, latest) {
 			latestEntries[entry.Subject] = entry
 			delete(state.Reversals, entry.Subject)
-		} else if (entry.OneShot || latest.OneShot) && state.View.matches(latest) {
+		} else if (entry.OneShot || latest.OneShot) && present.matches(latest) {
 			state.Reversals[entry.Subject] = reversal{Last: entry.Sequence, Latest: latest.Sequence, Reported: latest.Sequence}
 		}
 	}

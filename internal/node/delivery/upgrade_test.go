@@ -401,7 +401,8 @@ func TestUpgradeReopensOnlyThePrunedSetpointsThatTheSkipCountCovers(t *testing.T
 	d.openConsumer("valve", client.ConsumerOptions{StartAtEnd: true})
 	d.deliverOrders(newOrder("first", record.Header{}))
 	d.expectPayloads("valve", "first")
-	d.openConsumer("valve", client.ConsumerOptions{})
+	d.openConsumer("valve", client.ConsumerOptions{Subjects: []string{"ignored", "close", "first"}})
+	d.deliverOrders(newOrder("filtered", record.Header{}))
 	d.consumers.states["valve"].SkippedCount = 1 // The consumer was created before skipped, which was pruned.
 	d.pruneAndUpgrade()
 	if lists := d.consumers.ListRefetchCandidates(); len(lists) != 1 || len(lists[0]) != 1 || lists[0][0].ID != skipped.ID {
@@ -430,7 +431,7 @@ func TestUpgradeReportsNoAcknowledgementThatTheFirstReleaseDidNotStore(t *testin
 }
 
 func TestUpgradeReportsAReversalOfTheSecondRelease(t *testing.T) {
-	setpoint, command := newPumpSetpoint("run", 1), newPumpCommand("stop", 2)
+	setpoint, command := newPumpSetpoint("run", 1), newPumpCommand("stop", 2, "pumps")
 	for name, c := range map[string]struct {
 		orders     []credentials.Order
 		isReversed bool
@@ -442,12 +443,13 @@ func TestUpgradeReportsAReversalOfTheSecondRelease(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDeviceWithConsumer(t)
+			d.deliverOrders(newOrder("joined", record.Header{TargetGroups: []string{"pumps"}})) // The inferred view lacks that group.
 			d.deliverOrders(c.orders...)
 			state := d.consumers.states["valve"]
 			state.Position = d.store.LastSequence()
-			state.Applied = sequenceSet{{1, state.Position}}
+			state.Applied = sequenceSet{{2, state.Position}}
 			d.upgradeWithGroups("pumps")
-			if d.expectPayloads("valve"); c.isReversed {
+			if d.expectPayloads("valve", "joined"); c.isReversed {
 				d.expectOutcome(c.orders[0], eligibility.OutcomeFailed, "valve: "+ReasonReversed)
 				d.expectProblems(client.ProblemOrderReversed)
 				d.acknowledge(c.orders[0], client.ResultDismissed)

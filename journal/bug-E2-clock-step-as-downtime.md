@@ -26,4 +26,12 @@ Proof: a recovering station has reached no witness, reboots, and finds its wall 
 (`TestCommandPublishedWhileRecoveringStationIsOffIsHandedOut`). In the other the reboot was instant and corrected the clock, so the lost disk ran the command. No monotonic clock spans a reboot, and the disk is the same.
 So are the witnesses, if the lost disk's last statement of its counter had not left, which can take 5 minutes. `attempt` 2 states that doubt, and the bridges skip it. Ignoring the downtime would break the first history instead.
 
-Not tried: a witness could date the last statement of the lost disk. That would narrow the case, but not remove it.
+Failed attempt: a witness kept, in memory, the arrival time of each device's last statement of its previous epoch, and limited the age of the log in that device's questions to it. That took about 25 lines. Simulated repetitions in 20 seeds:
+
+| The wipe follows the command | Without it | With it |
+|---|---|---|
+| After a minute | 20 | 0 |
+| At once, before the statement has left | 20 | 20 |
+
+The expected failure remained too. The change was not kept, because it is uncertain: a question does not name its epoch, so the limit applies only if a statement of the new epoch arrives first, which nothing enforces.
+By reasoning, a running clone, whose statements alternate the epoch, would also make the station skip commands that it is owed. A sound form needs a new field in the listing request.

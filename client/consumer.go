@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,24 +31,31 @@ type Consumer struct {
 	client *Client
 	path   string
 	epoch  uint64
+	isNew  bool
 }
+
+// IsNew reports whether the name had no consumer before Client.OpenConsumer.
+func (c *Consumer) IsNew() bool { return c.isNew }
 
 // OpenConsumer creates the named consumer at the beginning of the log, or
 // resumes it with the given options. Any process that opened it earlier gets
 // CodeConsumerReplaced from then on. It waits while the daemon is down, and refuses one that is older than this package.
 func (c *Client) OpenConsumer(ctx context.Context, name string, options ConsumerOptions) (*Consumer, error) {
 	var status ConsumerStatus
-	path := getConsumerPath(name)
+	path, isNew := getConsumerPath(name), false
 	err := c.retryWhileUnavailable(ctx, func() error {
 		if err := c.checkConsumerSupport(ctx); err != nil {
 			return err
+		}
+		if consumers, err := c.ListConsumers(ctx); err == nil { // An earlier iteration may have created it.
+			isNew = isNew || !slices.ContainsFunc(consumers, func(other ConsumerStatus) bool { return other.Name == name })
 		}
 		return c.Call(ctx, http.MethodPut, path, options, &status)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &Consumer{client: c, path: path, epoch: status.Epoch}, nil
+	return &Consumer{client: c, path: path, epoch: status.Epoch, isNew: isNew}, nil
 }
 
 // checkConsumerSupport detects a daemon that would hand out orders and then refuse their results, by an endpoint that it lacks.

@@ -45,3 +45,20 @@ func TestNewSerialNameWaitsForHandlerOfAnotherSubject(t *testing.T) {
 		t.Error("the handler of pump ran beside the previous name's handler of intake")
 	}
 }
+
+func TestExistingSerialNameWaitsForNoOtherName(t *testing.T) {
+	t.Parallel()
+	c, runningPath := startCluster(t, 2), filepath.Join(t.TempDir(), "running")
+	arguments := []string{"--name", "siren", "--concurrency", "1", "--subject", "siren", "echo", "handler: sounding"}
+	siren := c.startConsumer("exec", arguments...)
+	siren.waitForOutput("consumer started")
+	_ = siren.endWithSignal(syscall.SIGTERM)
+	other := c.startConsumer("exec", "--concurrency", "1", "--timeout", "1h", "sh", "-c", `touch "$0"; echo moving; while [ -e "$0" ]; do sleep 0.05; done`, runningPath)
+	c.publishText("intake", "open")
+	other.waitForOutput("moving")
+	requireSuccess(t, other.command.Process.Signal(syscall.SIGTERM))
+	other.waitForOutput("consumer is stopping")
+	c.publishText("siren", "sound")
+	c.startConsumer("exec", arguments...).waitForOutput("handler: sounding")
+	requireSuccess(t, os.Remove(runningPath))
+}

@@ -34,6 +34,8 @@ const (
 type Options struct {
 	// DataDirectory and ConsumerName identify the consumer among the processes of this machine.
 	DataDirectory, ConsumerName string
+	// IsNewName means that this process has created the consumer, which may be the result of a rename.
+	IsNewName bool
 	// Command is the executable and its arguments. No shell is involved.
 	Command []string
 	// Timeout limits one attempt. The handler's process group is then killed.

@@ -115,7 +115,7 @@ func startSupervisor(ctx context.Context, options Options) (*supervisor, error) 
 
 // lockConsumer need not test and lock atomically: of two processes that pass the test together, the peer serves only one.
 // If only the previous watchdog remains, it waits as long as for an attempt, and then leaves the rest to hasInheritedProcess.
-// A serial process also waits for each serial one that is stopping, since that may be its earlier name.
+// A serial process with a new name also waits for each serial one that is stopping, since that may be its earlier name.
 func (s *supervisor) lockConsumer(ctx context.Context, options Options) error {
 	logWait := sync.OnceFunc(func() {
 		options.Logger.Warn("waiting for the previous process of this consumer and its handlers to end")
@@ -126,7 +126,7 @@ func (s *supervisor) lockConsumer(ctx context.Context, options Options) error {
 			exitTime = time.Now()
 		}
 		isReleased := !s.isLocked(s.consumerOffset, 1) || !s.isSerial && time.Since(exitTime)-killTimeout > options.Timeout
-		if isReleased && (!s.isSerial || !s.isLocked(stoppingSerialLockOffset, 1)) {
+		if isReleased && (!s.isSerial || !options.IsNewName || !s.isLocked(stoppingSerialLockOffset, 1)) {
 			return errors.Join(setLock(s.privateDirectory, processLockBase+s.consumerOffset, true), setLock(s.directory, s.consumerOffset, true))
 		}
 		logWait()

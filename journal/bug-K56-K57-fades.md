@@ -15,3 +15,13 @@
 Failed attempt: using the base MTU after a fade to under a quarter, until the next measurement. It cut K56 from 428 to 216 misses on 20 seeds, but every seed still failed.
 It also hit wired peers that took a neighbor's longer route for a fade, which failed `TestFirstVisitBecomesAStandbyLinkWithoutAHandshake`, so it was reverted.
 Together with the postponed trains, it left K57 within the spread: 5 misses instead of 8 on 200 seeds. [link-acceptance.md](link-acceptance.md#requests-in-the-faded-uplink) has three more attempts at K57, on 600 seeds.
+
+## Late offers
+
+Since the fix of [N5](bug-N5-order-stays-at-leaf.md), a leaf offers each order to the relays that have not offered it. A faded relay closes its leaves' links, but those closes wait in its uplink's queue of 6 s.
+Meanwhile each leaf sees a silent relay, and sends and retransmits offers into the faded downlink. In a reduced `fading-links`, LTE-M and weak 4G leaves sent a faded relay 10.2 kB in 30 s, against 4.2 kB at f9d45ab.
+
+At full size on seed 1, the order of 64 KiB took the 81 faded relays 26.3 s on average, and 12 missed the deadline of 31.6 s. Without any late offer it took 22.7 s, and 3 missed it.
+The standard errors are 0.5 and 0.4 s (simulated, one run each, with the fix of N71). Those offers stay, since a leaf may be a relay's only path.
+
+Failed attempt: no further late offer on a link while one is unacknowledged. That cut the 10.2 kB to 8.2 kB, and left the mean latency of that order at 20.2 s in the reduced fleet, so it was not kept or run at full size.

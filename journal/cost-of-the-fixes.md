@@ -38,13 +38,21 @@ Later builds ran these:
 | `fading-links` | 1, 9101 | 7, 0 | 631e980 | **16, 13** |
 | `fading-links` | 1 | 7 | d64971d | **14** |
 | `insiders` | 1 | 4 | d64971d | **14**, of which 12 are small orders, against 1 |
+| `insiders` | 9101 | 8 | ff4ce500 | **20**, of which 19 are large orders |
+| `insiders` | 1 | 4 | ff4ce500 with a prototype of the fix of N71 | 0 |
+| `insiders` | 9101 | 8 | The fix of N71 | **25**, all large orders |
+| `fading-links`, only the order of 64 KiB at faded relays | 1 | 7 | The fix of N71 | **12** |
 | `slow-burst` | 1, 9101, 9102 | 0, 62, 0 | d64971d | 2, 57, 1 |
 | `hostile-hubs`, `idle`, `idle-carrier-nat` | 1 | 0 | d64971d | 0 |
 | `missed-rotations` and `partition-churn`, dead | 1 | 0 | 3ba1814 | 0 |
 | `basin-drill` | 1 | 123 | | not run |
 
-**`fading-links` and `insiders` lie outside the spread of f9d45ab,** and neither was traced at full size. Nearly all misses of `fading-links` are 64 KiB at public relays that have faded to 60 kbit/s (K56).
-`insiders` had 3 misses at 2da429d, so its rise came later.
+**`fading-links` and the large orders of `insiders` still lie outside the spread of f9d45ab.** Each is the cost of a fix, on a link that is already full:
+
+- The late small orders of `insiders` were a defect of the counter's visits, [N71](bug-N71-counter-visits-overflow-slow-downlink.md).
+- Its late large orders are 64 KiB on NB-IoT. The counter's statements and visits to 8 witnesses take about 15 kB of that downlink, before and after the fix of N71.
+  In a reduced fleet on seed 9101, the 99th percentile of large orders was 91.0 s at f9d45ab, 95.4 s at ff4ce500, 94.2 s with that fix, and 91.8 s without the counter (one run each).
+- The misses of `fading-links` are 64 KiB at public relays that have faded to 60 kbit/s. The leaves' late offers cause the rise: see [K56](bug-K56-K57-fades.md#late-offers).
 
 ### At reduced scale
 
@@ -70,6 +78,7 @@ All figures are for `faults --slow-links --seed 70000 --count 1200`. The count o
 | f9d45ab | 57 | | | | |
 | 631e980 | 87 | 121 | 28 | 562 | 152 |
 | fc91bfe, with the fixes of M24, K60 and [N42](bug-N42-needless-waits-on-slow-links.md) | 82 | 133 | 22 | 432 | 170 |
+| The fix of N71 | 90 | 129 | | | |
 
 **The totals are no better than at 631e980, and still worse than at f9d45ab.** On 400 seeds, nearly all of those fixes together left the bytes at 154 kB, so other commits in between probably caused that growth.
 Of the 82 seeds, two showed [N44](bug-N44-seal-hides-a-timed-hold.md) and one K14. A script classified the trace of one late order for each seed and peer, 80 in all:
@@ -83,7 +92,10 @@ Of the 82 seeds, two showed [N44](bug-N44-seal-hides-a-timed-hold.md) and one K1
 
 `fading-links` at full size misses 16 and 13 deadlines on seeds 1 and 9101 at 631e980, against 7 and 0. A tenth of that fleet does not separate the builds: each run had 0 to 2 misses.
 In one trace of 20 faded relays at fc91bfe, each queued 225 offers in 40 s against 95 at f9d45ab, since a leaf now offers every order to the relays that have not offered it. It also sent 14 counters.
-Its uplink estimate fell within 4 s, so Y31 is not the cause there. Whether those packets explain the misses was not tested.
+Its uplink estimate fell within 4 s, so Y31 is not the cause there.
+
+The fix of N71 changes little in the slow-link test, whose fleets have 3 witnesses. With it, seeds 70518 and 71000 run a command after a later order, and 70110 and 70144 show K14.
+The first three also do so at ff4ce500. In 71000, a rotation arrives just before the later order runs, as in the limit of [N44](bug-N44-seal-hides-a-timed-hold.md); neither reversal was traced further.
 
 ## Availability
 

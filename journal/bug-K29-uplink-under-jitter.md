@@ -11,7 +11,7 @@ A developer (a model) timed their detection on 12 to 24 simulated seeds for each
 
 | case | cause | fix | before | after |
 |---|---|---|---|---|
-| The peer's own traffic overloads a faded uplink with a short queue. | That traffic drops whole trains, and one without an echo refuted nothing. The loss stayed near 90%. | Such a train refutes the rate if most packets of all links are lost, yet a later one is acknowledged. | over 120 s in 33 of 36 | 7 to 16 s |
+| The peer's own traffic overloads a faded uplink with a short queue. | That traffic drops whole trains, and one without an echo refuted nothing. The loss stayed near 90%. | Such a train refutes the rate if most packets of all links are lost, yet a later one is acknowledged, and the downlink loses far fewer ([L75](bug-L75-random-loss-lowers-uplinks.md)). | over 120 s in 33 of 36 | 7 to 16 s |
 | Trains find a fade in one direction. | Only a fade that a queue had shown put the other direction in doubt. | Both kinds do. | over 120 s in 21 of 24 (uplink) | 4 to 37 s; up to 62 s for an idle downlink |
 | The MTU falls twice in an hour, or after a false notice. | All links together could cause one measurement an hour. | Each dialed link can cause one, and another after a decrease. | over 200 s in 47 of 48 | up to 5 s |
 | A fade ends. | Each moment of traffic postponed the next train by 20 s. | A faded peer checks each second whether its link is idle. | over 30 s in 4 of 60, up to 55 s | 1 of 60, 35 s |

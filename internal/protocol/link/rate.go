@@ -18,6 +18,8 @@ const (
 	maxRefutationCount = 3
 	// A paced train of which one part in droppedTrainRatio arrives shows a rate that is at least so many times too high.
 	droppedTrainRatio = 3
+	// overloadDeliveryRatio exceeds the sampling error between the loss estimates of the two directions. See isDroppedByOverload.
+	overloadDeliveryRatio = 2
 	// A train that reaches partnerLimitShare of the partner's own rate refutes nothing.
 	partnerLimitShare = 0.6
 	// Round trips below negligibleRoundTrip hardly affect the choice of a partner.
@@ -387,9 +389,11 @@ func (e *Endpoint) countLostTrain(m *rateMeter, t *train, reported Rate) {
 
 // isDroppedByOverload reports whether this peer's own traffic explains an uplink train without an echo: most packets of all
 // links are lost, yet one that was sent after t has been acknowledged. Otherwise the partner or the link may be down.
+// Random loss affects both directions, so the downlink must deliver over overloadDeliveryRatio times the uplink's share.
 func (e *Endpoint) isDroppedByOverload(m *rateMeter, t *train) bool {
+	isAsymmetric := 1-e.access.downlink.loss.getRate() > overloadDeliveryRatio*(1-m.loss.getRate())
 	return m.direction == directionUp && m.isVerifying() && m.hasOverloadEvidence && m.loss.getRate() > congestionLossRate &&
-		e.stall.acknowledgedSentAt > t.startedAt
+		isAsymmetric && e.stall.acknowledgedSentAt > t.startedAt
 }
 
 // verifyOtherDirection follows a fade that trains have found in the direction of faded. A fade hits both directions,

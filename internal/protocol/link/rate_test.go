@@ -35,3 +35,39 @@ func TestTrainThatASuspendedPartnerCompressesIsNotFollowedByALongerOne(t *testin
 		t.Errorf("a train of %d bytes follows, expected none", meter.train.getBytes())
 	}
 }
+
+// At 70% loss in both directions, many short trains have no echo. Here none has.
+func TestTrainsWithoutAnEchoDoNotLowerTheUplinkAtSymmetricLoss(t *testing.T) {
+	for seed := range uint64(4) {
+		network := virtualnet.New(seed, 0)
+		node := newTestNode(network, 1, cellular)
+		meter := &node.access.uplink
+		var links []*Link
+		for index := range uint32(6) {
+			neighbor := newTestNode(network, 2+index, cellular)
+			links = append(links, connect(t, network, node, neighbor), neighbor.FindLink(node.getSerial()))
+		}
+		network.Run(time.Minute)
+		initialRate, droppedTrains := meter.rate, map[*train]bool{}
+		network.LossRate = 0.7
+		network.Filter = func(from, _ *virtualnet.Host, _ []byte) bool {
+			if from != node.host || meter.train == nil || meter.train.startedAt != network.Now() {
+				return true
+			}
+			droppedTrains[meter.train] = true
+			return false
+		}
+		for end := network.Now() + time.Minute; network.Now() < end; network.Run(200 * time.Millisecond) {
+			for _, l := range links {
+				l.Send(Message{Kind: testKind, Priority: PriorityOrder, Body: make([]byte, 600), Unreliable: true})
+			}
+			if meter.rate < initialRate {
+				t.Fatalf("seed %d: uplink %.0f kbit/s after %d dropped trains, expected %.0f",
+					seed, meter.rate.Kbit(), len(droppedTrains), initialRate.Kbit())
+			}
+		}
+		if len(droppedTrains) < maxRefutationCount {
+			t.Errorf("seed %d: %d dropped trains, expected at least %d", seed, len(droppedTrains), maxRefutationCount)
+		}
+	}
+}

@@ -161,3 +161,18 @@ func TestCommandOfABusySubjectLetsNoLaterCommandExpire(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "F75", err)
 }
+
+func TestRestoreReportsNoReversalThatALostDiskHasResolved(t *testing.T) {
+	d, run := newDeviceWithConsumer(t), newPumpSetpoint("run", 1)
+	d.deliverOrders(run)
+	d.expectPayloads("valve", "run")
+	d.deliverOrders(newPumpCommand("flush", 0))
+	d.expectPayloads("valve", "flush")
+	d.log.SetRestoreEpoch(1) // After this state's backup, a wiped disk has repeated run.
+	d.expectPayloads("valve")
+	var violation error
+	if outcome, reason := d.consumers.FindResult(run.ID, d.log.config.Assess); outcome != eligibility.OutcomeApplied {
+		violation = fmt.Errorf("outcome %d with reason %q, expected applied", outcome, reason)
+	}
+	knownbug.ExpectFailure(t, "Q84", violation)
+}

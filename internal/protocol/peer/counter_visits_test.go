@@ -120,17 +120,59 @@ func TestSlowStationVisitsOneWitnessAtATime(t *testing.T) {
 func TestCommandDuringARoundOfVisitsGetsItsOwnRound(t *testing.T) {
 	t.Parallel()
 	f := newVisitFleet(t)
-	f.Run(2 * slowSaveDelay) // A new holder causes a save, so the first round would not wait.
-	f.visitTimes = nil
-	f.station.RecordHandout(f.Now(), true) // A real order could make the overlay open further links.
-	f.Run(slowSaveDelay - time.Second)
-	count := f.runUntilFirstVisit()
+	count := f.startSecondRound()
 	f.station.RecordHandout(f.Now(), true)
 	f.Run(slowSaveDelay - 2*time.Second)
 	f.requireHolders(count)
 	if len(f.visitTimes) >= len(f.unlinked) {
 		t.Errorf("the round made %d visits, expected fewer than %d", len(f.visitTimes), len(f.unlinked))
 	}
+	f.Run(2 * slowSaveDelay)
+	f.requireHolders(count + 1)
+}
+
+// startSecondRound returns the count of the second round of visits, at its first visit. The first round saves the counter
+// for each new holder, which would also save the count of a later command.
+func (f *visitFleet) startSecondRound() uint64 {
+	f.t.Helper()
+	f.Run(2 * slowSaveDelay)
+	f.visitTimes = nil
+	f.station.RecordHandout(f.Now(), true) // A real order could make the overlay open further links.
+	f.Run(slowSaveDelay - time.Second)
+	return f.runUntilFirstVisit()
+}
+
+func TestCommandsDuringARoundShareTheNextRound(t *testing.T) {
+	t.Parallel()
+	f := newVisitFleet(t)
+	count := f.startSecondRound()
+	f.station.RecordHandout(f.Now(), true)
+	f.station.RecordHandout(f.Now(), true)
+	f.Run(slowSaveDelay - 2*time.Second)
+	f.requireHolders(count)
+	if maxCount := slices.Max(slices.Collect(maps.Values(f.statedCounts))); maxCount != count {
+		t.Errorf("the running round stated the count %d, expected %d", maxCount, count)
+	}
+	f.Run(2 * slowSaveDelay)
+	f.requireHolders(count + 2)
+
+	f.visitTimes = nil
+	f.station.RecordHandout(f.Now(), true)
+	f.Run(3 * slowSaveDelay)
+	if len(f.visitTimes) > 0 {
+		t.Errorf("a fourth round made visits at %v, expected none until the budget of 3 rounds has refilled", f.visitTimes)
+	}
+}
+
+func TestCommandDuringAFailingRoundGetsTheNextRound(t *testing.T) {
+	t.Parallel()
+	f := newVisitFleet(t)
+	count := f.startSecondRound()
+	unvisited := slices.DeleteFunc(slices.Clone(f.unlinked), func(w *testPeer) bool { return f.statedCounts[w] >= count })
+	setOffline(true, unvisited...)
+	f.station.RecordHandout(f.Now(), true)
+	f.Run(3 * slowSaveDelay) // The round fails after a minute, and its repetition would follow 5 to 15 minutes later.
+	setOffline(false, unvisited...)
 	f.Run(2 * slowSaveDelay)
 	f.requireHolders(count + 1)
 }

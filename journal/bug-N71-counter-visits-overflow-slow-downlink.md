@@ -29,6 +29,10 @@ A reduced `insiders` with 90 UHF stations and 8 witnesses, on seeds 1 and 3. Equ
 The last design matches f9d45ab, but doubles the time in which a quorum may lack the count, and a neighbor could prolong that with false offers. It was dropped, since a repeated command is worse than a late order.
 
 **Tests.** `TestSlowStationVisitsOneWitnessAtATime` and `TestCommandDuringARoundOfVisitsGetsItsOwnRound` fail without the fix. `TestSequentialVisitsPassDeadWitnesses` covers the escalation.
+A review by another model removed the rule that a command during a round gets the next one, and those tests still passed. `TestCommandsDuringARoundShareTheNextRound` fails without that rule or its charge
+to the budget of rounds, and `TestCommandDuringAFailingRoundGetsTheNextRound` fails if only a successful round starts the next.
 [The cost of the fixes](cost-of-the-fixes.md#simulated) has the runs at full size.
 
 **Cost.** With 8 witnesses, the count of a command reaches every quorum 11 to 13 s later on UHF. An image that is restored from a station which died in that time depends on the witnesses that already have it, as K2 says.
+A command during a round no longer joins it for free. Its round waits for the station's slot, up to 5 minutes, and after three rounds for the budget: up to 10 minutes, or an hour on a metered link.
+Open links still get its count after 30 s.

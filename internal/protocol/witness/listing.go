@@ -57,6 +57,7 @@ func (s *Service) handleListingRequest(now time.Duration, l *link.Link, body []b
 	reported := s.listReportedCommands(now, &request, listing.Floor, l.Certificate().ListTargets())
 	entries := mergeReportedCommands(s.iterateByPrecedence(request.Below, listing.Floor), reported)
 	examinedCount := s.fillListing(now, &listing, &request, entries, l.Certificate().ListTargets(), end)
+	s.addInheritedOrders(&listing, &request, bound.Precedence())
 	c.listingBudget.Charge(now, float64(examinedCount+listingRequestCost))
 	s.listingBudget.Charge(now, float64(examinedCount+listingRequestCost))
 	message := link.Message{Kind: KindListing, Priority: link.PriorityOrder, Key: request.Below.Prefix}

@@ -15,7 +15,8 @@ import (
 	"slices"
 )
 
-// GapUntilHeader accompanies status 203 of GET /v1/current. It has the value of CatchUpStatus.GapUntil.
+// GapUntilHeader accompanies status 203 of GET /v1/current. It has the value of CatchUpStatus.GapUntil,
+// or a later one while a recovered peer lacks setpoints that its witnesses have pruned.
 const GapUntilHeader = "Quorumcast-Gap-Until"
 
 // maxLineSize bounds one encoded order: a base64 payload plus metadata.
@@ -89,7 +90,7 @@ func (c *Client) scanOrders(ctx context.Context, path string, handle func(Order)
 		line, err := reader.ReadSlice('\n')
 		if errors.Is(err, io.EOF) && len(line) == 0 {
 			if gapUntil := response.Header.Get(GapUntilHeader); gapUntil != "" {
-				return NewError(CodeIncomplete, "orders issued before %s were too old to fetch, so a subject without a later order may be missing or outdated", gapUntil)
+				return NewError(CodeIncomplete, "orders issued before %s were too old to fetch or are pruned at a witness, so a subject without a later order may be missing or outdated", gapUntil)
 			}
 			return nil
 		} else if err != nil {

@@ -40,6 +40,8 @@ type Peer interface {
 	FindEffect(record.Hash) client.Effect
 	GetStatus() client.Status
 	IsRecovering() bool
+	// FindGapUntil returns the value of client.GapUntilHeader, or the zero value.
+	FindGapUntil() client.Timestamp
 	CloseSnapshot() error
 	GetChain() *record.Chain
 	// PinChain returns once the pinned chain is on disk.

@@ -66,12 +66,13 @@ func (s *server) serveCurrentOrders(writer http.ResponseWriter, request *http.Re
 	if s.peer.IsRecovering() {
 		return client.NewError(client.CodeUnavailable, "this peer is recovering, so its log may lack the current orders; try again when 'quorumcast status' shows that it is synchronized")
 	}
+	gapUntil := s.peer.FindGapUntil() // This precedes the read, since the missing orders may arrive in between.
 	subjectPatterns := request.URL.Query()["subject"]
 	orders, err := s.log.ReadCurrentOrders(subjectPatterns)
 	if err != nil {
 		return err
 	}
-	if gapUntil := s.peer.GetStatus().CatchUp.GapUntil; !gapUntil.IsZero() && !hasLaterOrders(subjectPatterns, s.limitMemory(request, orders), gapUntil) {
+	if !gapUntil.IsZero() && !hasLaterOrders(subjectPatterns, s.limitMemory(request, orders), gapUntil) {
 		writer.Header().Set(client.GapUntilHeader, gapUntil.String())
 		writer.Header().Set("Content-Type", jsonLinesType)
 		writer.WriteHeader(http.StatusNonAuthoritativeInfo)

@@ -215,3 +215,28 @@ func TestCommandWaitsForAnEarlierOneThatACappedGatewayHasPruned(t *testing.T) {
 		return len(slices.DeleteFunc(station.readLog(), isOtherOrHeld)) == 2
 	})
 }
+
+// The gateway cannot fetch the setpoint again while the witness is stopped.
+func TestCurrentOrdersOfANewStationAreIncompleteWithoutAPrunedSetpoint(t *testing.T) {
+	t.Parallel()
+	const fillerCount = 20
+	witness := enrollPeer(t, 1)
+	witness.LossPercent = 0
+	gateway := enrollPeer(t, 2, witness.start())
+	gateway.Config.Storage.MaxMiB, gateway.LossPercent = 1, 0
+	witness.storeOrders(newOrder("valve", 0, []byte("close")))
+	gateway.start().waitForOrderCount(1)
+	witness.storeLargeSetpoints("map/", time.Minute, fillerCount)
+	gateway.waitForOrderCount(1 + fillerCount)
+	gateway.waitForStatus("the pruning", func(status client.Status) bool { return !status.Recovering && gateway.isSubjectPruned("valve") })
+	witness.stop()
+	station := enrollPeer(t, 3, gateway)
+	station.LossPercent = 0
+	station.startBehindGateway(gateway).waitForStatus("the end of the recovery", func(status client.Status) bool { return !status.Recovering })
+	var lastErr error
+	for _, lastErr = range station.client.ReadCurrentOrders(t.Context(), "valve") {
+	}
+	if !client.HasCode(lastErr, client.CodeIncomplete) {
+		t.Errorf("error %v, expected code %q", lastErr, client.CodeIncomplete)
+	}
+}

@@ -17,6 +17,18 @@ func (d *Daemon) IsRecovering() (isRecovering bool) {
 	return isRecovering
 }
 
+// FindGapUntil returns the issue time before which the log may lack the current order of a subject, or the zero value.
+// A synchronized peer lacks only orders that it could not accept, such as those that a seal omits.
+func (d *Daemon) FindGapUntil() client.Timestamp {
+	var missingIssuedAt int64
+	d.Call(func(_ time.Duration, core *peer.Peer) { missingIssuedAt = core.FindNewestMissingSetpoint() })
+	status := d.GetStatus()
+	if missingIssuedAt != 0 && !status.Synchronized && missingIssuedAt >= status.CatchUp.GapUntil.UnixMilli() {
+		return client.NewTimestamp(missingIssuedAt + 1)
+	}
+	return status.CatchUp.GapUntil
+}
+
 // CloseSnapshot makes the recovery stop waiting for the witnesses that have not answered. It returns once that is on disk.
 func (d *Daemon) CloseSnapshot() (err error) {
 	saved := make(chan error, 1)

@@ -12,6 +12,11 @@ import (
 // IsRecovering reports whether the log was lost or restored, and has not held the backlog since.
 func (p *Peer) IsRecovering() bool { return p.witnesses.IsRecovering() }
 
+// FindNewestMissingSetpoint is witness.Service.FindNewestMissingSetpoint.
+func (p *Peer) FindNewestMissingSetpoint() (issuedAt int64) {
+	return p.witnesses.FindNewestMissingSetpoint()
+}
+
 // CloseSnapshot is the operator's override of a recovery that waits for witnesses; see witness.Service.CloseSnapshot.
 func (p *Peer) CloseSnapshot(now time.Duration) error {
 	p.setTime(now)

@@ -107,6 +107,22 @@ func (s *Service) HandleSaved(now time.Duration, name string, err error) {
 // IsRecovering reports whether the log was lost, and has not held the backlog since.
 func (s *Service) IsRecovering() bool { return s.snapshot != nil && !s.snapshot.isComplete }
 
+// FindNewestMissingSetpoint returns the highest issue time of a setpoint that a witness listed as unavailable during the
+// recovery and that the log still lacks, or 0. The recovery does not wait for such a setpoint.
+func (s *Service) FindNewestMissingSetpoint() (issuedAt int64) {
+	if s.snapshot == nil {
+		return 0
+	}
+	for _, a := range s.snapshot.answers {
+		for index := range a.Entries {
+			if listed := &a.Entries[index]; listed.IsUnavailable && !listed.OneShot && listed.IssuedAt > issuedAt && s.isMissingFromLog(listed) {
+				issuedAt = listed.IssuedAt
+			}
+		}
+	}
+	return issuedAt
+}
+
 // IsSnapshotOpen reports whether consumers get nothing, because too few witnesses have answered.
 func (s *Service) IsSnapshotOpen() bool { return s.snapshot != nil && !s.snapshot.isClosed }
 

@@ -18,6 +18,8 @@ By reading, four such refusals also kept a station from asking for the orders th
 A gateway whose uplink has just returned can briefly report no source, so the hold outlasts such a report by 10 s. Without that, a test of the sequence failed in 4 of 44 runs, and with it in none of 120.
 
 **Tests.** `TestCommandWaitsForAnEarlierOneThatACappedGatewayHasPruned`, `TestOrderOfACatchUpIsHeldUntilTheEarlierPrunedOnesAreInTheLog` and `TestHoldForABacklogEndsEarly`.
+`TestCommandsThatAGatewayHasPrunedAreReleasedInSequence` and `TestCommandThatArrivesDuringABacklogHoldPrecedesTheHeldOne` assert the sequence.
 
 **Cost.** The orders of such a catch-up reach consumers up to a minute later, and `current` fails meanwhile. A witness can cause that delay at will, but not for new orders.
 The command still runs last, and is reported, if the later order has waited for a minute, the station has restarted, a new order of the subject has arrived, or the later order came before any listing of a pruned one: that is [U12](bug-U12-catch-up-reverses-orders.md).
+The last case showed for 1 of 6 stations in later runs of the script. The hold caused [M71 to M73](bug-M71-backlog-hold-outlasts-its-use.md), and now ends early in those cases too.

@@ -89,3 +89,16 @@ A developer (a model), who wrote none of these changes, compared them with ff4ce
 | `TestStationWithoutAClockLearnsOfACorrectionAfterTheArrivalOfAnOrder` (d2480b8f) | Stricter | The setup and times are the same. The expiry is required after one minute; the dropped check allowed five. It fails without `refreshAtNextExpiry`. | None needed. |
 | `upgradeWithGroups` sets `Version = 2` (b877b399) | As strict | That is the version which the earlier releases wrote. Five tests fail without `markUncertainCommands`, and two without `markUnassessedCommands`. | None needed. |
 | `newDeviceWithUnrecordedRecovery` sets `Version = 2` (b877b399) | The fixture is right, but **one test became weaker** | The new assessment also covers the reported command, so the tests of the upgrade passed without `markReportedCommands`. | `TestLeavingAGroupUndoesNoCommandReportedBeforeTheUpgrade` has a second case, in which only the report remains. It fails for that mutant. |
+
+## Review of the tests of pruned orders
+
+A developer (a model), who wrote none of 2ff9477c, d2ea0a0f and d9b4454d, applied mutants with `go test -overlay`.
+
+| Test and change | Verdict | Evidence | Action |
+|---|---|---|---|
+| `TestNewestOrdersArriveFirstWhenPacketsAreHandledLate` sends `KindRepublished + 1` (d2ea0a0f) | As strict | The former value is now `KindRepublished`. No handler has the new one, and the size, seeds and limit are the same. | None needed. |
+| The tests of the hold in `reconcile` | They test the fix | Three fail without the hold. `TestHoldForABacklogEndsEarly` also fails without the timeout, the cancellation by a new order, or the 10 s after a report of no source. | None needed. |
+| `TestRepublishedOrderReachesAStationWhosePollsHavePaused` (G73) | **It tested only the fetch** | It passed without the announcement and without the end of the pause, since a digest revealed the order. | It drops the gateway's digests and answers, and fails for both mutants. |
+| `TestFalseRepublicationsCauseOnlyAFewFetches` (G73) | It tests the fix | It fails without the fetch. It passes without the limit in `HandleRepublication`, which `ListPrunedRequests` repeats. | None needed. |
+| `TestCommandWaitsForAnEarlierOneThatACappedGatewayHasPruned` (d9b4454d) | **Weaker** | It no longer asserts the sequence, and no other test did. | `TestCommandsThatAGatewayHasPrunedAreReleasedInSequence` runs in virtual time, and fails without the hold or its use in `AssessOrder`. `TestCommandThatArrivesDuringABacklogHoldPrecedesTheHeldOne` covers the consumer. |
+| The README's row of U12 | **Incomplete** | It named none of the cases in which the hold is absent or ends. | It names them. |

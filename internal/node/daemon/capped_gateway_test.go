@@ -229,12 +229,15 @@ func TestCurrentOrdersOfANewStationAreIncompleteWithoutAPrunedSetpoint(t *testin
 	witness.storeLargeSetpoints("map/", time.Minute, fillerCount)
 	gateway.waitForOrderCount(1 + fillerCount)
 	gateway.waitForStatus("the pruning", func(status client.Status) bool { return !status.Recovering && gateway.isSubjectPruned("valve") })
+	gateway.Config.Listen, gateway.Config.Storage.MaxMiB = gateway.listenAddress, 64
 	witness.stop()
-	station := enrollPeer(t, 3, gateway)
+	gateway.stop() // After the restart, it prunes no further order, and offers none as a new one.
+	station := enrollPeer(t, 3, gateway.start())
 	station.LossPercent = 0
 	station.startBehindGateway(gateway).waitForStatus("the end of the recovery", func(status client.Status) bool { return !status.Recovering })
 	var lastErr error
-	for _, lastErr = range station.client.ReadCurrentOrders(t.Context(), "valve") {
+	for _, err := range station.client.ReadCurrentOrders(t.Context(), "valve") {
+		lastErr = err
 	}
 	if !client.HasCode(lastErr, client.CodeIncomplete) {
 		t.Errorf("error %v, expected code %q", lastErr, client.CodeIncomplete)

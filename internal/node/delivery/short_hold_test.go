@@ -10,7 +10,7 @@ import (
 
 // Regression: after a start, "open" waited for more witnesses than the later "close", and ran last.
 func TestSetpointDoesNotOvertakeACommandThatWaitsAfterAStart(t *testing.T) {
-	for _, hold := range []eligibility.Hold{eligibility.HoldCounter, eligibility.HoldClock} {
+	for _, hold := range []eligibility.Hold{eligibility.HoldCounter, eligibility.HoldClock, eligibility.HoldBacklog} {
 		d, command := newDevice(t), newOrder("open", record.Header{Subject: "valve", OneShot: true})
 		d.openConsumer("valve", client.ConsumerOptions{})
 		d.setAssessment(eligibility.Assessment{Hold: hold}, command)
@@ -19,6 +19,16 @@ func TestSetpointDoesNotOvertakeACommandThatWaitsAfterAStart(t *testing.T) {
 		d.setAssessment(eligibility.Assessment{}, command)
 		d.expectPayloads("valve", "open", "close")
 	}
+}
+
+func TestCommandThatArrivesDuringABacklogHoldPrecedesTheHeldOne(t *testing.T) {
+	d, later := newDeviceWithConsumer(t), newOrder("close", record.Header{Subject: "valve", OneShot: true, IssuedAt: 2})
+	d.setAssessment(eligibility.Assessment{Hold: eligibility.HoldBacklog}, later)
+	d.deliverOrders(later)
+	d.expectPayloads("valve")
+	d.deliverOrders(newOrder("open", record.Header{Subject: "valve", OneShot: true, IssuedAt: 1}))
+	d.setAssessment(eligibility.Assessment{}, later)
+	d.expectPayloads("valve", "open", "close")
 }
 
 // Regression: only the command waited for the witnesses' verdicts, and ran last.

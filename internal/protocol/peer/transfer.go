@@ -41,6 +41,7 @@ func (p *Peer) newReconciler(savedState []byte, random *rand.Rand) *reconcile.Re
 		IsCurrent:         func(now time.Duration) bool { return p.checkpoints.GetStatus(now).IsCurrent },
 		OnPrunedRequest:   func() { p.pending.HasPrunedRequest = true },
 		OnHoldChanged:     func() { p.pending.IsEligibilityChanged = true }, Targets: p.config.Certificate.ListTargets(),
+		EstimateWallTime: p.EstimateWallTime,
 		IsAbandoned: func(entry *orderset.Entry) bool {
 			return p.chain.IsOmittedFromSeal(entry) && !p.chain.IsSealPendingAt(entry.IssuedAt)
 		},

@@ -22,6 +22,8 @@ const (
 	backlogHoldTimeout = time.Minute
 	// A hold outlasts a report of AvailabilityNone by sourcelessHoldTimeout, since a witness with a new link has yet to poll that.
 	sourcelessHoldTimeout = 10 * time.Second
+	// A hold ends expiryMargin before the expiry of its order, which leaves time for the earlier orders that it releases.
+	expiryMargin = 15 * time.Second
 	// ageTolerance allows for the error of the age that a neighbor states for a live order.
 	ageTolerance = time.Second
 	// All holds end once new orders of more than maxCanceledSubjects subjects have arrived.
@@ -38,9 +40,11 @@ type backlog struct {
 	// It is 0 while nothing is pending.
 	newestIssuedAt int64
 	startedAt      time.Duration
+	// progressAt is the last time at which a polled order was being transferred, was stored at the witness, or had arrived.
+	progressAt time.Duration
 	// isActive means that its polls have begun, and isUnpolled that the latest PollWitnesses has excluded the partner.
 	isActive, isUnpolled bool
-	// cancelHolds sets isHoldCanceled, or adds a subject hash to canceledSubjects.
+	// cancelHold sets isHoldCanceled, or adds a subject hash to canceledSubjects.
 	isHoldCanceled   bool
 	canceledSubjects []uint64
 }
@@ -187,6 +191,7 @@ func (r *Reconciler) removeResolved(now time.Duration, p *partner) {
 	b := &p.backlog
 	if slices.ContainsFunc(b.entries, func(entry backlogEntry) bool { return entry.isPolled && r.orderSet.IsDurable(entry.ID) }) {
 		p.exchangeBudget.Charge(now, -exchangeBurst)
+		b.progressAt = now
 	}
 	b.entries = slices.DeleteFunc(b.entries, r.isResolved)
 	if !b.unlistedKeys.IsEmpty() && p.digest.matches(r.orderSet.HeldIndex().Summarize(p.digest.getRange())) {
@@ -230,6 +235,9 @@ func (r *Reconciler) selectPolledEntries(now time.Duration, p *partner, limit in
 		}
 		if !entry.isPolled || p.poll != nil && p.poll.reports[entry.ID.Prefix()].availability != AvailabilityNone {
 			entry.pendingAt = now
+		}
+		if p.poll != nil && p.poll.reports[entry.ID.Prefix()].availability >= AvailabilityTransferring {
+			p.backlog.progressAt = now
 		}
 		if now >= entry.pendingAt+prunedRequestLifetime {
 			entry.isPolled, entry.pausedUntil = false, now+missingPollBackoff
@@ -277,23 +285,67 @@ func (r *Reconciler) AwaitsBacklog(now time.Duration, entry *orderset.Entry) boo
 
 // hasEarlierEntry reports whether the backlog of p may have an order before key for which p has or seeks a source.
 func (r *Reconciler) hasEarlierEntry(now time.Duration, p *partner, key orderset.Key) bool {
-	isSourceless := func(entry *backlogEntry) bool {
-		if p.poll == nil {
-			return false
-		}
-		report, isReported := p.poll.reports[entry.ID.Prefix()]
-		return isReported && report.availability == AvailabilityNone && now >= entry.pendingAt+sourcelessHoldTimeout
+	if r.isPollSourceless(now, p) {
+		return false
 	}
 	for _, entry := range slices.Backward(p.backlog.entries) {
 		if entry.Key().Compare(key) >= 0 {
 			break
-		} else if now >= entry.pausedUntil && !isSourceless(&entry) && !r.isResolved(entry) {
+		} else if now >= entry.pausedUntil && !p.lacksSource(now, &entry) && !r.isResolved(entry) {
 			return true
 		}
 	}
 	// The surplus of p beyond the entries is orders that are not listed yet, or that it may prune before it serves them.
 	return !p.backlog.unlistedKeys.IsEmpty() && p.backlog.unlistedKeys.From.Compare(key) < 0 ||
 		p.digest.Count > r.orderSet.HeldIndex().Summarize(p.digest.getRange()).Count+len(p.backlog.entries)
+}
+
+// lacksSource reports whether p has reported no source of entry for sourcelessHoldTimeout.
+// A witness of an earlier release never reports.
+func (p *partner) lacksSource(now time.Duration, entry *backlogEntry) bool {
+	if p.poll == nil || !entry.isPolled || now < entry.pendingAt+sourcelessHoldTimeout {
+		return false
+	}
+	report, isReported := p.poll.reports[entry.ID.Prefix()]
+	return report.availability == AvailabilityNone && (isReported || !p.hasReported)
+}
+
+// isPollSourceless reports whether lacksSource holds for an entry of p, and no other has progressed for sourcelessHoldTimeout.
+// The others then wait behind it, for a slot in the polls or in the disk cap of p.
+func (r *Reconciler) isPollSourceless(now time.Duration, p *partner) bool {
+	isSourceless := func(entry backlogEntry) bool { return p.lacksSource(now, &entry) && !r.isResolved(entry) }
+	return now >= p.backlog.progressAt+sourcelessHoldTimeout && slices.ContainsFunc(p.backlog.entries, isSourceless)
+}
+
+// cancelExpiringHolds ends the holds that could delay an order for this device until its expiry.
+// A command can wait behind the commands of other subjects, so it ends all.
+func (r *Reconciler) cancelExpiringHolds(now time.Duration) {
+	if r.config.EstimateWallTime == nil {
+		return
+	}
+	wallTime, isKnown := r.config.EstimateWallTime(now)
+	if !isKnown { // No order expires by the clocks then.
+		return
+	}
+	for entry := range r.orderSet.Index().Descending(orderset.Range{To: orderset.MaxKey}) {
+		isExpiring := entry.ExpiresAt > wallTime && entry.ExpiresAt <= wallTime+expiryMargin.Milliseconds()
+		if isExpiring && !entry.Pruned && entry.Targets.Matches(r.config.Targets) && r.AwaitsBacklog(now, entry) {
+			for _, p := range r.partners.All() {
+				p.backlog.cancelHold(entry.SubjectHash, entry.OneShot)
+			}
+		}
+	}
+}
+
+// cancelHold ends the holds of subjectHash, or those of all subjects if cancelsAll is set.
+func (b *backlog) cancelHold(subjectHash uint64, cancelsAll bool) {
+	if b.newestIssuedAt == 0 || b.isHoldCanceled {
+		return
+	}
+	if !slices.Contains(b.canceledSubjects, subjectHash) {
+		b.canceledSubjects = append(b.canceledSubjects, subjectHash)
+	}
+	b.isHoldCanceled = cancelsAll || len(b.canceledSubjects) > maxCanceledSubjects
 }
 
 // cancelHolds keeps a new order for this device from waiting behind the holds of AwaitsBacklog, by ending those of its subject.
@@ -306,10 +358,7 @@ func (r *Reconciler) cancelHolds(now time.Duration, write orderset.Write) {
 			!orderset.NewTargetSet(header.TargetGroups).Matches(r.config.Targets) {
 			continue
 		}
-		if subjectHash := orderset.HashSubject(header.Subject); !slices.Contains(b.canceledSubjects, subjectHash) {
-			b.canceledSubjects = append(b.canceledSubjects, subjectHash)
-		}
-		b.isHoldCanceled = header.OneShot && now >= b.startedAt+backlogHoldTimeout || len(b.canceledSubjects) > maxCanceledSubjects
+		b.cancelHold(orderset.HashSubject(header.Subject), header.OneShot && now >= b.startedAt+backlogHoldTimeout)
 		r.reportHoldChange()
 	}
 }

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -23,8 +25,12 @@ type backlogSite struct {
 
 // newBacklogSite returns a site whose gateway and its source hold orders. The gateway has pruned the first prunedCount.
 func newBacklogSite(t *testing.T, orders []credentials.Order, prunedCount int) *backlogSite {
+	return newBacklogSiteWithClass(t, cellular, orders, prunedCount)
+}
+
+func newBacklogSiteWithClass(t *testing.T, stationClass record.LinkClass, orders []credentials.Order, prunedCount int) *backlogSite {
 	f := newFleet(t, 1)
-	s := &backlogSite{f, f.addNode(cellular, orders), f.addNode(cellular, nil), map[record.OrderID]bool{}}
+	s := &backlogSite{f, f.addNode(cellular, orders), f.addNode(stationClass, nil), map[record.OrderID]bool{}}
 	s.pruneOrders(orders[:prunedCount])
 	s.gateway.dial(f.addNode(cellular, orders))
 	s.station.config.IsWitness = func(*link.Link) bool { return true }
@@ -154,6 +160,63 @@ func TestHoldForABacklogEndsEarly(t *testing.T) {
 	}
 }
 
+func TestHoldEndsIfThePolledOrdersHaveNoSource(t *testing.T) {
+	orders := getMonth()[:2*MaxPrunedRequests]
+	for name, filter := range map[string]func(*link.Link, *link.Message) bool{
+		"more orders than one poll":     nil,
+		"gateway of an earlier release": func(_ *link.Link, message *link.Message) bool { return message.Kind != KindAvailability },
+		"disk cap admits only one order": func(_ *link.Link, message *link.Message) bool {
+			const reportSize = 9
+			for index := 2*reportSize - 1; message.Kind == KindAvailability && index < len(message.Body); index += reportSize {
+				message.Body[index] = byte(AvailabilityPending)
+			}
+			return true
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, newest := newBacklogSite(t, orders, len(orders)-1), orders[len(orders)-1]
+			for _, order := range orders {
+				s.isSourceless[order.ID] = true
+			}
+			s.gateway.filter = filter
+			if s.station.waitForOrders(1, 10*time.Second); !s.isHeld(newest) {
+				t.Fatal("the newest order is released before the first poll")
+			}
+			s.runDrivers(backlogHoldTimeout/3, func() bool { return !s.isHeld(newest) })
+		})
+	}
+}
+
+func TestSourcelessOrderEndsNoHoldWhileOthersArrive(t *testing.T) {
+	orders := getMonth()
+	s, newest := newBacklogSite(t, orders, len(orders)-1), orders[len(orders)-1]
+	s.isSourceless[orders[len(orders)-2].ID] = true
+	s.station.waitForOrders(1, 10*time.Second)
+	checkedUntil := s.Now() + 2*sourcelessHoldTimeout
+	if s.runDrivers(backlogHoldTimeout, func() bool { return s.Now() >= checkedUntil || !s.isHeld(newest) }); !s.isHeld(newest) {
+		t.Errorf("the newest order is released with %d of %d orders in the log", len(s.station.disk), len(orders))
+	}
+}
+
+func TestHoldEndsBeforeTheExpiryOfACommand(t *testing.T) {
+	const lifetime = 40 * time.Second
+	orders := slices.Clone(getMonth()[:2])
+	header := record.Header{Subject: "gate", IssuedAt: orders[1].Verified.Header().IssuedAt + 1, OneShot: true}
+	header.ExpiresAt = header.IssuedAt + lifetime.Milliseconds()
+	orders = append(orders, administrators.SignOrder(header, []byte("close")))
+	s := newBacklogSite(t, orders, 1)
+	startedAt := s.Now()
+	s.station.config.EstimateWallTime = func(now time.Duration) (int64, bool) { return header.IssuedAt + (now - startedAt).Milliseconds(), true }
+	s.gateway.config.IsBlocked = func(l *link.Link) bool { return l.Certificate().Serial != s.station.serial }
+	s.gateway.config.IsCurrent = func(time.Duration) bool { return true }
+	s.gateway.reportsDueUntil = wire.Never // It reports AvailabilityPending throughout.
+	s.station.waitForOrders(2, 10*time.Second)
+	s.runDrivers(lifetime, func() bool { return !s.isHeld(orders[2]) })
+	if remainingTime := startedAt + lifetime - s.Now(); remainingTime > expiryMargin || remainingTime < expiryMargin/2 || s.isHeld(orders[1]) {
+		t.Errorf("release %v before the expiry, predecessor held %t; expected about %v and false", remainingTime, s.isHeld(orders[1]), expiryMargin)
+	}
+}
+
 func TestBacklogOfPrunedOrdersArrivesInFullPolls(t *testing.T) {
 	orders := getMonth()
 	s := newBacklogSite(t, orders, len(orders))
@@ -183,6 +246,35 @@ func TestPrunedOrdersWithoutASourceHideNoOlderOnes(t *testing.T) {
 	}
 	s.waitForOrderCount(2*prunedRequestLifetime, availableCount)
 	s.runDrivers(time.Minute, func() bool { return s.station.getStatus().LacksUnavailable })
+}
+
+func TestPollsWithoutASourceFitTheBudgetOfAMeteredStation(t *testing.T) {
+	const duration, budgetBytes = 6 * time.Hour, 40_000_000 / 30 / 4
+	class, orders := cellular, getMonth()
+	class.Metered = true
+	s := newBacklogSiteWithClass(t, class, orders, len(orders))
+	for _, order := range orders {
+		s.isSourceless[order.ID] = true
+	}
+	s.runDrivers(2*duration, func() bool { return s.Now() >= duration })
+	var violation error
+	if byteCount := s.station.host.SentBytes + s.station.host.ReceivedBytes; byteCount > budgetBytes {
+		violation = fmt.Errorf("%d bytes in %v, expected at most %d", byteCount, duration, budgetBytes)
+	}
+	knownbug.ExpectFailure(t, "M75", violation)
+}
+
+// A daemon prunes no order that a consumer has yet to get.
+func TestHeldOrdersFitTheDiskCap(t *testing.T) {
+	const diskCap, payloadSize = 1 << 20, 60000
+	orders := newOrders(24, credentials.Epoch, 1, payloadSize)
+	s := newBacklogSite(t, orders, 1)
+	s.station.waitForOrders(len(orders)-1, backlogHoldTimeout/2)
+	var violation error
+	if heldBytes := payloadSize * len(slices.DeleteFunc(orders, func(order credentials.Order) bool { return !s.isHeld(order) })); heldBytes > diskCap {
+		violation = fmt.Errorf("%d bytes are held, expected at most %d", heldBytes, diskCap)
+	}
+	knownbug.ExpectFailure(t, "M74", violation)
 }
 
 func TestAbandonedOrdersThatAGatewayHasPrunedAreNotMissing(t *testing.T) {
@@ -230,6 +322,9 @@ func TestRepublishedOrderReachesAStationWhosePollsHavePaused(t *testing.T) {
 	pausedAt := s.Now() + 2*prunedRequestLifetime
 	if s.runDrivers(3*prunedRequestLifetime, func() bool { return s.Now() >= pausedAt }); len(s.station.disk) > 0 {
 		t.Fatal("the station has the order, although the gateway declines to fetch it")
+	}
+	s.gateway.filter = func(l *link.Link, message *link.Message) bool { // Only KindRepublished can end the pause.
+		return l.Certificate().Serial != s.station.serial || message.Kind != KindDigest && message.Kind != KindAnswer
 	}
 	s.gateway.HandleRepublication(s.Now(), s.gateway.endpoint.FindLink(s.nodes[2].serial), orders[0].ID)
 	s.waitForOrderCount(20*time.Second, 1)

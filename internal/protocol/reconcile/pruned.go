@@ -81,6 +81,7 @@ func (r *Reconciler) PollWitnesses(now time.Duration, witnessLinks []*link.Link)
 		isPolling = isPolling || p.poll != nil
 	}
 	if hasBacklog || r.hadBacklog {
+		r.cancelExpiringHolds(now)
 		r.reportHoldChange()
 	}
 	r.hasPollDriver, r.hadBacklog = true, hasBacklog

@@ -51,6 +51,8 @@ type Config struct {
 	OnHoldChanged func()
 	// IsAbandoned reports that a held order is known to be in no seal of its generation, so that no peer accepts it.
 	IsAbandoned func(*orderset.Entry) bool
+	// EstimateWallTime returns the time by which orders expire.
+	EstimateWallTime func(now time.Duration) (unixMilliseconds int64, isKnown bool)
 	// Targets is record.Certificate.ListTargets of this peer.
 	Targets []string
 }

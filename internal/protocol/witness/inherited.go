@@ -35,7 +35,7 @@ func (s *Service) addInheritedOrders(listing *Listing, request *ListingRequest, 
 	if len(inherited) == 0 {
 		return
 	}
-	entries := append(listing.Entries, inherited...)
+	entries := slices.Concat(listing.Entries, inherited)
 	slices.SortStableFunc(entries, func(a, b ListedOrder) int { return b.Compare(a.Precedence) })
 	listing.Entries = slices.CompactFunc(entries, func(a, b ListedOrder) bool { return a.Precedence == b.Precedence })
 	if len(listing.Entries) > maxEntryCount {

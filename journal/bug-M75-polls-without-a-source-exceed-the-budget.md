@@ -11,4 +11,4 @@
 ## Why it stays open
 
 Failed attempt: after 20 s without progress, a metered station polled only every 20 s, and the pause of an order doubled up to 32 hours. In virtual time with one gateway, that cut the polls of six hours to 47, from 88 or 96 with only one of the two changes.
-On real processes with three witnesses, one run used 37, 177 and 146 kB in minutes 2 to 4, against 102, 93 and 99 kB before. The station was `not_current` and lost neighbors, and each new link lists the backlog again. That was not traced, and the change was reverted.
+On real processes with three witnesses, three runs used 30 to 42, 58 to 101 and 37 to 177 kB a minute in minutes 2 to 4, against 93 to 102 kB before. In the two worse runs the station lost neighbors, and each new link lists the backlog again. That was not traced, and the change was reverted.

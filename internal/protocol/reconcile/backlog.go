@@ -337,6 +337,16 @@ func (r *Reconciler) cancelExpiringHolds(now time.Duration) {
 	}
 }
 
+// cancelHoldsIfDiskFailed ends all holds while writes fail. The earlier orders cannot reach the log then,
+// and the disk cap can prune the held ones only after the consumers have got them.
+func (r *Reconciler) cancelHoldsIfDiskFailed() {
+	if r.orderSet.WriteFailure() != nil {
+		for _, p := range r.partners.All() {
+			p.backlog.cancelHold(0, true)
+		}
+	}
+}
+
 // cancelHold ends the holds of subjectHash, or those of all subjects if cancelsAll is set.
 func (b *backlog) cancelHold(subjectHash uint64, cancelsAll bool) {
 	if b.newestIssuedAt == 0 || b.isHoldCanceled {

@@ -264,17 +264,18 @@ func TestPollsWithoutASourceFitTheBudgetOfAMeteredStation(t *testing.T) {
 	knownbug.ExpectFailure(t, "M75", violation)
 }
 
-// A daemon prunes no order that a consumer has yet to get.
-func TestHeldOrdersFitTheDiskCap(t *testing.T) {
-	const diskCap, payloadSize = 1 << 20, 60000
-	orders := newOrders(24, credentials.Epoch, 1, payloadSize)
+// A daemon prunes no order that a consumer has yet to get, so the held ones would keep the disk full.
+func TestHoldEndsWhenTheDiskIsFull(t *testing.T) {
+	orders := getMonth()[:2]
 	s := newBacklogSite(t, orders, 1)
-	s.station.waitForOrders(len(orders)-1, backlogHoldTimeout/2)
-	var violation error
-	if heldBytes := payloadSize * len(slices.DeleteFunc(orders, func(order credentials.Order) bool { return !s.isHeld(order) })); heldBytes > diskCap {
-		violation = fmt.Errorf("%d bytes are held, expected at most %d", heldBytes, diskCap)
+	if s.station.waitForOrders(1, 10*time.Second); !s.isHeld(orders[1]) {
+		t.Fatal("the later order is released before a write has failed")
 	}
-	knownbug.ExpectFailure(t, "M74", violation)
+	s.station.isDiskFull = true
+	s.runDrivers(backlogHoldTimeout/3, func() bool { return !s.isHeld(orders[1]) })
+	if s.station.orderSet.WriteFailure() == nil {
+		t.Error("the hold has ended without a failed write")
+	}
 }
 
 func TestAbandonedOrdersThatAGatewayHasPrunedAreNotMissing(t *testing.T) {

@@ -102,3 +102,10 @@ A developer (a model), who wrote none of 2ff9477c, d2ea0a0f and d9b4454d, applie
 | `TestFalseRepublicationsCauseOnlyAFewFetches` (G73) | It tests the fix | It fails without the fetch. It passes without the limit in `HandleRepublication`, which `ListPrunedRequests` repeats. | None needed. |
 | `TestCommandWaitsForAnEarlierOneThatACappedGatewayHasPruned` (d9b4454d) | **Weaker** | It no longer asserts the sequence, and no other test did. | `TestCommandsThatAGatewayHasPrunedAreReleasedInSequence` runs in virtual time, and fails without the hold or its use in `AssessOrder`. `TestCommandThatArrivesDuringABacklogHoldPrecedesTheHeldOne` covers the consumer. |
 | The README's row of U12 | **Incomplete** | It named none of the cases in which the hold is absent or ends. | It names them. |
+
+## Two tests that failed by chance
+
+| Test | Cause | Change |
+|---|---|---|
+| `startPrunedStation`, the setup of several daemon tests; 1 failure in about 17 runs of the suite under load | A late filler that overtakes the others lands in the first segment, which is then pruned last. Sending the newest filler first gave the same failure. | The setup waits for each filler. No assertion or limit changed. |
+| The browser tests; 1 failure on two busy cores | Chromium took over 30 s to start. The intended minute was set with an option that chromedp ignores in its pipe mode. | `StartTimeout` sets that minute. |

@@ -66,7 +66,7 @@ type browser struct {
 
 func openPage(t *testing.T, url string) *browser {
 	t.Helper()
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(requireProgram(t, "chromium")), chromedp.NoSandbox, chromedp.WSURLReadTimeout(time.Minute))
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(requireProgram(t, "chromium")), chromedp.NoSandbox, chromedp.StartTimeout(time.Minute))
 	ctx, cancelAllocator := chromedp.NewExecAllocator(newContext(t, 2*catchUpDeadline), options...)
 	ctx, cancelPage := chromedp.NewContext(ctx)
 	t.Cleanup(func() { cancelPage(); cancelAllocator() })

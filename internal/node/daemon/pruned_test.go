@@ -27,8 +27,8 @@ func startPrunedStation(t *testing.T) (seed, station *testPeer) {
 	const fillerCount = 24
 	for index := range fillerCount {
 		seed.storeOrders(newOrder(fmt.Sprint("pump/", index), time.Duration(index+1)*time.Second, make([]byte, record.MaxPayloadSize)))
+		station.waitForOrderCount(2 + index) // A late order in the first segment would keep that from being pruned.
 	}
-	station.waitForOrderCount(1 + fillerCount)
 	station.waitForStatus("the pruning", func(client.Status) bool {
 		return slices.ContainsFunc(station.readLog(), func(order client.Order) bool {
 			return order.Subject == "valve" && order.Unavailable == client.PayloadPruned

@@ -58,13 +58,25 @@ func (c *Client) OpenConsumer(ctx context.Context, name string, options Consumer
 	return &Consumer{client: c, path: path, epoch: status.Epoch, isNew: isNew}, nil
 }
 
-// checkConsumerSupport detects a daemon that would hand out orders and then refuse their results, by an endpoint that it lacks.
+// checkConsumerSupport detects a daemon that would hand out orders and then refuse their results, by an endpoint or a field that it lacks.
 func (c *Client) checkConsumerSupport(ctx context.Context) error {
-	err := c.Call(ctx, http.MethodGet, getConsumerPath("any")+"/subjects?subject=", nil, nil)
+	path := getConsumerPath("any")
+	if err := c.probeDaemon(ctx, http.MethodGet, path+"/subjects?subject=", nil); err != nil {
+		return err
+	}
+	// The body has the newest fields. Every daemon refuses it, since Blocked requires Undelivered and ID is empty.
+	return c.probeDaemon(ctx, http.MethodPost, path+"/ack", Acknowledgement{Blocked: true, Marker: 1})
+}
+
+// probeDaemon ignores a refusal of the request, unless the daemon is unavailable or lacks the endpoint or a field of body.
+func (c *Client) probeDaemon(ctx context.Context, method, path string, body any) error {
+	err := c.Call(ctx, method, path, body, nil)
 	refusal, isRefusal := errors.AsType[*Error](err)
 	if !isRefusal || errors.Is(err, ErrUnavailable) {
 		return err
-	} else if refusal.Code == CodeNotFound && strings.HasPrefix(refusal.Message, "no endpoint") {
+	}
+	lacksEndpoint := refusal.Code == CodeNotFound && strings.HasPrefix(refusal.Message, "no endpoint")
+	if lacksEndpoint || refusal.Code == CodeInvalidRequest && strings.Contains(refusal.Message, "unknown field") {
 		return fmt.Errorf("the daemon in %s is older than this program and would refuse its results; upgrade and restart the daemon first", c.dataDirectory)
 	}
 	return nil

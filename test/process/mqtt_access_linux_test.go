@@ -2,6 +2,8 @@ package process
 
 import (
 	"errors"
+	"fmt"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -94,4 +96,34 @@ func TestAnonymousSubscriberGetsACommandThatFollowsARestartOfARestrictedBroker(t
 		violation = errors.New("the subscriber never got a command that the bridge acknowledged")
 	}
 	knownbug.AllowFailure(t, "K17", violation)
+}
+
+func TestManyRefusedSubjectsDoNotStallACommand(t *testing.T) {
+	t.Parallel()
+	b, c := startRestrictedBroker(t, "topic quorumcast/orders/plant/#\ntopic quorumcast-bridge/#\n"), startCluster(t, 2)
+	subscriber := b.subscribe()
+	for index := range 16 { // With a reconnection delay of 5 s for each, waitForOutput times out.
+		c.publishText(fmt.Sprint("notice/", index), "boil")
+	}
+	c.publishOrder(c.Peers[0], c.newCommand("plant/siren", "sound"))
+	c.startRawBridge(b, "--username", "bridge", "--retry-delay", "1m")
+	subscriber.waitForOutput("siren sound")
+}
+
+func TestLostCommandIsReportedAfterAReloadHasGrantedTheMarkers(t *testing.T) {
+	t.Parallel()
+	const orderRights = "topic #\nuser bridge\ntopic quorumcast/orders/#\n"
+	accessListPath := writeTemporaryFile(t, orderRights)
+	b, c := startPersistentBroker(t, "max_queued_messages 0", "acl_file "+accessListPath), startCluster(t, 2)
+	bridge := c.startRawBridge(b, "--username", "bridge")
+	c.publishText("valve", "open")
+	bridge.waitForOutput("a marker was not stored")
+	requireSuccess(t, os.WriteFile(accessListPath, []byte(orderRights+"topic quorumcast-bridge/#\n"), 0o600))
+	requireSuccess(t, b.command.Process.Signal(syscall.SIGHUP))
+	b.waitForOutput("Reloading config")
+	c.publishSirenCommand()
+	b.waitForOutput("'quorumcast/orders/siren'")
+	c.waitForResults(0, 0)
+	_ = b.endWithSignal(syscall.SIGKILL)
+	c.expectUnresolvedSubjects(b.start(), "siren")
 }

@@ -59,7 +59,7 @@ type forwarder struct {
 	markerRetryDelay                                                                             time.Duration
 	// willRefusal covers a CONNECT with a will. Another is tried once a marker was stored, or a CONNECT without a will has failed too.
 	willRefusal refusalDetector
-	// isMarkerDenied means that the broker has refused a marker and then disconnected. That lasts until a stable connection ends.
+	// isMarkerDenied means that the broker has refused a marker and then disconnected. That lasts until errMarkerRetry, or until a stable connection ends.
 	isMarkerDenied bool
 	// lastCommandMarker is that of the last forwarded command.
 	lastCommandMarker uint64
@@ -137,7 +137,8 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 			b.isMarkerDenied = b.isMarkerDenied && !wasMarkerDenied
 			b.orderSubscriptionRefusal.allowRetry()
 		}
-		if isStable || errors.Is(err, errMarkerRetry) {
+		// After errRefused the broker is reachable, and the refused request has a backoff of its own.
+		if isStable || errors.Is(err, errMarkerRetry) || errors.Is(err, errRefused) {
 			delay = minReconnectDelay
 		}
 		options.Logger.Warn("reconnecting to broker", "address", options.Address, "error", err)

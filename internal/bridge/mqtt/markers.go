@@ -59,7 +59,9 @@ func (s *session) publishMarker(topic, value string, expiry *uint32) error {
 		return nil
 	}
 	s.usesMarkers = isUnanswered(err) && !s.markerRefusal.isRefused()
-	s.isMarkerDenied = errors.Is(err, errBroker) && errors.Is(err, errRefused)
+	if s.isMarkerDenied = errors.Is(err, errBroker) && errors.Is(err, errRefused); s.isMarkerDenied {
+		s.markerRefusal.recordRequest(false) // A failureCount above 0 keeps markerRetryDelay growing.
+	}
 	s.options.Logger.Warn("a marker was not stored, so a reconnection can repeat setpoints and overlook lost commands", "topic_prefix", s.buildMarkerPrefix(), "reason", err)
 	return err
 }

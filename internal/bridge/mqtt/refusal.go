@@ -43,7 +43,7 @@ var errMarkerRetry = fmt.Errorf("%w may have refused the markers; trying them ag
 
 // scheduleMarkerRetry follows the decision whether a new connection uses markers.
 func (s *session) scheduleMarkerRetry() {
-	if s.usesMarkers || !s.broker.isRetainAvailable || s.isMarkerDenied {
+	if s.usesMarkers || !s.broker.isRetainAvailable {
 		if s.markerSubscriptionRefusal.failureCount+s.markerRefusal.failureCount == 0 {
 			s.markerRetryDelay = 0
 		}
@@ -62,5 +62,6 @@ func (s *session) checkMarkerRetry(hasCommand bool) error {
 		return nil
 	}
 	s.markerRetryDelay = min(markerRetryFactor*s.markerRetryDelay, maxMarkerRetryDelay)
+	s.isMarkerDenied = false
 	return errMarkerRetry
 }

@@ -16,6 +16,9 @@ import (
 // version1AppliedRanges is the number of ranges that the first release kept in results.Applied.
 const version1AppliedRanges = 512
 
+// version2NoSubscriberReason is the second release's only record of an attempt that reached no subscriber.
+const version2NoSubscriberReason = "no MQTT subscriber"
+
 // LoadConsumers takes the consumers' files out of states, the result of store.ReadStates, and adapts them to the log.
 // It must be called before anything is appended to the log. A state that cannot be decoded counts as lost.
 func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
@@ -76,11 +79,15 @@ func (c *Consumers) upgradeState(state *consumerState) {
 		state.View.Targets = slices.DeleteFunc(slices.Clone(state.View.Targets), record.IsDeviceTarget)
 	}
 	state.upgradeVersion()
-	passed, unmatchedAfter, ignoredThrough := l.listPassedSetpoints(state), l.findUnmatchedBound(state), uint64(0)
+	passed, unmatchedAfter := l.listPassedSetpoints(state), l.findUnmatchedBound(state)
+	var latestStart, countedStart uint64
 	if state.Epoch > 1 { // The state has only the options of the last opening, and the first may have had StartAtEnd.
-		ignoredThrough = min(l.findLatestStart(state), l.findStartBySkipCount(state))
+		latestStart, countedStart = l.findLatestStart(state), l.findStartBySkipCount(state)
 	}
-	evidence := slices.DeleteFunc(slices.Clone(passed), func(entry store.Entry) bool { return entry.Sequence <= ignoredThrough })
+	mayBeIgnored := func(entry store.Entry) bool { // The count can include skips under other filters, so it applies only to a pruned entry.
+		return entry.Sequence <= latestStart && (entry.State != store.StatePruned || entry.Sequence <= countedStart)
+	}
+	evidence := slices.DeleteFunc(slices.Clone(passed), mayBeIgnored)
 	certainTargets := l.inferTargets(state, evidence)
 	// A setpoint that can expire may have been skipped for that, so it shows no change of groups. It is reopened by itself.
 	state.View.Targets = l.inferTargets(state, slices.DeleteFunc(evidence, func(entry store.Entry) bool { return entry.ExpiresAt != 0 }))
@@ -88,7 +95,7 @@ func (c *Consumers) upgradeState(state *consumerState) {
 	var unexplained []store.Entry
 	for _, entry := range passed {
 		switch {
-		case entry.Sequence <= ignoredThrough:
+		case mayBeIgnored(entry):
 			unexplained = append(unexplained, entry)
 		case !state.View.matches(entry): // updateView reopens it.
 		case entry.State == store.StatePruned || !isTargeted(entry, certainTargets) || entry.Sequence > unmatchedAfter:
@@ -181,7 +188,8 @@ func (l *Log) findStartBySkipCount(state *consumerState) uint64 {
 	}
 	for ; skipCount > 0 && sequence > 0; sequence-- {
 		if entry, _ := l.store.GetEntry(sequence); !entry.OneShot && isTargeted(entry, targets) && !state.wasHandedOut(sequence) &&
-			(handedSubjects[entry.Subject] || matchesSubject(state.Options.Subjects, entry.Subject)) {
+			(handedSubjects[entry.Subject] || matchesSubject(state.Options.Subjects, entry.Subject) ||
+				entry.ExpiresAt != 0 || l.isSupersededInLog(entry, targets)) { // An earlier filter may have matched and skipped it.
 			skipCount--
 		}
 	}
@@ -192,17 +200,19 @@ func (l *Log) findStartBySkipCount(state *consumerState) uint64 {
 }
 
 // inferReversals fills state.Reversals for the first two releases, which handed out the orders of a subject in the order of the log.
+// Their retries departed from that order, so the result is only reported, and findLastRun ignores it.
 func (l *Log) inferReversals(state *consumerState) {
 	latestEntries, present := map[string]store.Entry{}, l.buildView(&state.Options)
 	for entry := range l.iterateEntries(0) {
-		if state.Options.IncludeSuperseded || !state.hasResult(entry.Sequence) {
+		if state.Options.IncludeSuperseded || !state.hasResult(entry.Sequence) ||
+			strings.Contains(findReason(state.Failures, entry.Sequence), version2NoSubscriberReason) {
 			continue
 		}
 		if latest := latestEntries[entry.Subject]; l.isIssuedAfter(entry, latest) {
 			latestEntries[entry.Subject] = entry
 			delete(state.Reversals, entry.Subject)
 		} else if (entry.OneShot || latest.OneShot) && present.matches(latest) {
-			state.Reversals[entry.Subject] = reversal{Last: entry.Sequence, Latest: latest.Sequence, Reported: latest.Sequence}
+			state.Reversals[entry.Subject] = reversal{Last: entry.Sequence, Reported: latest.Sequence}
 		}
 	}
 }

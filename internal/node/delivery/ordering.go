@@ -21,7 +21,7 @@ import (
 
 // reversal records that the last handout of a subject was not the order with the highest issue time.
 type reversal struct {
-	// Last was handed out after Latest.
+	// Last was handed out after Latest. Latest is 0 if inferReversals made the record.
 	Last   uint64 `json:"last"`
 	Latest uint64 `json:"latest"`
 	// Reported is the order that Last may have undone, or 0 if there is none or the report was dismissed.
@@ -106,7 +106,7 @@ func (l *Log) findLastRun(state *consumerState, subject string, assess eligibili
 			latest = entry
 		}
 	}
-	if reversed := state.getReversal(subject); reversed.Last != 0 && reversed.Latest == latest.Sequence {
+	if reversed := state.getReversal(subject); reversed.Latest != 0 && reversed.Latest == latest.Sequence {
 		if last, _ = l.store.GetEntry(reversed.Last); l.mayHaveRun(state, last, assess) {
 			return last, latest
 		}

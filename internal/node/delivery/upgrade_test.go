@@ -483,3 +483,75 @@ func TestRestoreRevivesNoCommandThatExpiredBeforeTheUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestUpgradeInfersNoLastHandoutFromAFailedLateCommand(t *testing.T) {
+	for reason, expectedProblems := range map[string][]client.ProblemCode{
+		"no MQTT subscriber": {client.ProblemOrderFailed},
+		"jammed":             {client.ProblemOrderFailed, client.ProblemOrderReversed},
+	} {
+		t.Run(reason, func(t *testing.T) {
+			d := newDeviceWithConsumer(t)
+			d.deliverOrders(newPumpSetpoint("run", 1), newPumpCommand("flush", 0))
+			state := d.consumers.states["valve"]
+			state.Position, state.Applied, state.Failed = 2, sequenceSet{{1, 1}}, sequenceSet{{2, 2}}
+			state.Failures = []report{{Sequence: 2, Reason: reason}}
+			d.upgradeWithGroups()
+			d.expectPayloads("valve")
+			d.expectProblems(expectedProblems...)
+			// The MQTT bridge deletes a retained setpoint if the last handout is a command.
+			if last := d.log.findLastHandout(d.consumers.states["valve"], "pump"); last.Sequence != 1 {
+				t.Errorf("last handout is entry %d, expected the setpoint at 1", last.Sequence)
+			}
+		})
+	}
+}
+
+func TestUpgradeReportsNoReversalIfTheRetryOfTheSetpointRanLast(t *testing.T) {
+	d := newDeviceWithConsumer(t)
+	d.deliverOrders(newPumpSetpoint("run", 1), newPumpCommand("flush", 0))
+	state := d.consumers.states["valve"]
+	state.Position, state.Applied = 2, sequenceSet{{1, 2}} // The second release kept no record of a successful retry.
+	d.upgradeWithGroups()
+	d.expectPayloads("valve")
+	knownbug.ExpectFailure(t, "A75", d.checkNoProblem())
+}
+
+func TestUpgradeRunsNoIgnoredSetpointForASkipUnderAnEarlierFilter(t *testing.T) {
+	for name, c := range map[string]struct {
+		skipped             record.Header
+		isPruned, isOpenBug bool
+	}{
+		"expired":                  {skipped: record.Header{ExpiresAt: 2}},
+		"expired in another group": {skipped: record.Header{ExpiresAt: 2, TargetGroups: []string{"north"}}},
+		"expired and pruned":       {skipped: record.Header{ExpiresAt: 2}, isPruned: true},
+		"pruned":                   {isPruned: true, isOpenBug: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, ignored := newDevice(t), newOrder("ignored", record.Header{TargetGroups: []string{"valves"}})
+			d.restartWithGroups("pumps", "valves")
+			d.deliverOrders(ignored)
+			d.openConsumer("valve", client.ConsumerOptions{StartAtEnd: true})
+			d.deliverOrders(newOrder("first", record.Header{TargetGroups: []string{"valves"}}))
+			d.expectPayloads("valve", "first")
+			d.openConsumer("valve", client.ConsumerOptions{Subjects: []string{"ignored", "first"}})
+			d.deliverOrders(newOrder("skipped", c.skipped))
+			state := d.consumers.states["valve"]
+			state.Position, state.SkippedCount = d.store.LastSequence(), 1
+			if c.isPruned {
+				d.pruneAndUpgrade()
+			} else {
+				d.upgradeWithGroups("pumps", "valves")
+				d.expectPayloads("valve")
+			}
+			var violation error
+			if outcome, reason := d.consumers.FindResult(ignored.ID, d.log.config.Assess); reason != ReasonPassed {
+				violation = fmt.Errorf("outcome %d with reason %q, expected the reason %q", outcome, reason, ReasonPassed)
+			}
+			if c.isOpenBug {
+				knownbug.ExpectFailure(t, "A73", violation)
+			} else {
+				requireSuccess(t, violation)
+			}
+		})
+	}
+}

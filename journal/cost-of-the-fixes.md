@@ -18,6 +18,7 @@ Each bug's file has its own cost. These are the totals.
 At 5dcabc4, in three further alternating runs of `compare-small`, the last peer of the worst order took 0.100 to 0.118 s against 0.096 to 0.104 s. Peak memory was 18.6 MiB against 17.3,
 and CPU 0.27 to 0.33% of a core against 0.25 to 0.27%. At b5bf2af, `compare-large` took 0.878 to 0.922 s against 0.813 to 0.868 s, with the same bytes.
 At 3ba1814, `compare-small` took 0.105 to 0.138 s against 0.096 to 0.099 s, with 18.6 MiB against 17.3, and 0.27 to 0.29% of a core against 0.24 to 0.27%.
+At 6006cea, it took 0.097 to 0.132 s against 0.097 to 0.101 s, with 19.0 MiB against 17.3, and 0.26 to 0.27% of a core against 0.24%.
 
 ## Simulated
 
@@ -45,6 +46,8 @@ Later builds ran these:
 | `slow-burst` | 1, 9101, 9102 | 0, 62, 0 | d64971d | 2, 57, 1 |
 | `hostile-hubs`, `idle`, `idle-carrier-nat` | 1 | 0 | d64971d | 0 |
 | `missed-rotations` and `partition-churn`, dead | 1 | 0 | 3ba1814 | 0 |
+| `eclipse`, dead | 1 | 0 | 218450e | 0 |
+| `hostile-hubs`; `missed-rotations` and `partition-churn`, dead | 1 | 0 | 6006cea | 0 |
 | `basin-drill` | 1 | 123 | | not run |
 
 **`fading-links` and the large orders of `insiders` still lie outside the spread of f9d45ab.** Each is the cost of a fix, on a link that is already full:
@@ -95,8 +98,9 @@ In one trace of 20 faded relays at fc91bfe, each queued 225 offers in 40 s again
 Its uplink estimate fell within 4 s, so Y31 is not the cause there.
 
 The fix of N71 changes little in the slow-link test, whose fleets have 3 witnesses. With it, seeds 70518 and 71000 run a command after a later order, and 70110 and 70144 show K14.
-The first three also do so at ff4ce500. In 71000, a rotation arrives just before the later order runs, as in the limit of [N44](bug-N44-seal-hides-a-timed-hold.md); neither reversal was traced further.
+The first three also do so at ff4ce500. In 71000, a rotation arrives just before the later order runs, as in the limit of [N44](bug-N44-seal-hides-a-timed-hold.md). Both reversals are U12; N44's file has the traces.
 
 ## Availability
 
 Without a witness in reach, deliveries and publications wait 10 to 20 s after a start or an outage. So they do while only one of several witnesses has been up for 30 s. So do consumers after a start, while the witnesses still run f9d45ab.
+A station with one or two witnesses also waits up to 10 s while those doubt their own heads ([E75](bug-E75-only-witness-ends-the-wait.md)). Behind a peer with a disk cap, the orders of a catch-up can wait up to 60 s for earlier, pruned ones.

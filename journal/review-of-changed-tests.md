@@ -107,5 +107,10 @@ A developer (a model), who wrote none of 2ff9477c, d2ea0a0f and d9b4454d, applie
 
 | Test | Cause | Change |
 |---|---|---|
-| `startPrunedStation`, the setup of several daemon tests; 1 failure in about 17 runs of the suite under load | A late filler that overtakes the others lands in the first segment, which is then pruned last. Sending the newest filler first gave the same failure. | The setup waits for each filler. No assertion or limit changed. |
+| `startPrunedStation`, the setup of several daemon tests; 1 failure in about 17 runs of the suite under load | A late filler that overtakes the others lands in the first segment, which is then pruned last. Sending the newest filler first gave the same failure. | The setup waits for each filler, and seven setups of the same kind wait for their first four. No assertion or limit changed. |
 | The browser tests; 1 failure on two busy cores | Chromium took over 30 s to start. The intended minute was set with an option that chromedp ignores in its pipe mode. | `StartTimeout` sets that minute. |
+
+The daemon's pruning tests were also run 32 at a time on one or two processors of an overloaded machine. Five runs then failed in ways that these changes do not address, and that were not traced:
+
+- In four, a live order of 64 KiB was still missing after 30 s. A reduced test stalled in 1 of 480 runs at 631e980, and in none at ff4ce500 or c6156ccd. This may be K63.
+- In one, a new station got an order that its witness had pruned. That test alone passed 120 of 120 runs. A late storage request could have made the witness fetch it again (G73).

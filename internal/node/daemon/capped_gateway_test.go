@@ -166,7 +166,7 @@ func TestNewStationBehindACappedGatewayGetsTheOrdersThatTheGatewayHasPruned(t *t
 		witness.storeOrders(network.SignOrder(record.Header{Subject: "gate", IssuedAt: credentials.Epoch + 30000 + index, OneShot: true}, []byte("stop")))
 	}
 	gateway.waitForOrderCount(25 + commandCount)
-	witness.storeLargeSetpoints("pump/", time.Minute, fillerCount)
+	witness.storeLargeSetpoints("pump/", time.Minute, fillerCount, gateway)
 	gateway.waitForOrderCount(25 + commandCount + fillerCount)
 	gateway.waitForStatus("the pruning", func(client.Status) bool { return gateway.isSubjectPruned("gate") })
 	station := enrollPeer(t, 4, gateway).startBehindGateway(gateway)
@@ -191,7 +191,7 @@ func TestCommandWaitsForAnEarlierOneThatACappedGatewayHasPruned(t *testing.T) {
 	gateway.Config.Storage.MaxMiB, gateway.LossPercent = 1, 0
 	witness.storeOrders(signCommand(0, "open"))
 	gateway.start().waitForOrderCount(1)
-	witness.storeLargeSetpoints("map/", time.Minute, fillerCount)
+	witness.storeLargeSetpoints("map/", time.Minute, fillerCount, gateway)
 	gateway.waitForOrderCount(1 + fillerCount)
 	gateway.waitForStatus("the pruning", func(client.Status) bool { return gateway.isSubjectPruned("valve") })
 	witness.storeOrders(signCommand(time.Hour, "close"))
@@ -226,7 +226,7 @@ func TestCurrentOrdersOfANewStationAreIncompleteWithoutAPrunedSetpoint(t *testin
 	gateway.Config.Storage.MaxMiB, gateway.LossPercent = 1, 0
 	witness.storeOrders(newOrder("valve", 0, []byte("close")))
 	gateway.start().waitForOrderCount(1)
-	witness.storeLargeSetpoints("map/", time.Minute, fillerCount)
+	witness.storeLargeSetpoints("map/", time.Minute, fillerCount, gateway)
 	gateway.waitForOrderCount(1 + fillerCount)
 	gateway.waitForStatus("the pruning", func(status client.Status) bool { return !status.Recovering && gateway.isSubjectPruned("valve") })
 	gateway.Config.Listen, gateway.Config.Storage.MaxMiB = gateway.listenAddress, 64

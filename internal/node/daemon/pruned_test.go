@@ -114,10 +114,21 @@ func TestPrunedSetpointWithoutASourceIsReportedUntilItIsSuperseded(t *testing.T)
 	station.waitForOrderCount(26)
 }
 
-// storeLargeSetpoints stores count setpoints, whose subjects begin with prefix.
-func (p *testPeer) storeLargeSetpoints(prefix string, offset time.Duration, count int) {
+// storeLargeSetpoints stores count setpoints, whose subjects begin with prefix. Each of receivers gets the first few
+// in sequence: a later one would keep the segment that it shares from being pruned.
+func (p *testPeer) storeLargeSetpoints(prefix string, offset time.Duration, count int, receivers ...*testPeer) {
+	const sequentialCount = 4
 	for index := range count {
-		p.storeOrders(newOrder(fmt.Sprint(prefix, index), offset+time.Duration(index)*time.Second, make([]byte, record.MaxPayloadSize)))
+		order := newOrder(fmt.Sprint(prefix, index), offset+time.Duration(index)*time.Second, make([]byte, record.MaxPayloadSize))
+		if p.storeOrders(order); index >= sequentialCount {
+			continue
+		}
+		for _, receiver := range receivers {
+			receiver.waitForStatus("the setpoint", func(client.Status) bool {
+				_, isFound := receiver.store.FindEntry(order.ID)
+				return isFound
+			})
+		}
 	}
 }
 
@@ -153,7 +164,7 @@ func TestPrunedSetpointThatACommandHasFollowedIsNotFetchedAgain(t *testing.T) {
 	setpoint := newOrder("gate", time.Second, []byte("open"))
 	seed.storeOrders(setpoint)
 	station.waitForStatus("the setpoint", func(status client.Status) bool { return status.OrderCount == 27 })
-	seed.storeLargeSetpoints("map/", time.Minute, 24)
+	seed.storeLargeSetpoints("map/", time.Minute, 24, station)
 	station.waitForStatus("the pruning", func(client.Status) bool {
 		entry, _ := station.store.FindEntry(setpoint.ID)
 		return entry.State == store.StatePruned
@@ -231,7 +242,7 @@ func TestPrunedSetpointIsNotSkippedDuringAnOutage(t *testing.T) {
 	neighbor := enrollPeer(t, 3, witness)
 	neighbor.Config.Storage.MaxMiB, neighbor.Config.Pinned = 1, []string{station.listenAddress}
 	neighbor.start().waitForOrderCount(25)
-	witness.storeLargeSetpoints("map/", time.Minute, 24)
+	witness.storeLargeSetpoints("map/", time.Minute, 24, station, neighbor)
 	station.waitForOrderCount(49)
 	neighbor.waitForOrderCount(49)
 	neighbor.waitForStatus("the pruning", func(client.Status) bool { return neighbor.isSubjectPruned("valve") })
@@ -272,7 +283,7 @@ func TestTargetedPrunedSetpointIsReportedAsSkippedWithoutAConsumer(t *testing.T)
 	setpoint := network.SignOrder(record.Header{Subject: "gate", IssuedAt: credentials.Epoch + 30000, TargetGroups: []string{record.FormatDeviceTarget("device-2")}}, []byte("open"))
 	seed.storeOrders(setpoint)
 	station.waitForOrderCount(26)
-	seed.storeLargeSetpoints("map/", time.Minute, 24)
+	seed.storeLargeSetpoints("map/", time.Minute, 24, station)
 	station.waitForOrderCount(50)
 	station.waitForStatus("the pruning", func(client.Status) bool { return station.isSubjectPruned("gate") })
 	requireSuccess(t, station.consumers.Delete(actuatorName))
@@ -288,7 +299,7 @@ func TestRefetcherLearnsThatAPrunedSetpointIsBeingTransferred(t *testing.T) {
 	setpoint := newOrder("valve", 30*time.Second, make([]byte, record.MaxPayloadSize))
 	seed.storeOrders(setpoint)
 	station.waitForOrderCount(26)
-	seed.storeLargeSetpoints("map/", time.Minute, 24)
+	seed.storeLargeSetpoints("map/", time.Minute, 24, station)
 	station.waitForOrderCount(50)
 	station.waitForStatus("the pruning", func(client.Status) bool {
 		entry, _ := station.store.FindEntry(setpoint.ID)

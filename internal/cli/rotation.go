@@ -21,6 +21,8 @@ import (
 // statusTimeout bounds the wait for a daemon whose status is only advisory.
 const statusTimeout = 10 * time.Second
 
+const recoveryPollInterval = 100 * time.Millisecond
+
 func newRotationCommand() *cobra.Command {
 	return newParentCommand("rotation", "Replace administrators, their keys or enrollment keys",
 		newRotationCreateCommand(), newRotationAbandonCommand(), newRotationConfirmCommand(), newRotationEraseCommand())
@@ -72,7 +74,7 @@ func runRotationCreate(command *cobra.Command, options *rotationOptions) error {
 	if err != nil {
 		return err
 	}
-	snapshot, err := daemon.OpenSnapshot(datadir.Directory(options.dataPath))
+	snapshot, err := openSealSource(command.Context(), options.dataPath, daemon.OpenSnapshot)
 	if err != nil {
 		return err
 	}
@@ -190,6 +192,24 @@ func explainRenewal(err error, outgoing *record.Generation, incoming *record.Mem
 		err = fmt.Errorf("%w. The override is --override-renewal", err)
 	}
 	return err
+}
+
+// openSealSource opens the data directory again, for up to statusTimeout, while it shows a recovery that the running
+// peer has completed. The peer reports that before it has saved it.
+func openSealSource[S interface {
+	IsRecovering() bool
+	Close()
+}](ctx context.Context, dataPath string, open func(datadir.Directory) (S, error)) (S, error) {
+	for deadline := time.Now().Add(statusTimeout); ; time.Sleep(recoveryPollInterval) {
+		snapshot, err := open(datadir.Directory(dataPath))
+		if err != nil || !snapshot.IsRecovering() || time.Now().After(deadline) {
+			return snapshot, err
+		}
+		if status, statusErr := getPeerStatus(ctx, dataPath); statusErr != nil || status.Recovering {
+			return snapshot, nil //nolint:nilerr // The saved state decides for a stopped peer.
+		}
+		snapshot.Close()
+	}
 }
 
 // checkSealSource refuses a peer that is known to lack orders, and reports one

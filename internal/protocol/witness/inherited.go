@@ -8,8 +8,9 @@ import (
 
 // addInheritedOrders adds to a filled page the orders below bound that this peer's own witnesses listed as unavailable, and
 // that it still lacks. Its recovery has not waited for those, and the lost disk of the asking peer may have held them.
+// A peer with request.IsNeverRun gets only the commands, which the device that it replaces may have run.
 func (s *Service) addInheritedOrders(listing *Listing, request *ListingRequest, bound orderset.Precedence) {
-	if s.snapshot == nil || s.IsRecovering() || request.IsNeverRun {
+	if s.snapshot == nil || s.IsRecovering() {
 		return
 	}
 	var pageEnd orderset.Precedence
@@ -22,7 +23,7 @@ func (s *Service) addInheritedOrders(listing *Listing, request *ListingRequest, 
 		for index, count := 0, 0; index < len(a.Entries) && count <= maxEntryCount; index++ {
 			listed := &a.Entries[index]
 			if !listed.IsUnavailable || listed.IssuedAt < listing.Floor || listed.Compare(request.Below) >= 0 ||
-				listed.Compare(bound) >= 0 || listed.Compare(pageEnd) <= 0 || !s.isInherited(listed) {
+				listed.Compare(bound) >= 0 || listed.Compare(pageEnd) <= 0 || request.IsNeverRun && !listed.OneShot || !s.isInherited(listed) {
 				continue
 			}
 			entry := ListedOrder{Precedence: listed.Precedence, Dating: DatingUnknown, OneShot: listed.OneShot, IsUnavailable: true}

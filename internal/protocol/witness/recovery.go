@@ -108,14 +108,15 @@ func (s *Service) HandleSaved(now time.Duration, name string, err error) {
 func (s *Service) IsRecovering() bool { return s.snapshot != nil && !s.snapshot.isComplete }
 
 // FindNewestMissingSetpoint returns the highest issue time of a setpoint that a witness listed as unavailable during the
-// recovery and that the log still lacks, or 0. The recovery does not wait for such a setpoint.
+// recovery and that the log still lacks, or 0. The recovery does not wait for such a setpoint. An abandoned one does not count.
 func (s *Service) FindNewestMissingSetpoint() (issuedAt int64) {
 	if s.snapshot == nil {
 		return 0
 	}
 	for _, a := range s.snapshot.answers {
 		for index := range a.Entries {
-			if listed := &a.Entries[index]; listed.IsUnavailable && !listed.OneShot && listed.IssuedAt > issuedAt && s.isMissingFromLog(listed) {
+			if listed := &a.Entries[index]; listed.IsUnavailable && !listed.OneShot && listed.IssuedAt > issuedAt &&
+				s.isMissingFromLog(listed) && !s.config.Chain.IsPrefixUnsealed(listed.Precedence) {
 				issuedAt = listed.IssuedAt
 			}
 		}

@@ -12,4 +12,4 @@
 
 **Test.** `TestCurrentOrdersOfANewStationAreIncompleteWithoutAPrunedSetpoint`.
 
-**Cost.** The missing setpoint may target another group, or be an abandoned one, and the answer is 203 all the same. A returning station still answers 200 during its catch-up, with or without a cap.
+**Cost.** The missing setpoint may target another group, and the answer is 203 all the same. A returning station still answers 200 during its catch-up, with or without a cap.

@@ -12,7 +12,7 @@
 
 ## Why it stays open
 
-Failed attempt: the gateway listed the setpoints too, and `FindGapUntil` ignored `synchronized`. The station then knew of the missing setpoint.
+Failed attempt: the gateway listed the setpoints too, and `FindGapUntil` ignored `synchronized`. The new station then answered 203 on real processes.
 But in a simulation it held a republished predecessor for all 10 minutes observed, as waiting for its finished recovery, since it got no header of the successor.
 By reading, one witness that invents a setpoint would also cause 203 until that leaves the retention window. The change was reverted as too uncertain for the time left.
 

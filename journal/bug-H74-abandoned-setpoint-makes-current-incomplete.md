@@ -13,3 +13,6 @@
 **Test.** `TestPrunedSetpointOfAnEarlierGenerationIsMissingUnlessAbandoned`.
 
 **Cost.** The answer is still 203 while the station lacks the seal page that covers the setpoint.
+
+**Not traced.** In two of three runs, one before the fix and one after it, the request for all subjects answered 503 because an order "has not arrived completely", although the station was `synchronized`.
+By reading, the recovery fetches the header of the abandoned setpoint, which then counts as incomplete.

@@ -6,8 +6,10 @@
 
 **Cause.** Each order was held until the earlier ones were in the log, and the cap keeps the orders that a consumer has yet to get. The earlier ones found no space.
 
-**Fix.** A failed write ends the holds. All 120 orders then ran within 24 s, in both of two runs.
+**Failed attempt.** A failed write ended the holds. All 120 orders ran in both of two runs, but that was too late in others: see [H72](bug-H72-backlog-hold-ends-too-late.md).
 
-**Test.** `TestHoldEndsWhenTheDiskIsFull`.
+**Fix.** The holds end once pruning leaves the log above `storage.max_mib`.
 
-**Cost.** An earlier command that arrives after that runs last, and is reported ([U12](bug-U12-catch-up-reverses-orders.md)). Until then the held orders can exceed the cap, as any unread ones can.
+**Test.** `TestBacklogHoldsEndOnceTheLogExceedsTheDiskCap`.
+
+**Cost.** An earlier command that arrives after that runs last, and is reported ([U12](bug-U12-catch-up-reverses-orders.md)).

@@ -256,6 +256,9 @@ func (d *Daemon) pruneLog() {
 	if err != nil {
 		d.options.Logger.Error("pruning failed", "error", err)
 	}
+	if d.store.Status().IsCapUnmet {
+		d.Call(func(_ time.Duration, core *peer.Peer) { core.CancelBacklogHolds() })
+	}
 	if len(entries) == 0 {
 		return
 	}

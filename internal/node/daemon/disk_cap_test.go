@@ -104,3 +104,39 @@ func TestBacklogOfAFailedDiskRunsCommandsInSequenceUnderADiskCap(t *testing.T) {
 		t.Errorf("applied %q, expected %q", applied, expected)
 	}
 }
+
+// The gateway cannot fetch its pruned orders again while the witness is stopped, so the later ones would stay held.
+func TestBacklogHoldsEndOnceTheLogExceedsTheDiskCap(t *testing.T) {
+	t.Parallel()
+	const orderCount = 20
+	witness := enrollPeer(t, 1)
+	witness.LossPercent = 0
+	gateway := enrollPeer(t, 2, witness.start())
+	gateway.Config.Storage.MaxMiB, gateway.LossPercent = 1, 0
+	witness.storeOrders(newOrder("valve", 0, []byte("close")))
+	gateway.start().waitForOrderCount(1)
+	witness.storeLargeSetpoints("map/", time.Minute, orderCount, gateway)
+	gateway.waitForOrderCount(1 + orderCount)
+	gateway.waitForStatus("the pruning", func(status client.Status) bool { return !status.Recovering && gateway.isSubjectPruned("valve") })
+	gateway.stop()
+	gateway.Config.Storage.MaxMiB = 64
+	witness.storeLargeSetpoints("pump/", time.Hour, orderCount, gateway.start())
+	gateway.waitForStatus("all orders", func(status client.Status) bool { return status.OrderCount == 1+2*orderCount })
+	witness.stop()
+	gateway.stop() // After the restart, it offers no order as a new one.
+	station := enrollPeer(t, 3, gateway.start())
+	station.LossPercent = 0
+	// The consumer is opened without a route to the gateway, so that it awaits every order.
+	_, err := station.startBehindGateway(witness).consumers.Open(actuatorName, client.ConsumerOptions{IncludeRecovered: true})
+	requireSuccess(t, err)
+	station.stop()
+	station.startBehindGateway(gateway).waitForStatus("the end of the recovery above the cap", func(status client.Status) bool {
+		return status.OrderCount >= orderCount && !status.Recovering && hasProblem(status, client.ProblemDiskCapExceeded)
+	})
+	station.pruneLog() // The disk writer's call may not have returned yet.
+	for _, order := range station.readLog() {
+		if order.Held == client.HeldBacklog {
+			t.Fatalf("order %q is held for the backlog, expected no such hold above storage.max_mib", order.Subject)
+		}
+	}
+}

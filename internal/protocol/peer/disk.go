@@ -30,6 +30,9 @@ func (p *Peer) ListPrunedRequests(now time.Duration, isDeclined func(record.Orde
 	return p.reconciler.ListPrunedRequests(now, isDeclined)
 }
 
+// CancelBacklogHolds is reconcile.Reconciler.CancelBacklogHolds.
+func (p *Peer) CancelBacklogHolds() { p.reconciler.CancelBacklogHolds() }
+
 // findDiskFailure is the one source of that condition for the status, the receipts and relaying.
 func (p *Peer) findDiskFailure() (err error) {
 	if p.config.FindDiskFailure != nil {

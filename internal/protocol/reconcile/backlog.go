@@ -337,12 +337,13 @@ func (r *Reconciler) cancelExpiringHolds(now time.Duration) {
 	}
 }
 
-// cancelHoldsIfDiskFailed ends all holds while writes fail. The earlier orders cannot reach the log then,
-// and the disk cap can prune the held ones only after the consumers have got them.
-func (r *Reconciler) cancelHoldsIfDiskFailed() {
-	if r.orderSet.WriteFailure() != nil {
-		for _, p := range r.partners.All() {
-			p.backlog.cancelHold(0, true)
+// CancelBacklogHolds ends all holds of the pending backlogs. Call it whenever pruning leaves the log above its cap,
+// since a held order can be pruned only after the consumers have acknowledged it.
+func (r *Reconciler) CancelBacklogHolds() {
+	for _, p := range r.partners.All() {
+		if b := &p.backlog; b.newestIssuedAt != 0 && !b.isHoldCanceled {
+			b.isHoldCanceled = true
+			r.reportHoldChange()
 		}
 	}
 }

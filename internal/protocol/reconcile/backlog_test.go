@@ -264,17 +264,19 @@ func TestPollsWithoutASourceFitTheBudgetOfAMeteredStation(t *testing.T) {
 	knownbug.ExpectFailure(t, "M75", violation)
 }
 
-// A daemon prunes no order that a consumer has yet to get, so the held ones would keep the disk full.
-func TestHoldEndsWhenTheDiskIsFull(t *testing.T) {
+func TestCancelBacklogHoldsReleasesAHeldOrderAndReportsThatOnce(t *testing.T) {
 	orders := getMonth()[:2]
 	s := newBacklogSite(t, orders, 1)
+	s.station.CancelBacklogHolds() // No backlog is pending yet.
 	if s.station.waitForOrders(1, 10*time.Second); !s.isHeld(orders[1]) {
-		t.Fatal("the later order is released before a write has failed")
+		t.Fatal("the later order is released before the cancellation")
 	}
-	s.station.isDiskFull = true
-	s.runDrivers(backlogHoldTimeout/3, func() bool { return !s.isHeld(orders[1]) })
-	if s.station.orderSet.WriteFailure() == nil {
-		t.Error("the hold has ended without a failed write")
+	changeCount := 0
+	s.station.config.OnHoldChanged = func() { changeCount++ }
+	s.station.CancelBacklogHolds()
+	s.station.CancelBacklogHolds()
+	if s.isHeld(orders[1]) || changeCount != 1 {
+		t.Errorf("isHeld = %t and changeCount = %d, expected false and 1", s.isHeld(orders[1]), changeCount)
 	}
 }
 

@@ -82,7 +82,6 @@ func (r *Reconciler) PollWitnesses(now time.Duration, witnessLinks []*link.Link)
 	}
 	if hasBacklog || r.hadBacklog {
 		r.cancelExpiringHolds(now)
-		r.cancelHoldsIfDiskFailed()
 		r.reportHoldChange()
 	}
 	r.hasPollDriver, r.hadBacklog = true, hasBacklog

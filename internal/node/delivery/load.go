@@ -79,6 +79,7 @@ func (c *Consumers) upgradeState(state *consumerState) {
 		state.View.Targets = slices.DeleteFunc(slices.Clone(state.View.Targets), record.IsDeviceTarget)
 	}
 	state.upgradeVersion()
+	l.inferUndeliveredCommands(state)
 	passed, unmatchedAfter := l.listPassedSetpoints(state), l.findUnmatchedBound(state)
 	var latestStart, countedStart uint64
 	if state.Epoch > 1 { // The state has only the options of the last opening, and the first may have had StartAtEnd.
@@ -197,6 +198,22 @@ func (l *Log) findStartBySkipCount(state *consumerState) uint64 {
 		return state.Position
 	}
 	return sequence
+}
+
+// inferUndeliveredCommands sets the undelivered count of each command whose last result is version2NoSubscriberReason.
+// The state has no results of earlier attempts, so they count as undelivered too. An attempt in progress does not.
+func (l *Log) inferUndeliveredCommands(state *consumerState) {
+	for _, failure := range state.Failures {
+		sequence := failure.Sequence
+		entry, _ := l.store.GetEntry(sequence)
+		if !entry.OneShot || !strings.Contains(failure.Reason, version2NoSubscriberReason) ||
+			state.Outstanding == sequence || state.Running.contains(sequence) {
+			continue
+		}
+		if state.setUndeliveredCount(sequence, max(state.getLastAttempt(sequence), 1)); state.hasPassed(sequence) {
+			state.finishAttempts(entry, 0)
+		}
+	}
 }
 
 // inferReversals fills state.Reversals for the first two releases, which handed out the orders of a subject in the order of the log.

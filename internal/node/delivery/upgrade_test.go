@@ -555,3 +555,45 @@ func TestUpgradeRunsNoIgnoredSetpointForASkipUnderAnEarlierFilter(t *testing.T) 
 		})
 	}
 }
+
+func TestUpgradeCountsNoCommandWithoutASubscriberAsRun(t *testing.T) {
+	for name, test := range map[string]struct {
+		reason                 string
+		isSetpointLate         bool
+		deferredAttemptCount   uint32
+		outstandingAttempt     uint32
+		isCommandExpectedAsRun bool
+	}{
+		"final failure":       {reason: "no MQTT subscriber"},
+		"late setpoint":       {reason: "no MQTT subscriber", isSetpointLate: true},
+		"pending retry":       {reason: "no MQTT subscriber", deferredAttemptCount: 3},
+		"attempt in progress": {reason: "no MQTT subscriber", outstandingAttempt: 3, isCommandExpectedAsRun: true},
+		"other reason":        {reason: "jammed", isCommandExpectedAsRun: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDeviceWithConsumer(t)
+			setpoint, command := newPumpSetpoint("run", 0), newPumpCommand("flush", 1)
+			setpointSequence, commandSequence := uint64(1), uint64(2)
+			if test.isSetpointLate {
+				setpointSequence, commandSequence = 2, 1
+				d.deliverOrders(command, setpoint)
+			} else {
+				d.deliverOrders(setpoint, command)
+			}
+			state := d.consumers.states["valve"]
+			state.Position, state.Failures = 2, []report{{Sequence: commandSequence, Reason: test.reason}}
+			state.Acknowledged.add(setpointSequence)
+			state.Failed.add(commandSequence)
+			if test.deferredAttemptCount > 0 {
+				state.deferEntry(commandSequence, test.deferredAttemptCount)
+			} else if test.outstandingAttempt > 0 {
+				state.Outstanding, state.Attempt = commandSequence, test.outstandingAttempt
+			}
+			d.upgradeWithGroups()
+			// The MQTT bridge deletes a retained setpoint if the last handout is a command.
+			if last := d.log.findLastHandout(d.consumers.states["valve"], "pump"); last.Sequence == 0 || last.OneShot != test.isCommandExpectedAsRun {
+				t.Errorf("last handout is entry %d with OneShot=%t, expected OneShot=%t", last.Sequence, last.OneShot, test.isCommandExpectedAsRun)
+			}
+		})
+	}
+}

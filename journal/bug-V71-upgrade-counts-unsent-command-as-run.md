@@ -6,4 +6,7 @@
 - **Fix.** `inferUndeliveredCommands` sets the count at the upgrade, unless an attempt is in progress.
 - **Test.** `TestUpgradeCountsNoCommandWithoutASubscriberAsRun`. No independent tester has seen the fix.
 - **Cost.** The second release stored only the last result. If another attempt at such a command was interrupted or unanswered and did reach a subscriber, the earlier setpoint stays retained, as under that release, and its retries continue. The command is still reported as failed.
-- **Limit.** The reason is stored only for the last `maxReportCount` failures. An older command still counts as run.
+
+## Why it stays open
+
+Proof: the second release kept the reasons of only its last 64 failures. For an older command, "no MQTT subscriber" and a failure after delivery leave the same state, but the first must keep the setpoint and the second must delete it. `TestUpgradeCountsNoCommandAsRunWhoseNoSubscriberReasonWasEvicted` shows this remainder.

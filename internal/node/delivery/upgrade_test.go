@@ -597,3 +597,16 @@ func TestUpgradeCountsNoCommandWithoutASubscriberAsRun(t *testing.T) {
 		})
 	}
 }
+
+func TestUpgradeCountsNoCommandAsRunWhoseNoSubscriberReasonWasEvicted(t *testing.T) {
+	d := newDeviceWithConsumer(t)
+	d.deliverOrders(newPumpSetpoint("run", 0), newPumpCommand("flush", 1))
+	state := d.consumers.states["valve"]
+	state.Position, state.Acknowledged, state.Failed = 2, sequenceSet{{1, 1}}, sequenceSet{{2, 2}} // maxReportCount later failures evict the reason.
+	d.upgradeWithGroups()
+	var err error
+	if last := d.log.findLastHandout(d.consumers.states["valve"], "pump"); last.Sequence != 1 {
+		err = fmt.Errorf("last handout is entry %d, expected the setpoint at 1", last.Sequence)
+	}
+	knownbug.ExpectFailure(t, "V71", err)
+}

@@ -7,8 +7,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // startRestrictedBroker gives the user "bridge" bridgeRights. With its queue setting, Mosquitto disconnects after each refusal.
@@ -126,4 +128,51 @@ func TestLostCommandIsReportedAfterAReloadHasGrantedTheMarkers(t *testing.T) {
 	c.waitForResults(0, 0)
 	_ = b.endWithSignal(syscall.SIGKILL)
 	c.expectUnresolvedSubjects(b.start(), "siren")
+}
+
+// pollOutputCount reports whether the standard output contains text minimumCount times before timeout. It never fails the test.
+func (p *process) pollOutputCount(text string, minimumCount int, timeout time.Duration) bool {
+	for deadline := time.Now().Add(timeout); strings.Count(p.output.String(), text) < minimumCount; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+func TestRefusedMarkersAndSubjectsDoNotRepeatAPermittedSetpoint(t *testing.T) {
+	t.Parallel()
+	const messageLimit, timeout = 10, 10 * time.Second
+	b, c := startRestrictedBroker(t, "topic quorumcast/orders/plant/#\n"), startCluster(t, 2)
+	subscriber := b.subscribe()
+	c.publishText("plant/valve", "open")
+	for index := range 16 {
+		c.publishText(fmt.Sprint("notice/", index), "boil")
+	}
+	c.startRawBridge(b, "--username", "bridge").waitForOutput("connected to broker")
+	var violation error
+	if subscriber.pollOutputCount("valve open", messageLimit, timeout) {
+		violation = fmt.Errorf("the subscriber got one setpoint %d times within %s", messageLimit, timeout)
+	}
+	knownbug.AllowFailure(t, "V72", violation)
+}
+
+func TestCommandDoesNotExpireBehindRefusedSubjects(t *testing.T) {
+	t.Parallel()
+	const refusedCount, lifetime = 60, 5 * time.Second
+	b, c := startRestrictedBroker(t, "topic quorumcast/orders/plant/#\ntopic quorumcast-bridge/#\n"), startCluster(t, 2)
+	subscriber := b.subscribe()
+	c.startRawBridge(b, "--username", "bridge", "--retry-delay", "1m").waitForOutput("connected to broker")
+	for index := range refusedCount { // The command would overtake setpoints with an old issue time.
+		c.publishOrder(c.Peers[0], c.Network.NewOrder(fmt.Sprint("notice/", index), time.Now().UnixMilli(), []byte("boil")))
+	}
+	now := time.Now()
+	c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{
+		Subject: "plant/siren", OneShot: true, IssuedAt: now.UnixMilli(), ExpiresAt: now.Add(lifetime).UnixMilli(),
+	}, []byte("sound")))
+	var violation error
+	if !subscriber.pollOutputCount("siren sound", 1, lifetime) {
+		violation = fmt.Errorf("a command behind %d refused setpoints did not arrive within its lifetime of %s", refusedCount, lifetime)
+	}
+	knownbug.AllowFailure(t, "V73", violation)
 }

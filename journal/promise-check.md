@@ -313,3 +313,21 @@ The checker had trusted the `recovered` flag, so it could not see a new command 
 They found **defects 16 and 17,** the [two failures of polls](recovery.md#backlog-or-live). 17 is fixed, and 16 only in part: commands that waited over 60 s fell from 19 in 7 runs to 4 in 2 at b7e46c2, and were 11 in 5
 at a3bde9f, which gives up part of the shorter timeout for safety. At 6715386, 59 of the 245 new commands that arrived during a recovery were never handed out, many because the daemon was stopped
 before its poll ended. `live` excused all of them as documented limits, and that count was not repeated. Not tried: several polls at once, and keeping undecided orders across a restart.
+
+## At 28658a59
+
+An independent tester (a model) ran 10 loads on fresh seeds on real processes: 526 faults, 14,382 deliveries and 983 MQTT orders. No log lost, duplicated or forged an order, and no daemon crashed.
+Its checkers flagged 519 violations, which it assigned by their circumstances:
+
+| Class | Count |
+|---|---|
+| K5 | 282 |
+| U12's reversals, and the reports of reversals | 95 and 43 |
+| Reported setpoints that a later command withheld | 26 |
+| K4; K11; K10 | 17; 15; 6 |
+| Peers that still ran f9d45ab | 17 |
+| Reported final states behind a capped gateway | 8 |
+| K1, K30, Q52 | 3 each |
+| An error of the checker | 1 |
+
+The fixes of C71, H72 to H74 and V71 came after that check. At the same commit, `test/upgrade/drill.py` passed from f9d45ab, with 21 peers and 149 orders.

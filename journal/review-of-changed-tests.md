@@ -114,3 +114,14 @@ The daemon's pruning tests were also run 32 at a time on one or two processors o
 
 - In four, a live order of 64 KiB was still missing after 30 s. A reduced test stalled in 1 of 480 runs at 631e980, and in none at ff4ce500 or c6156ccd. This may be K63.
 - In one, a new station got an order that its witness had pruned. That test alone passed 120 of 120 runs. A late storage request could have made the witness fetch it again (G73).
+
+## Further replaced tests
+
+Independent readers (models) judged these by reading.
+
+| Change | Verdict |
+|---|---|
+| The pruning setups and the browser's start timeout above; the MQTT tests of a2091d9f, f4d313f6 and 8b16887a | As strict. |
+| `TestMQTTBridgeLosesNothingWhileBrokerOrDaemonIsDown` waits for the disconnection (d0320fb5) | The same assertions, but it no longer sends into a connection whose end is unnoticed. The manual lets that fail. |
+| A copy of the finder's script of T10, which signs the revocation after the rotation, since `sign` now refuses the other sequence | As strict. It fails at f9d45ab, and passes now. |
+| `TestHoldEndsWhenTheDiskIsFull`, removed with its rule (H72) | Justified, but **weaker**: its replacement asserts neither that a hold existed nor that the consumer proceeds. Without the fix, it failed 6 of 6 runs at a held order. |

@@ -37,6 +37,12 @@ type Order struct {
 	DeliveredAt  Timestamp `json:"delivered_at"`
 	TargetGroups []string  `json:"target_groups,omitempty"`
 	OneShot      bool      `json:"one_shot"`
+	// Version is the signed version. It equals IssuedAt in Unix milliseconds, unless the order had to outrank a higher one.
+	Version int64 `json:"version"`
+	// Rank is record.Rank.String. Of two orders of a subject, the one with the bytewise greater Rank is the later one.
+	Rank string `json:"rank"`
+	// Tombstone is true for an order that supersedes the lower ones of its subject, and that no actuator gets.
+	Tombstone bool `json:"tombstone,omitempty"`
 	// DiscountMilliseconds is subtracted from the IssuedAt of a postdated order to rank it among those of its subject.
 	DiscountMilliseconds int64 `json:"discount_ms,omitempty"`
 	// Targeted is true if the order has no targets, or names this device or one

@@ -225,12 +225,16 @@ func appendExtensions(encoded []byte, extensions []Extension) []byte {
 	return encoded
 }
 
-func (d *decoder) readExtensions() []Extension {
+// readExtensions refuses a critical extension whose tag is not in supportedTags.
+func (d *decoder) readExtensions(supportedTags ...int) []Extension {
 	return readSortedList(d, "extension count", MaxExtensionCount, func() Extension {
 		tag := d.readCount("extension tag", math.MaxUint16<<1|1)
-		if tag&1 != 0 {
+		isCritical := tag&1 != 0
+		if isCritical && !slices.Contains(supportedTags, tag>>1) {
 			d.fail(ErrUnsupported, "critical extension %d", tag>>1)
 		}
-		return Extension{Tag: uint16(tag >> 1), Value: d.readField("extension value", MaxExtensionSize)}
-	}, func(a, b Extension) int { return int(a.Tag) - int(b.Tag) })
+		return Extension{Tag: uint16(tag >> 1), Critical: isCritical, Value: d.readField("extension value", MaxExtensionSize)}
+	}, compareExtensionTags)
 }
+
+func compareExtensionTags(a, b Extension) int { return int(a.Tag) - int(b.Tag) }

@@ -25,13 +25,18 @@ type Header struct {
 	IssuedAt, ExpiresAt int64
 	// TargetGroups holds groups and results of FormatDeviceTarget. It is empty for an order to every device.
 	TargetGroups []string
-	// OneShot marks a command that neither supersedes other orders nor is superseded.
-	OneShot     bool
+	// Version is the signed version if that is above IssuedAt, and otherwise has no effect. Read it with GetVersion.
+	Version int64
+	// OneShot marks a command, which runs at most once and supersedes no other order.
+	OneShot bool
+	// Tombstone marks a setpoint without a payload, which no actuator gets.
+	Tombstone   bool
 	PayloadSize int
 	// InlinePayload is the payload if Body is nil.
 	InlinePayload []byte
 	Body          *BodyCommitment
-	Extensions    []Extension
+	// Extensions holds the ignorable extensions that this version does not interpret.
+	Extensions []Extension
 }
 
 // SetPayload computes PayloadSize, InlinePayload and Body.
@@ -70,7 +75,7 @@ func (h *Header) Encode() []byte {
 		encoded = appendVarint(append(encoded, bodyCauchyMerkle), h.Body.Size)
 		encoded = append(append(encoded, h.Body.PayloadHash[:]...), h.Body.Root[:]...)
 	}
-	return appendExtensions(encoded, h.Extensions)
+	return appendExtensions(encoded, h.listExtensions())
 }
 
 func (h *Header) decode(content []byte) error {
@@ -96,7 +101,7 @@ func (h *Header) decode(content []byte) error {
 	default:
 		d.fail(ErrUnsupported, "body type %d", bodyType)
 	}
-	h.Extensions = d.readExtensions()
+	h.decodeExtensions(&d)
 	return d.finish()
 }
 

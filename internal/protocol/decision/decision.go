@@ -1,0 +1,155 @@
+// Package decision decides which order of one subject an actuator gets, and gives each order its status.
+//
+// DecideSubject is a pure function. Handouts, receipts, status and pruning all read its result, so no other code
+// compares an order with a cursor. docs/decision.md states the rules.
+package decision
+
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// LowerOrderTimeout is how long a command waits for a lower order of its subject that cannot run yet.
+const LowerOrderTimeout = 10 * time.Second
+
+// evaluation is the state of one call of DecideSubject.
+type evaluation struct {
+	Subject
+	Evidence
+	reviewAt time.Duration
+}
+
+// DecideSubject applies the rules to one subject. It modifies neither argument.
+func DecideSubject(subject Subject, evidence Evidence) Decision {
+	e := evaluation{Subject: subject, Evidence: evidence, reviewAt: wire.Never}
+	e.applyFences()
+	result := Decision{Cursor: e.Cursor, Statuses: make([]Status, len(e.Orders)), HandoutIndex: NoHandout}
+	currentIndex := max(0, findLastIndex(e.Orders, func(order *Order) bool { return order.Kind != KindCommand }))
+	isLowerOrderHeld := false
+	for index := range e.Orders {
+		order, status := &e.Orders[index], StatusSuperseded
+		if index >= currentIndex {
+			status = e.assessOrder(index)
+		}
+		if status == StatusPending && isLowerOrderHeld && e.awaitsLowerOrder(order) {
+			status = StatusAwaitsLowerOrder
+		}
+		result.Statuses[index], isLowerOrderHeld = status, isLowerOrderHeld || status.IsHeld()
+	}
+	if index := e.selectHandout(result.Statuses); index != NoHandout {
+		result.HandoutIndex, result.HandoutCursor = index, e.buildHandoutCursor(&e.Orders[index])
+	}
+	result.ReviewAt = e.reviewAt
+	return result
+}
+
+func findLastIndex(orders []Order, isSelected func(*Order) bool) int {
+	index := len(orders) - 1
+	for index >= 0 && !isSelected(&orders[index]) {
+		index--
+	}
+	return index
+}
+
+// assessOrder returns the status of an order that is not superseded.
+func (e *evaluation) assessOrder(index int) Status {
+	order := &e.Orders[index]
+	if order.Kind == KindTombstone {
+		return StatusTombstone
+	}
+	if e.IsCursorVoid && !order.Rank.IsAbove(e.Cursor.Rank) {
+		return StatusAwaitsTime
+	}
+	switch position := order.Rank.Compare(e.Cursor.Rank); {
+	case position < 0 && (e.Cursor.Result == ResultFenced || e.isFencedCommand(order)):
+		return StatusFenced
+	case position < 0:
+		return StatusOvertaken
+	case position == 0 && e.Cursor.Result == ResultFenced && order.Kind == KindCommand && !e.IncludesFenced:
+		return StatusFenced
+	case position == 0 && !e.isCursorDue():
+		return StatusAtCursor
+	}
+	return e.assessEvidence(index)
+}
+
+// isCursorDue reports whether the order at the cursor needs another attempt.
+func (e *evaluation) isCursorDue() bool {
+	if e.Cursor.Result == ResultUnknown {
+		return !e.Cursor.IsCommand || e.RetriesCommands
+	}
+	return e.Cursor.Result != ResultFinal
+}
+
+// awaitsLowerOrder reports whether a command still waits for the orders below it. It never waits until it expires.
+func (e *evaluation) awaitsLowerOrder(command *Order) bool {
+	endsAt := max(command.CompletedAt, e.StartWaitEndedAt) + LowerOrderTimeout
+	if command.ExpiresAt != 0 && !e.IncludesExpired {
+		endsAt = min(endsAt, e.convertWallTime(command.ExpiresAt, e.Time.Latest)-LowerOrderTimeout)
+	}
+	return e.isBefore(endsAt)
+}
+
+// selectHandout returns the index of the lowest pending order. The one at the cursor yields to a higher one after it has
+// failed or was repeated, so that an order which never succeeds blocks no command.
+func (e *evaluation) selectHandout(statuses []Status) int {
+	index := slices.Index(statuses, StatusPending)
+	if e.IsBusy || index < 0 {
+		return NoHandout
+	}
+	if e.Orders[index].Rank != e.Cursor.Rank {
+		return index
+	}
+	hasFailed := e.Cursor.Result == ResultRetry
+	if offset := slices.Index(statuses[index+1:], StatusPending); offset >= 0 && (hasFailed || e.Cursor.Attempt > 1) {
+		return index + 1 + offset
+	}
+	if hasFailed && e.isBefore(e.RetryAt) {
+		return NoHandout
+	}
+	return index
+}
+
+func (e *evaluation) buildHandoutCursor(order *Order) Cursor {
+	cursor := Cursor{Rank: order.Rank, StartedAt: e.Cursor.StartedAt, FenceTime: e.Cursor.FenceTime, Attempt: 1, IsCommand: order.Kind == KindCommand}
+	if e.Time.IsKnown {
+		cursor.StartedAt = max(cursor.StartedAt, e.StartedAt)
+	} else if e.Fence.Time != Undated {
+		cursor.StartedAt = max(cursor.StartedAt, e.Fence.Time)
+	}
+	if order.Rank == e.Cursor.Rank {
+		cursor.Attempt = e.Cursor.Attempt + 1
+	} else if e.mayHaveRun(order) {
+		cursor.Attempt = 2
+	}
+	return cursor
+}
+
+// isBefore reports whether the monotonic time is before deadline, and then schedules a review for it.
+func (e *evaluation) isBefore(deadline time.Duration) bool {
+	if e.Now >= deadline {
+		return false
+	}
+	e.reviewAt = min(e.reviewAt, deadline)
+	return true
+}
+
+// convertWallTime returns the monotonic time at which a clock that now reads clockTime reaches wallTime.
+func (e *evaluation) convertWallTime(wallTime, clockTime int64) time.Duration {
+	const maxDistance = int64(100 * 365 * 24 * time.Hour / time.Millisecond) // keeps the result from overflowing
+	return e.Now + time.Duration(max(-maxDistance, min(wallTime-clockTime, maxDistance)))*time.Millisecond
+}
+
+// GetKind returns the kind of the order with header.
+func GetKind(header *record.Header) Kind {
+	switch {
+	case header.OneShot:
+		return KindCommand
+	case header.Tombstone:
+		return KindTombstone
+	}
+	return KindSetpoint
+}

@@ -1,0 +1,179 @@
+package decision
+
+import (
+	"math"
+	"time"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Kind is the kind of an order.
+type Kind uint8
+
+// The kinds of orders.
+const (
+	KindSetpoint Kind = iota
+	KindCommand
+	KindTombstone
+)
+
+// Order is a verified order of one subject that targets the actuator. An order that is known to be invalid,
+// because a seal omits it or a pin has abandoned it, is not an input. Times of type int64 are Unix milliseconds.
+type Order struct {
+	Rank                record.Rank
+	IssuedAt, ExpiresAt int64
+	// Fence covers this order in addition to Evidence.Fence: the actuator's groups or filters have not always matched it.
+	Fence Fence
+	// CompletedAt is the monotonic time at which the order became complete, or that of the start if it was then.
+	CompletedAt time.Duration
+	Kind        Kind
+	// IsComplete means that the order and its payload are on disk. Otherwise only its header is known.
+	IsComplete bool
+	// IsSealAwaited means that the order's generation has ended, and that the seal may or may not list it.
+	IsSealAwaited bool
+}
+
+// Undated is the Time of a fence that waits for the known time.
+const Undated = math.MaxInt64
+
+// Fence is a discontinuity: an order that was issued before Time may have been handed out without a record.
+// The zero value is no fence.
+type Fence struct {
+	Time int64
+	// IsFirst means that no record was lost, as at a device that has never run. Setpoints then start at attempt 1.
+	IsFirst bool
+}
+
+// Result is what is known about the order at a cursor.
+type Result uint8
+
+// The values of Result. They are stored, so their numbers must not change.
+const (
+	// ResultUnknown means that the order was handed out, and has not been acknowledged.
+	ResultUnknown Result = iota
+	// ResultFenced is the unknown result that a fence leaves. The order may never have been handed out.
+	ResultFenced
+	// ResultUnstarted means that the consumer has returned the order without acting on it.
+	ResultUnstarted
+	// ResultRetry is a failure after which the order is due again. For a command, it requires that the attempt
+	// certainly had no effect, or Subject.RetriesCommands.
+	ResultRetry
+	// ResultFinal means that the order needs no further handout: it has succeeded, has failed for good or was dismissed,
+	// or the cursor has started there.
+	ResultFinal
+)
+
+// Cursor is the only stored state of one actuator and subject. The zero value is below every order.
+type Cursor struct {
+	// Rank is that of the last order that was handed out, or that a fence has covered.
+	Rank record.Rank
+	// StartedAt dates the start in which the cursor was set. A fence with a later Time makes Result unknown.
+	StartedAt int64
+	// FenceTime is the Time of the fence that last lowered this cursor, or 0.
+	FenceTime int64
+	// Attempt is the number of handouts that may have taken effect.
+	Attempt   uint32
+	Result    Result
+	IsCommand bool
+}
+
+// Time is the known time as an interval.
+type Time struct {
+	IsKnown          bool
+	Earliest, Latest int64
+	// PassedThrough is the latest issue time that counts as passed. No later start may be dated at or before it.
+	PassedThrough int64
+}
+
+// Evidence is what the device knows about its time and its disk, as it applies to one actuator.
+type Evidence struct {
+	// Now is the monotonic time.
+	Now time.Duration
+	// IsStartAwaited is true during the bounded wait for the chain head, the registration and a fence.
+	// Otherwise StartWaitEndedAt is the monotonic time at which that wait ended.
+	IsStartAwaited   bool
+	StartWaitEndedAt time.Duration
+	Time             Time
+	// StartedAt dates the latest start or discontinuity. It is valid if Time.IsKnown, and never below a dated Fence.Time.
+	StartedAt int64
+	// IsConfirmed means that a majority of the witnesses has stored this start's token.
+	IsConfirmed bool
+	// Fence is the latest fence of the device or the actuator.
+	Fence Fence
+	// IsFenceOpen means that the witnesses may hold heads below PassedRank that the device does not know yet.
+	IsFenceOpen bool
+	PassedRank  record.Rank
+}
+
+// Subject is everything that one actuator knows about one subject.
+type Subject struct {
+	Cursor Cursor
+	// Orders ascend by rank. Those below the highest setpoint or tombstone may be omitted, unless their status is needed.
+	Orders []Order
+	// IsCursorVoid means that the order at the cursor has become invalid, or is a setpoint that no longer targets the actuator.
+	IsCursorVoid bool
+	// IsBusy means that an attempt is in progress, so that nothing else may be handed out.
+	IsBusy bool
+	// RetryAt is the monotonic time before which an order with ResultRetry is not handed out.
+	RetryAt time.Duration
+	// IncludesExpired lifts the test of the expiry. IncludesFenced lets a fenced command run, as attempt 2.
+	// RetriesCommands treats a command at the cursor like a setpoint.
+	IncludesExpired, IncludesFenced, RetriesCommands bool
+}
+
+// Status is the state of one order at one actuator.
+type Status uint8
+
+// The values of Status. Only a record of results can tell whether an order below the cursor was once handed out.
+const (
+	// StatusPending means that the order waits only for the actuator.
+	StatusPending Status = iota
+	// StatusAtCursor means that the order was handed out, and is not due again. Cursor.Result describes it.
+	StatusAtCursor
+	// StatusTombstone is that of a tombstone that nothing supersedes.
+	StatusTombstone
+	StatusSuperseded
+	StatusExpired
+	// StatusOvertaken means that the cursor is at a higher command.
+	StatusOvertaken
+	// StatusFenced means that the order is a command that may have run before a discontinuity, or is withheld by one.
+	StatusFenced
+
+	// The remaining values name what the order waits for.
+	StatusAwaitsStart
+	StatusAwaitsBody
+	StatusAwaitsSeal
+	StatusAwaitsTime
+	StatusAwaitsIssueTime
+	StatusAwaitsFence
+	StatusAwaitsConfirmation
+	StatusAwaitsLowerOrder
+)
+
+var statusNames = [...]string{
+	"pending", "at_cursor", "tombstone", "superseded", "expired", "overtaken", "fenced", "awaits_start", "awaits_body",
+	"awaits_seal", "awaits_time", "awaits_issue_time", "awaits_fence", "awaits_confirmation", "awaits_lower_order",
+}
+
+// String returns the name of s in lower case.
+func (s Status) String() string { return statusNames[s] }
+
+// IsHeld reports whether the order waits for something other than the actuator.
+func (s Status) IsHeld() bool { return s >= StatusAwaitsStart }
+
+// NoHandout is the value of Decision.HandoutIndex if no order is due.
+const NoHandout = -1
+
+// Decision is the result of DecideSubject.
+type Decision struct {
+	// Cursor is the present cursor, with every fence applied. It must replace Subject.Cursor, but needs no sync by itself.
+	Cursor Cursor
+	// Statuses has one element for each of Subject.Orders.
+	Statuses []Status
+	// HandoutIndex is the index of the order that the actuator gets if it asks now, or NoHandout.
+	// HandoutCursor must be synced before that. Its Attempt is the number of the attempt.
+	HandoutIndex  int
+	HandoutCursor Cursor
+	// ReviewAt is the monotonic time at which the decision can change without a change of its inputs, or wire.Never.
+	ReviewAt time.Duration
+}

@@ -48,6 +48,8 @@ type Config struct {
 	IsBranchUnknown bool
 	// State holds the last synced StateWrite of each name.
 	State map[string][]byte
+	// Journal holds the last synced value of each key of Effects.JournalWrites.
+	Journal map[string][]byte
 
 	witness.Clocks
 

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -20,6 +21,9 @@ type Effects struct {
 	// StateWrites must each replace the named state atomically, in order, and be synced before
 	// the driver calls Peer.HandleStateWritten.
 	StateWrites []StateWrite
+	// JournalWrites must be appended to the journal atomically and in order, and be synced before the driver calls
+	// Peer.HandleJournalWritten.
+	JournalWrites []wire.JournalWrite
 	// PublishResults answer Peer.Publish.
 	PublishResults []PublishResult
 	// IsEligibilityChanged means that Peer.AssessOrder may now release an order that it held. The driver wakes the consumers.
@@ -60,8 +64,9 @@ func (e *Effects) Reset() {
 	clear(e.Packets)
 	clear(e.OrderWrites)
 	clear(e.StateWrites)
+	clear(e.JournalWrites)
 	*e = Effects{
-		Packets: e.Packets[:0], OrderWrites: e.OrderWrites[:0], StateWrites: e.StateWrites[:0],
+		Packets: e.Packets[:0], OrderWrites: e.OrderWrites[:0], StateWrites: e.StateWrites[:0], JournalWrites: e.JournalWrites[:0],
 		PublishResults: e.PublishResults[:0], packetData: e.packetData[:0], OrderReads: e.OrderReads[:0],
 	}
 }
@@ -74,13 +79,14 @@ func (e *Effects) addPacket(to netip.AddrPort, datagram []byte) {
 
 // moveTo appends e to target and releases e's storage, which an idle peer should not hold.
 func (e *Effects) moveTo(target *Effects) {
-	if len(e.Packets)+len(e.StateWrites)+len(e.PublishResults) == 0 && !e.IsEligibilityChanged && !e.HasPrunedRequest {
+	if len(e.Packets)+len(e.StateWrites)+len(e.JournalWrites)+len(e.PublishResults) == 0 && !e.IsEligibilityChanged && !e.HasPrunedRequest {
 		return
 	}
 	for _, packet := range e.Packets {
 		target.addPacket(packet.To, packet.Data)
 	}
 	target.StateWrites = append(target.StateWrites, e.StateWrites...)
+	target.JournalWrites = append(target.JournalWrites, e.JournalWrites...)
 	target.PublishResults = append(target.PublishResults, e.PublishResults...)
 	target.IsEligibilityChanged = target.IsEligibilityChanged || e.IsEligibilityChanged
 	target.HasPrunedRequest = target.HasPrunedRequest || e.HasPrunedRequest

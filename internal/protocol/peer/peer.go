@@ -84,6 +84,7 @@ type Peer struct {
 	// carriedAmendments holds the published amendments of earlier generations whose effect the chain now has.
 	carriedAmendments map[record.Hash]bool
 	deferred          deferredMessages
+	journal           journalQueue
 	counters          Counters
 	banWarningBudget  wire.Budget
 }
@@ -103,7 +104,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.banWarningBudget = wire.NewBudget(1/banWarningInterval.Seconds(), banWarningBurst)
 	p.packetTarget = &p.pending
 	// The driver's saved state and index are needed only here.
-	p.config.State, p.config.Index, p.config.Published = nil, nil, nil
+	p.config.State, p.config.Journal, p.config.Index, p.config.Published = nil, nil, nil, nil
 	random := rand.New(rand.NewChaCha8(config.Seed))
 
 	linkConfig := link.Config{OnSend: config.OnSend, BuildWrapper: p.buildWrapper, Session: session.Config{

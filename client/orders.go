@@ -51,6 +51,14 @@ func (c *Client) ReadCurrentOrders(ctx context.Context, subjectPatterns ...strin
 	return c.iterateOrders(ctx, "/v1/current?"+url.Values{"subject": subjectPatterns}.Encode())
 }
 
+// ReadHeads iterates over the heads of every target, by subject and then by ascending rank. The heads of a subject and
+// target are its highest order, and its highest setpoint or tombstone. The subject must match one of subjectPatterns, if
+// there are any. Only an operator's peer and a witness keep the heads of other devices beyond the retention window.
+// A head of which only the header has arrived has no Sequence, and PayloadIncomplete.
+func (c *Client) ReadHeads(ctx context.Context, subjectPatterns ...string) iter.Seq2[Order, error] {
+	return c.iterateOrders(ctx, "/v1/heads?"+url.Values{"subject": subjectPatterns}.Encode())
+}
+
 // FollowOrders is like ReadOrders, but then waits for new entries until ctx
 // ends. It waits while the daemon is down, and resumes without a gap or a
 // repetition.

@@ -30,6 +30,11 @@ const (
 	// StatusPossiblySuperseded means that a later order of the subject has other targets, which may include some or
 	// all devices of this one. Default consumers act on the order only at the remaining devices.
 	StatusPossiblySuperseded PublishStatus = "possibly_superseded"
+	// StatusOutranked means that a command of the subject has a higher rank and may share a device with this order.
+	// A device that has already run that command reports this order as overtaken.
+	StatusOutranked PublishStatus = "outranked"
+	// StatusUnavailable means that this peer has the order's ID, but that stations cannot get the order from it.
+	StatusUnavailable PublishStatus = "unavailable"
 )
 
 // PublishResult describes a record that is on the peer's disk.
@@ -42,6 +47,9 @@ type PublishResult struct {
 	Status    PublishStatus `json:"status"`
 	// SupersededBy is the ID of a later order of the same subject, for StatusSuperseded and StatusPossiblySuperseded.
 	SupersededBy string `json:"superseded_by,omitempty"`
+	// VersionToExceed and Reason are those of Effect.
+	VersionToExceed int64  `json:"version_to_exceed,omitempty"`
+	Reason          string `json:"reason,omitempty"`
 	// PossiblyExpired is Effect.PossiblyExpired.
 	PossiblyExpired bool `json:"possibly_expired,omitempty"`
 }
@@ -51,6 +59,10 @@ type Effect struct {
 	// Status is StatusSuperseded, StatusExpired, StatusPossiblySuperseded or empty.
 	Status       PublishStatus `json:"status,omitempty"`
 	SupersededBy string        `json:"superseded_by,omitempty"`
+	// VersionToExceed, with SupersededBy, is the highest version of the subject that this peer knows.
+	VersionToExceed int64 `json:"version_to_exceed,omitempty"`
+	// Reason explains StatusUnavailable.
+	Reason string `json:"reason,omitempty"`
 	// PossiblyExpired means that the order is valid by the clocks, but that another's issue time expires it at stations that know fewer than three.
 	PossiblyExpired bool `json:"possibly_expired,omitempty"`
 }
@@ -63,6 +75,7 @@ type EffectResponse struct {
 // ApplyEffect sets the status to that of effect, or to defaultStatus if effect has none.
 func (r *PublishResult) ApplyEffect(defaultStatus PublishStatus, effect Effect) {
 	r.Status, r.SupersededBy, r.PossiblyExpired = cmp.Or(effect.Status, defaultStatus), effect.SupersededBy, effect.PossiblyExpired
+	r.VersionToExceed, r.Reason = effect.VersionToExceed, effect.Reason
 }
 
 // ApplyConfirmation updates the status of a record that was only stored, from the result of Confirm. It returns

@@ -64,11 +64,23 @@ type Status struct {
 	// Checkpoint is nil if the peer cannot tell whether it is current.
 	Checkpoint *CheckpointStatus `json:"checkpoint,omitempty"`
 
-	Link      LinkStatus    `json:"link"`
-	CatchUp   CatchUpStatus `json:"catch_up"`
-	Storage   StorageStatus `json:"storage"`
-	Counters  Counters      `json:"counters"`
-	Neighbors []Neighbor    `json:"neighbors"`
+	Evidence  EvidenceStatus `json:"evidence"`
+	Link      LinkStatus     `json:"link"`
+	CatchUp   CatchUpStatus  `json:"catch_up"`
+	Storage   StorageStatus  `json:"storage"`
+	Counters  Counters       `json:"counters"`
+	Neighbors []Neighbor     `json:"neighbors"`
+}
+
+// EvidenceStatus is what the device knows about its time and its disk.
+type EvidenceStatus struct {
+	// Awaited lists what orders may have to wait for: HeldStart, HeldClock, HeldRecovery and HeldConfirmation.
+	Awaited []string `json:"awaited"`
+	// The present time is between EarliestTime and LatestTime. Both are zero while it is unknown.
+	EarliestTime Timestamp `json:"earliest_time,omitzero"`
+	LatestTime   Timestamp `json:"latest_time,omitzero"`
+	// FenceTime is the time of the device's latest fence. It is zero if there was none, or if that awaits the time.
+	FenceTime Timestamp `json:"fence_time,omitzero"`
 }
 
 // Witness is a bootstrap or pinned peer.
@@ -111,6 +123,14 @@ const (
 	ProblemRecoveryStalled    ProblemCode = "recovery_stalled"
 	ProblemSuccessorOverdue   ProblemCode = "successor_overdue"
 	ProblemRankingDisputed    ProblemCode = "ranking_disputed"
+	ProblemTimeUnknown        ProblemCode = "time_unknown"
+	ProblemClockWrong         ProblemCode = "clock_wrong"
+	ProblemFenceOpen          ProblemCode = "fence_open"
+	ProblemCursorsUnconfirmed ProblemCode = "cursors_unconfirmed"
+	ProblemWitnessCapped      ProblemCode = "witness_capped"
+	ProblemOrderFenced        ProblemCode = "order_fenced"
+	ProblemOrderOvertaken     ProblemCode = "order_overtaken"
+	ProblemOrderUnverified    ProblemCode = "order_unverified"
 	ProblemConsumerDead       ProblemCode = "consumer_dead"
 	ProblemOrderFailed        ProblemCode = "order_failed"
 	ProblemOrderReversed      ProblemCode = "order_reversed"

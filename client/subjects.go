@@ -31,6 +31,9 @@ type SubjectStatus struct {
 	Subject string `json:"subject"`
 	// ID is empty if no order is current any more.
 	ID string `json:"id"`
+	// Rank is that of the cursor, and Fence is Delivery.Fence.
+	Rank  string `json:"rank,omitempty"`
+	Fence int64  `json:"fence"`
 	// State is SubjectAcknowledged, SubjectPending or SubjectVoid.
 	State string `json:"state"`
 	// HasPredecessor, with SubjectVoid, means that the consumer may have got another order that is unexpired and was not replaced.

@@ -62,6 +62,8 @@ type Order struct {
 	// Recovered is true for the backlog after an empty or restored disk: this
 	// device may have acted on the order before.
 	Recovered bool `json:"recovered"`
+	// Fenced is true for a command that may have run before a discontinuity, and for a setpoint that such a command withholds.
+	Fenced bool `json:"fenced,omitempty"`
 	// Held is empty, or says why nothing may act on the order yet: HeldRecovery,
 	// HeldUnsealed, HeldPublication, HeldClock, HeldBacklog or HeldRepair. A Consumer never receives such an entry.
 	Held string `json:"held,omitempty"`
@@ -79,12 +81,20 @@ func (o *Order) GetEffectiveTime() time.Time {
 const (
 	// PayloadPruned means that retention or the disk cap removed the payload. The peer does not fetch it again.
 	PayloadPruned = "pruned"
+	// PayloadIncomplete means that only the header has arrived. Only Client.ReadHeads returns such an order.
+	PayloadIncomplete = "incomplete"
 	// PayloadDamaged lasts until the peer has fetched the order again.
 	PayloadDamaged = "damaged"
 )
 
 // The values of Order.Held.
 const (
+	// HeldStart lasts for the bounded wait of a start for the chain head, the registration and a fence.
+	HeldStart = "start"
+	// HeldIssueTime means that the order is a command whose issue time has not passed.
+	HeldIssueTime = "issue_time"
+	// HeldConfirmation lasts until a majority of the witnesses has confirmed that this disk is the device's latest.
+	HeldConfirmation = "confirmation"
 	// HeldRecovery lasts until the witnesses have told whether a lost disk held the order or a successor.
 	HeldRecovery = "recovery"
 	// HeldUnsealed means that the order was signed by replaced keys, and that no seal or supplement lists it.
@@ -157,6 +167,8 @@ type ConsumerStatus struct {
 	WaitingCount  uint64 `json:"waiting_count"`
 	RunningCount  uint64 `json:"running_count"`
 	RetryingCount uint64 `json:"retrying_count"`
+	// HeldCounts has the number of orders that wait for each value of Order.Held.
+	HeldCounts map[string]uint64 `json:"held_counts,omitempty"`
 	// These counts only grow. A failed order is counted when its retries end.
 	AppliedCount uint64 `json:"applied_count"`
 	FailedCount  uint64 `json:"failed_count"`
@@ -189,6 +201,12 @@ type UnresolvedOrder struct {
 const (
 	OutcomeFailed  = "failed"
 	OutcomeSkipped = "skipped"
+	// OutcomeFenced means that a command may have run before a discontinuity, so it does not run now and withholds earlier setpoints.
+	OutcomeFenced = "fenced"
+	// OutcomeOvertaken means that the order arrived after a higher command of its subject had been handed out.
+	OutcomeOvertaken = "overtaken"
+	// OutcomeUnverified means that an earlier release has passed the order without recording a success.
+	OutcomeUnverified = "unverified"
 	// OutcomeReversed means that the consumer got an earlier order of the subject after this one.
 	OutcomeReversed = "reversed"
 	// OutcomeSuspect means that the consumer got the order while too few witnesses answered, and probably should not have.
@@ -201,6 +219,9 @@ type Delivery struct {
 	// Attempt is 1 if the consumer has certainly not seen this order before. A
 	// larger value means that an earlier attempt may have taken effect.
 	Attempt uint32 `json:"attempt"`
+	// Fence is the time of the latest fence that covers the subject, in Unix milliseconds, or 0 if there was none.
+	// Only an order with a later Fence can have a Rank that is below that of an earlier delivery.
+	Fence int64 `json:"fence"`
 	// BlockedCount is the number of earlier attempts that were acknowledged with Acknowledgement.Blocked.
 	BlockedCount uint32 `json:"blocked_count,omitempty"`
 	// ExpiresInSeconds is the time until ExpiresAt by the clocks that decide Expired, which may differ from

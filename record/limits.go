@@ -53,5 +53,8 @@ const MaxSerial uint32 = 1<<32 - 2
 // MaxClockSkew is how far a record's issue time may be ahead of the clock of a tool that signs it.
 const MaxClockSkew = 5 * time.Minute
 
+// MaxPublicationSkew is how far an order's issue time may be ahead of the time that the publishing peer knows.
+const MaxPublicationSkew = 30 * time.Second
+
 // maxTimestamp is the last millisecond of the year 9999, the limit of RFC 3339.
 const maxTimestamp = 253402300799999

@@ -7,7 +7,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/internal/protocol/witness"
 )
 
 // Reference compares the parts of a message with what was published.
@@ -33,9 +32,6 @@ func CheckMessage(reference Reference, kind wire.Kind, body, tail []byte) (hasOr
 	case transfer.KindPiece:
 		piece, err := transfer.DecodePiece(body)
 		return true, err == nil && reference.IsGenuinePiece(piece.Prefix, piece.Index, joinData(piece.Data, tail))
-	case witness.KindListing:
-		listing, err := witness.DecodeListing(joinData(body, tail))
-		return len(listing.Bound) > 0, err == nil && (len(listing.Bound) == 0 || reference.IsGenuineEnvelope(listing.Bound))
 	case chain.KindReport:
 		return true, reference.IsValidReport(joinData(body, tail))
 	case successor.KindHeader:

@@ -1,7 +1,6 @@
 package hostile
 
 import (
-	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -89,10 +88,6 @@ func (c *censor) filterOutgoing(_ time.Duration, l *link.Link, message *link.Mes
 		digest.Until = max(c.getAdmittedIndex().FindNewestIssuedAt(), digest.From)
 		digest.DescribeIndex(c.getAdmittedIndex())
 		message.Body = digest.Encode()
-	case witness.KindListing:
-		listing, _ := witness.DecodeListing(message.Body)
-		listing.Entries = slices.DeleteFunc(listing.Entries, func(entry witness.ListedOrder) bool { return c.isCensored(entry.Prefix) })
-		message.Body = listing.Encode()
 	}
 	return true
 }

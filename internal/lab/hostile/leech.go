@@ -11,15 +11,12 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/internal/protocol/witness"
 )
 
 const (
 	// leechItemCount request items fit the smallest MTU, and so do leechHeaderCount requests for headers.
 	leechHeaderCount = 32
 	leechItemCount   = 10
-	// maxListingSize is the largest page that package witness serves.
-	maxListingSize = 32 << 10
 	// leechSalt tells the leech's queries from those of its core, and firstLeechTag its requests.
 	leechSalt     = 1
 	firstLeechTag = 1 << 15
@@ -90,8 +87,7 @@ func (e *leech) buildRequest(now time.Duration) (message link.Message, found boo
 // buildWitnessRequests asks for what is served outside package transfer and ahead of its traffic: the longest listing
 // for a recovery, and the largest envelopes as the headers of successors.
 func (e *leech) buildWitnessRequests(now time.Duration) []link.Message {
-	listing := witness.ListingRequest{Below: orderset.MaxPrecedence, SizeLimit: maxListingSize, NeedsBound: true}
-	messages := []link.Message{{Kind: witness.KindListingRequest, Body: listing.Encode()}}
+	var messages []link.Message
 	for range leechHeaderCount {
 		if order := e.drawHeldOrder(now, func(order *workload.Order) int { return len(order.Envelope) }); order != nil {
 			messages = append(messages, link.Message{Kind: successor.KindHeaderRequest, Body: binary.BigEndian.AppendUint64(nil, order.ID.Prefix())})

@@ -31,13 +31,6 @@ func (e *lie) answerAsWitness(now time.Duration, l *link.Link, kind wire.Kind, b
 	case witness.KindTimeRequest:
 		falseTime := e.workload.GetIssuedAt(now - e.timeZero + falseClockOffset)
 		reply.Kind, reply.Body = witness.KindTime, binary.BigEndian.AppendUint64(slices.Clone(body), uint64(falseTime))
-	case witness.KindListingRequest:
-		request, _ := witness.DecodeListingRequest(body) // An honest peer's messages are well formed.
-		listing := witness.Listing{Below: request.Below, Generation: e.core.Chain().Generation(), IsLast: true}
-		reply.Kind, reply.Body = witness.KindListing, listing.Encode()
-	case witness.KindInquiry:
-		request, _ := witness.DecodeListingRequest(body)
-		reply.Kind, reply.Body = witness.KindVerdict, binary.BigEndian.AppendUint64([]byte{wire.EncodeFlags(true)}, request.Below.Prefix)
 	default:
 		return false
 	}

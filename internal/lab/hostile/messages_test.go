@@ -166,10 +166,6 @@ func TestLyingWitnessFalsifiesEveryAnswer(t *testing.T) {
 	s.Events = append(s.Events, stop, start, scenario.NewPublishEvent(20, "victim", 60, scenario.NewStream(12, 128)))
 	s.Groups[0].SeedCount, s.Groups[hostileGroup].SeedCount = 1, 2
 	c := captureMessages(t, s, firstVictim+1, firstVictim+2, firstVictim+3)
-	c.requireMessage(t, "a complete and empty listing", witness.KindListing, func(m receivedMessage) bool {
-		listing, _ := witness.DecodeListing(m.body)
-		return listing.IsLast && len(listing.Entries) == 0
-	})
 	c.requireMessage(t, "a time in the next year", witness.KindTime, func(m receivedMessage) bool {
 		return int64(wire.NewReader(m.body[8:]).Uint64()) > c.GetIssuedAt(365*24*time.Hour)
 	})
@@ -198,7 +194,7 @@ func TestForgeCorruptsWhatALeafCannotCheckAtOnce(t *testing.T) {
 func TestLeechAsksEveryService(t *testing.T) {
 	t.Parallel()
 	c := captureMessages(t, newScenario(scenario.BehaviorLeech))
-	for _, kind := range []wire.Kind{transfer.KindRequest, reconcile.KindQuery, witness.KindListingRequest, successor.KindHeaderRequest} {
+	for _, kind := range []wire.Kind{transfer.KindRequest, reconcile.KindQuery, successor.KindHeaderRequest} {
 		if count := len(c.messages[kind]); count < durationSeconds/2 {
 			t.Errorf("%d messages of kind %#x, expected at least %d", count, kind, durationSeconds/2)
 		}

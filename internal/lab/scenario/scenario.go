@@ -52,6 +52,16 @@ type Group struct {
 	Target             string   `json:"target,omitempty"`
 	MissedHours        float64  `json:"missed_hours,omitempty"`
 	ClockOffsetSeconds float64  `json:"clock_offset_s,omitempty"`
+	// ClockSynchronized is nil for the default, which IsClockSynchronized applies.
+	ClockSynchronized *bool `json:"clock_synchronized,omitempty"`
+}
+
+// IsClockSynchronized reports whether the kernel of the group's peers reports the wall clock as synchronized.
+func (g *Group) IsClockSynchronized() bool {
+	if g.ClockSynchronized == nil {
+		return g.ClockOffsetSeconds == 0
+	}
+	return *g.ClockSynchronized
 }
 
 // IsHonest reports whether the group's peers follow the protocol.

@@ -29,6 +29,8 @@ type Workload struct {
 
 	timeZero        int64
 	firstOrderIndex int
+	// versions is indexed like Plan.Orders.
+	versions []int64
 }
 
 // Order is a signed order with the SHA-256 of its payload.
@@ -45,8 +47,20 @@ func New(plan *scenario.Plan, timeZero int64) *Workload { return NewPartial(plan
 // a long history. Its keys and orders are the true ones, but its rotations do not seal the omitted orders.
 func NewPartial(plan *scenario.Plan, timeZero int64, firstOrderIndex int) *Workload {
 	w := &Workload{Plan: plan, Orders: make([]Order, len(plan.Orders)), timeZero: timeZero, firstOrderIndex: firstOrderIndex}
+	w.draftVersions()
 	w.startGeneration(credentials.New(uint64(plan.Scenario.Seed)))
 	return w
+}
+
+// draftVersions gives each order the version that a desk drafts which knows all earlier orders. The ranks of one
+// subject therefore ascend with the indexes of Plan.Orders.
+func (w *Workload) draftVersions() {
+	w.versions = make([]int64, len(w.Plan.Orders))
+	highestVersions := map[string]int64{}
+	for index, order := range w.Plan.Orders {
+		w.versions[index] = record.ComputeVersion(w.GetIssuedAt(order.At), highestVersions[order.Subject])
+		highestVersions[order.Subject] = w.versions[index]
+	}
 }
 
 // GetIssuedAt converts a scenario time to the Unix time in milliseconds that records carry.
@@ -118,6 +132,9 @@ func (w *Workload) startGeneration(network *credentials.Network) {
 func (w *Workload) signOrder(network *credentials.Network, orderIndex int) Order {
 	order, payload := w.Plan.Orders[orderIndex], w.Plan.GeneratePayload(orderIndex)
 	header := record.Header{Subject: order.Subject, IssuedAt: w.GetIssuedAt(order.At), OneShot: order.IsOneShot}
+	if w.versions[orderIndex] > header.IssuedAt {
+		header.Version = w.versions[orderIndex]
+	}
 	if expiry := order.GetExpiry(); expiry != scenario.Forever {
 		header.ExpiresAt = w.GetIssuedAt(expiry)
 	}

@@ -5,13 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
 	"slices"
-	"strings"
+	"sync"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/osutil/graceful"
@@ -24,21 +25,39 @@ const (
 	maxUncheckedAge = 100 * time.Millisecond
 )
 
-// Consumer is an open named durable consumer. It has one outstanding order at a
-// time, so only one goroutine should call Next. Its methods wait while the daemon
-// is down, until their context ends.
+// Consumer is an open named durable consumer. It has one outstanding order at a time, so only one goroutine should
+// call Next. Its methods wait while the daemon is down, until their context ends. If the daemon returns with an empty
+// or older store, they open the consumer again.
 type Consumer struct {
-	client *Client
-	path   string
-	epoch  uint64
-	isNew  bool
+	client  *Client
+	path    string
+	options ConsumerOptions
+	isNew   bool
+
+	// reopenMutex serializes calls of reopen.
+	reopenMutex sync.Mutex
+	// mutex guards the fields below, and is not held during requests.
+	mutex   sync.Mutex
+	opening opening
+	// handouts has the orders without a final acknowledgement, by ID. It holds at most one for each subject.
+	handouts map[string]handout
+}
+
+// opening identifies one successful request to open the consumer. The epoch alone can repeat after a loss of the store.
+type opening struct {
+	epoch       uint64
+	reopenCount int
+}
+
+type handout struct {
+	subject string
+	opening opening
 }
 
 // IsNew reports whether the name had no consumer before Client.OpenConsumer.
 func (c *Consumer) IsNew() bool { return c.isNew }
 
-// OpenConsumer creates the named consumer at the beginning of the log, or
-// resumes it with the given options. Any process that opened it earlier gets
+// OpenConsumer creates the named consumer, or resumes it with the given options. Any process that opened it earlier gets
 // CodeConsumerReplaced from then on. It waits while the daemon is down, and refuses one that is older than this package.
 func (c *Client) OpenConsumer(ctx context.Context, name string, options ConsumerOptions) (*Consumer, error) {
 	var status ConsumerStatus
@@ -55,30 +74,57 @@ func (c *Client) OpenConsumer(ctx context.Context, name string, options Consumer
 	if err != nil {
 		return nil, err
 	}
-	return &Consumer{client: c, path: path, epoch: status.Epoch, isNew: isNew}, nil
+	return &Consumer{
+		client: c, path: path, options: options, isNew: isNew, opening: opening{epoch: status.Epoch}, handouts: map[string]handout{},
+	}, nil
 }
 
-// checkConsumerSupport detects a daemon that would hand out orders and then refuse their results, by an endpoint or a field that it lacks.
+// checkConsumerSupport detects a daemon whose deliveries have no rank, by an endpoint that it lacks.
 func (c *Client) checkConsumerSupport(ctx context.Context) error {
-	path := getConsumerPath("any")
-	if err := c.probeDaemon(ctx, http.MethodGet, path+"/subjects?subject=", nil); err != nil {
-		return err
+	err := c.Call(ctx, http.MethodGet, "/v1/heads?subject=", nil, nil) // No order has this subject.
+	if HasCode(err, CodeNotFound) {
+		return fmt.Errorf("the daemon in %s is older than this program; upgrade and restart the daemon first", c.dataDirectory)
 	}
-	// The body has the newest fields. Every daemon refuses it, since Blocked requires Undelivered and ID is empty.
-	return c.probeDaemon(ctx, http.MethodPost, path+"/ack", Acknowledgement{Blocked: true, Marker: 1})
+	return err
 }
 
-// probeDaemon ignores a refusal of the request, unless the daemon is unavailable or lacks the endpoint or a field of body.
-func (c *Client) probeDaemon(ctx context.Context, method, path string, body any) error {
-	err := c.Call(ctx, method, path, body, nil)
-	refusal, isRefusal := errors.AsType[*Error](err)
-	if !isRefusal || errors.Is(err, ErrUnavailable) {
+// retryRequest repeats request while the daemon is down, and after opening a consumer that the daemon has lost.
+func (c *Consumer) retryRequest(ctx context.Context, request func(opening) error) error {
+	return c.client.retryWhileUnavailable(ctx, func() error {
+		used := c.getOpening()
+		err := request(used)
+		if refusal, isRefusal := errors.AsType[*Error](err); !isRefusal || !refusal.Reopen {
+			return err
+		}
+		if err := c.reopen(ctx, used); err != nil {
+			return err
+		}
+		return request(c.getOpening())
+	})
+}
+
+func (c *Consumer) getOpening() opening {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.opening
+}
+
+// reopen replaces the opening lost, unless another goroutine has done so.
+func (c *Consumer) reopen(ctx context.Context, lost opening) error {
+	c.reopenMutex.Lock()
+	defer c.reopenMutex.Unlock()
+	if c.getOpening() != lost {
+		return nil
+	}
+	options := c.options
+	options.StartAtEnd = false // The consumer is not new, so it must not ignore the orders that it has missed.
+	var status ConsumerStatus
+	if err := c.client.Call(ctx, http.MethodPut, c.path, options, &status); err != nil {
 		return err
 	}
-	lacksEndpoint := refusal.Code == CodeNotFound && strings.HasPrefix(refusal.Message, "no endpoint")
-	if lacksEndpoint || refusal.Code == CodeInvalidRequest && strings.Contains(refusal.Message, "unknown field") {
-		return fmt.Errorf("the daemon in %s is older than this program and would refuse its results; upgrade and restart the daemon first", c.dataDirectory)
-	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.opening = opening{status.Epoch, lost.reopenCount + 1}
 	return nil
 }
 
@@ -103,9 +149,8 @@ func (c *Client) ReportResult(ctx context.Context, name string, acknowledgement 
 	return c.Call(ctx, http.MethodPost, getConsumerPath(name)+"/ack", acknowledgement, nil)
 }
 
-// Next waits for the next order. Until that order is acknowledged, every call
-// returns it again with a larger Attempt, unless it has been superseded or has
-// expired in the meantime.
+// Next waits for the next order. Until a setpoint is acknowledged, every call returns it again with a larger Attempt,
+// unless it has been superseded or has expired. A command is returned once, except with OneShotRetryAlways.
 //
 // The daemon may be handing out an order when ctx ends, so Next then waits up to 5 s for its answer. After
 // a deadline it returns that order. After a cancellation it acknowledges it with ResultUnstarted.
@@ -127,7 +172,12 @@ func (c *Consumer) PollNext(ctx context.Context, waitTime time.Duration, busySub
 		var delivery Delivery
 		startTime, err := time.Now(), ctx.Err()
 		if err == nil {
-			err = c.client.retryWhileUnavailable(ctx, func() error { return c.requestNext(ctx, extended, waitTime, busySubjects, &delivery) })
+			err = c.retryRequest(ctx, func(used opening) (err error) {
+				if delivery, err = c.requestNext(ctx, extended, c.buildNextPath(used, waitTime, busySubjects)); delivery.Attempt != 0 {
+					c.recordHandout(&delivery, used)
+				}
+				return err
+			})
 		}
 		if err != nil {
 			return Delivery{}, false, cmp.Or(ctx.Err(), err)
@@ -161,7 +211,7 @@ func (c *Consumer) isOutdated(ctx context.Context, delivery Delivery) bool {
 }
 
 // requestNext closes only its own direction of the connection when ctx ends, which makes the daemon answer at once.
-func (c *Consumer) requestNext(ctx, extended context.Context, waitTime time.Duration, busySubjects []string, delivery *Delivery) error {
+func (c *Consumer) requestNext(ctx, extended context.Context, path string) (delivery Delivery, err error) {
 	stop := func() bool { return false }
 	defer func() { stop() }()
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
@@ -169,27 +219,55 @@ func (c *Consumer) requestNext(ctx, extended context.Context, waitTime time.Dura
 			stop = context.AfterFunc(ctx, func() { _ = connection.CloseWrite() }) // The response may have closed it.
 		}
 	}}
-	path := fmt.Sprintf("%s&wait_s=%.0f", c.buildPath("next"), math.Ceil(max(waitTime, 0).Seconds()))
+	err = c.client.Call(httptrace.WithClientTrace(extended, trace), http.MethodPost, path, nil, &delivery)
+	return delivery, err
+}
+
+func (c *Consumer) buildNextPath(used opening, waitTime time.Duration, busySubjects []string) string {
+	path := fmt.Sprintf("%s&wait_s=%.0f", c.buildPath("next", used), math.Ceil(max(waitTime, 0).Seconds()))
 	if len(busySubjects) > 0 {
 		path += "&" + url.Values{"busy_subject": busySubjects}.Encode()
 	}
-	return c.client.Call(httptrace.WithClientTrace(extended, trace), http.MethodPost, path, nil, delivery)
+	return path
 }
 
-// Acknowledge durably records the result and moves the consumer past the order.
-// For an order that the consumer has already passed, it only updates the result.
+func (c *Consumer) recordHandout(delivery *Delivery, used opening) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.handouts, func(_ string, earlier handout) bool { return earlier.subject == delivery.Subject })
+	c.handouts[delivery.ID] = handout{delivery.Subject, used}
+}
+
+// Acknowledge durably records the result of an order. It discards the result of a handout that the daemon has lost
+// with its store: the fence then repeats a setpoint, and reports a command.
 func (c *Consumer) Acknowledge(ctx context.Context, acknowledgement Acknowledgement) error {
-	return c.client.retryWhileUnavailable(ctx, func() error { return c.client.Call(ctx, http.MethodPost, c.buildPath("ack"), acknowledgement, nil) })
+	c.mutex.Lock()
+	handed, isHandedOut := c.handouts[acknowledgement.ID]
+	if !isHandedOut {
+		handed.opening = c.opening
+	}
+	c.mutex.Unlock()
+	err := c.retryRequest(ctx, func(used opening) error {
+		if used != handed.opening {
+			return nil
+		}
+		return c.client.Call(ctx, http.MethodPost, c.buildPath("ack", used), acknowledgement, nil)
+	})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err == nil && acknowledgement.Result != ResultRunning && c.handouts[acknowledgement.ID] == handed {
+		delete(c.handouts, acknowledgement.ID)
+	}
+	return err
 }
 
-// ReportShutdown tells the daemon that this process will request no further order, so that a new
-// name skips the one-shot commands of this consumer. It does not wait for a daemon that is down.
+// ReportShutdown tells the daemon that this process will request no further order. It does not wait for a daemon that is down.
 func (c *Consumer) ReportShutdown(ctx context.Context) error {
-	return c.client.Call(ctx, http.MethodDelete, c.buildPath("process"), nil, nil)
+	return c.client.Call(ctx, http.MethodDelete, c.buildPath("process", c.getOpening()), nil, nil)
 }
 
-func (c *Consumer) buildPath(operation string) string {
-	return fmt.Sprintf("%s/%s?epoch=%d", c.path, operation, c.epoch)
+func (c *Consumer) buildPath(operation string, used opening) string {
+	return fmt.Sprintf("%s/%s?epoch=%d", c.path, operation, used.epoch)
 }
 
 func getConsumerPath(name string) string { return "/v1/consumers/" + url.PathEscape(name) }

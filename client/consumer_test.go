@@ -24,7 +24,7 @@ func TestOrderThatIsHandedOutDuringCancellationIsReturnedUnstarted(t *testing.T)
 		_ = json.NewDecoder(request.Body).Decode(&acknowledgement)
 		acknowledgements <- acknowledgement
 	})
-	_, err := (&Consumer{client: serveHandler(t, mux.ServeHTTP), path: getConsumerPath("valve")}).Next(ctx)
+	_, err := (&Consumer{client: serveHandler(t, mux.ServeHTTP), path: getConsumerPath("valve"), handouts: map[string]handout{}}).Next(ctx)
 	if !errors.Is(err, context.Canceled) || len(acknowledgements) != 1 || <-acknowledgements != (Acknowledgement{ID: "0c18258d", Attempt: 1, Result: "unstarted"}) {
 		t.Errorf("error %v, expected a cancellation after the order was acknowledged as unstarted", err)
 	}
@@ -39,23 +39,5 @@ func TestOlderDaemonIsRefusedBeforeItsConsumerIsOpened(t *testing.T) {
 	})
 	if _, err := peer.OpenConsumer(t.Context(), "valve", ConsumerOptions{}); err == nil || !strings.Contains(err.Error(), "upgrade") {
 		t.Errorf("error %v, expected the advice to upgrade the daemon", err)
-	}
-}
-
-func TestDaemonThatLacksAFieldOfAcknowledgementsIsRefused(t *testing.T) {
-	for _, field := range []string{"marker", "blocked"} {
-		peer := serveHandler(t, func(writer http.ResponseWriter, request *http.Request) {
-			var body map[string]any
-			_ = json.NewDecoder(request.Body).Decode(&body)
-			if _, hasField := body[field]; hasField {
-				writer.WriteHeader(http.StatusBadRequest)
-				fmt.Fprintf(writer, `{"code": "invalid_request", "error": "request body: json: unknown field \"%s\""}`, field)
-			} else if request.Method == http.MethodPut {
-				t.Errorf("a daemon without the field %q got PUT %s, expected no change of a consumer", field, request.URL)
-			}
-		})
-		if _, err := peer.OpenConsumer(t.Context(), "valve", ConsumerOptions{}); err == nil || !strings.Contains(err.Error(), "upgrade") {
-			t.Errorf("error %v without the field %q, expected the advice to upgrade the daemon", err, field)
-		}
 	}
 }

@@ -42,6 +42,9 @@ const (
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"error"`
+	// Reopen means that the daemon has no record of the request's epoch, because its store was wiped or restored.
+	// The consumer should be opened again. Consumer does that by itself.
+	Reopen bool `json:"reopen,omitempty"`
 }
 
 // NewError returns an *Error with a formatted message.

@@ -131,6 +131,7 @@ const (
 	ProblemOrderFenced        ProblemCode = "order_fenced"
 	ProblemOrderOvertaken     ProblemCode = "order_overtaken"
 	ProblemOrderUnverified    ProblemCode = "order_unverified"
+	ProblemResultMissing      ProblemCode = "result_missing"
 	ProblemConsumerDead       ProblemCode = "consumer_dead"
 	ProblemOrderFailed        ProblemCode = "order_failed"
 	ProblemOrderReversed      ProblemCode = "order_reversed"

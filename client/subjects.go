@@ -77,7 +77,9 @@ func (c *Consumer) CheckEpoch(ctx context.Context) error {
 }
 
 func (c *Consumer) querySubjects(ctx context.Context, parameter, value string) (list SubjectList, err error) {
-	path := fmt.Sprintf("%s&%s=%s", c.buildPath("subjects"), parameter, url.QueryEscape(value))
-	err = c.client.retryWhileUnavailable(ctx, func() error { return c.client.Call(ctx, http.MethodGet, path, nil, &list) })
+	err = c.retryRequest(ctx, func(used opening) error {
+		path := fmt.Sprintf("%s&%s=%s", c.buildPath("subjects", used), parameter, url.QueryEscape(value))
+		return c.client.Call(ctx, http.MethodGet, path, nil, &list)
+	})
 	return list, err
 }

@@ -135,6 +135,8 @@ type ConsumerOptions struct {
 	OneShotRetry string `json:"one_shot_retry,omitempty"`
 	// AwaitsResult means that the consumer forwards orders to an actuator. While that has reported no result, no other consumer's makes the device applied.
 	AwaitsResult bool `json:"awaits_result,omitempty"`
+	// HasRetained is only stored and returned. With it, the MQTT bridge remembers that the broker may hold its retained messages.
+	HasRetained bool `json:"has_retained,omitempty"`
 }
 
 // The values of ConsumerOptions.OneShotRetry.
@@ -207,6 +209,8 @@ const (
 	OutcomeOvertaken = "overtaken"
 	// OutcomeUnverified means that an earlier release has passed the order without recording a success.
 	OutcomeUnverified = "unverified"
+	// OutcomeNoResult means that a consumer with AwaitsResult has forwarded the order, and that no result has followed.
+	OutcomeNoResult = "no_result"
 	// OutcomeReversed means that the consumer got an earlier order of the subject after this one.
 	OutcomeReversed = "reversed"
 	// OutcomeSuspect means that the consumer got the order while too few witnesses answered, and probably should not have.

@@ -81,10 +81,14 @@ func newPendingRecord(id record.OrderID, header *record.Header, envelope, payloa
 	pending.metadata = metadata{
 		id: id, issuedAt: header.IssuedAt, expiresAt: header.ExpiresAt,
 		generation: header.Generation, payloadSize: uint32(len(payload)),
-		labels: encodeLabels(header.Subject, header.TargetGroups),
+		labels: encodeLabels(header.Subject, header.TargetGroups), flags: flagRanked,
 	}
+	pending.setVersion(header.GetVersion())
 	if header.OneShot {
-		pending.flags = flagOneShot
+		pending.flags |= flagOneShot
+	}
+	if header.Tombstone {
+		pending.flags |= flagTombstone
 	}
 	pending.envelopeSize, pending.payloadOffset = uint32(len(envelope)), uint32(len(envelope))
 	if header.Body == nil {
@@ -209,7 +213,7 @@ func (s *Store) assignSequences(records []pendingRecord) []pendingRecord {
 			} else if original.state == StatePruned {
 				original.flags |= flagRefetched
 			}
-			pending.flags = original.flags &^ flagBatchStart
+			pending.flags = original.flags&^(flagBatchStart|rankFlags) | pending.flags&rankFlags
 		}
 		pending.entryNumber = s.numbering.findEntryNumber(sequence)
 		selected = append(selected, pending)

@@ -33,11 +33,13 @@ type Entry struct {
 	Generation   uint32
 	PayloadSize  uint32
 	IssuedAt     int64
+	Version      int64 // as record.Header.GetVersion returns it
 	ExpiresAt    int64 // 0 = none
 	DeliveredAt  int64
 	Subject      string
 	TargetGroups []string
 	OneShot      bool
+	Tombstone    bool
 	Recovered    bool
 	Published    bool
 	// Refetched means that the order was pruned, and then fetched from a neighbor again.
@@ -51,14 +53,20 @@ func (m *metadata) toEntry(sequence uint64) Entry {
 	if m.state == StateLost {
 		return Entry{Sequence: sequence, State: StateLost}
 	}
-	subject, targetGroups := decodeLabels(m.labels)
+	labels, version := m.splitVersion()
+	subject, targetGroups := decodeLabels(labels)
 	return Entry{
 		Sequence: sequence, ID: m.id, Generation: m.generation, PayloadSize: m.payloadSize,
 		IssuedAt: m.issuedAt, ExpiresAt: m.expiresAt, DeliveredAt: m.deliveredAt,
-		Subject: subject, TargetGroups: targetGroups,
+		Subject: subject, TargetGroups: targetGroups, Version: version, Tombstone: m.flags&flagTombstone != 0,
 		OneShot: m.flags&flagOneShot != 0, Recovered: m.flags&flagRecovered != 0, Published: m.flags&flagPublished != 0,
 		Refetched: m.flags&flagRefetched != 0, State: m.state, startID: m.startID,
 	}
+}
+
+// Rank returns the position of the order among those of its subject.
+func (e Entry) Rank() record.Rank {
+	return record.Rank{Generation: e.Generation, Version: e.Version, ID: e.ID}
 }
 
 const cursorTagSize = 8

@@ -32,6 +32,13 @@ const (
 	flagBatchStart
 	flagPublished
 	flagRefetched
+	// flagRanked marks a header that determines the order's rank. Releases that predate versions did not set it.
+	flagRanked
+	// flagVersioned means that the last label is the order's version. Otherwise the version is the issue time.
+	flagVersioned
+	flagTombstone
+
+	rankFlags = flagRanked | flagVersioned | flagTombstone
 )
 
 var (

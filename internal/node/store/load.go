@@ -29,6 +29,9 @@ func (s *Store) load() error {
 	if err := s.selectEpoch(&evidence); err != nil {
 		return err
 	}
+	if err := s.loadVersions(); err != nil {
+		return err
+	}
 	// A full disk must not prevent a start: the peer still serves its log, and pruning may free space.
 	if err := s.saveEpoch(); err != nil {
 		s.config.Logger.Error("nothing is delivered until the disk accepts writes", "error", err)

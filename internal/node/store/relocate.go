@@ -24,7 +24,8 @@ func (s *Store) readForRelocation(summary segment, ids []record.OrderID) (record
 		if err != nil {
 			return nil
 		}
-		header.flags &^= flagBatchStart
+		header.flags = header.flags&^flagBatchStart | locations[index].flags&rankFlags
+		header.labels = locations[index].labels // with the version, which a record without flagRanked lacks
 		records = append(records, pendingRecord{recordHeader: header, envelope: body[:header.envelopeSize], payload: body[header.envelopeSize:]})
 	}
 	slices.SortFunc(records, func(a, b pendingRecord) int { return cmp.Compare(a.offset, b.offset) })

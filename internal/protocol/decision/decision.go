@@ -20,12 +20,17 @@ type evaluation struct {
 	Subject
 	Evidence
 	reviewAt time.Duration
+	// undatedCommandIndex is the index of the highest command that a fence may cover once it has a time, or -1.
+	undatedCommandIndex int
 }
 
 // DecideSubject applies the rules to one subject. It modifies neither argument.
 func DecideSubject(subject Subject, evidence Evidence) Decision {
 	e := evaluation{Subject: subject, Evidence: evidence, reviewAt: wire.Never}
 	e.applyFences()
+	e.undatedCommandIndex = findLastIndex(e.Orders, func(order *Order) bool {
+		return order.Kind == KindCommand && !e.IncludesFenced && e.isFenceUndated(order)
+	})
 	result := Decision{Cursor: e.Cursor, Statuses: make([]Status, len(e.Orders)), HandoutIndex: NoHandout}
 	currentIndex := max(0, findLastIndex(e.Orders, func(order *Order) bool { return order.Kind != KindCommand }))
 	isLowerOrderHeld := false
@@ -68,10 +73,10 @@ func (e *evaluation) assessOrder(index int) Status {
 		return StatusFenced
 	case position < 0:
 		return StatusOvertaken
-	case position == 0 && e.Cursor.Result == ResultFenced && order.Kind == KindCommand && !e.IncludesFenced:
-		return StatusFenced
 	case position == 0 && !e.isCursorDue():
 		return StatusAtCursor
+	case position == 0 && order.Kind == KindCommand && !e.IncludesFenced && (e.Cursor.Result == ResultFenced || e.mayHaveRun(order)):
+		return StatusFenced
 	}
 	return e.assessEvidence(index)
 }
@@ -114,16 +119,15 @@ func (e *evaluation) selectHandout(statuses []Status) int {
 }
 
 func (e *evaluation) buildHandoutCursor(order *Order) Cursor {
-	cursor := Cursor{Rank: order.Rank, StartedAt: e.Cursor.StartedAt, FenceTime: e.Cursor.FenceTime, Attempt: 1, IsCommand: order.Kind == KindCommand}
-	if e.Time.IsKnown {
+	cursor := Cursor{Rank: order.Rank, FenceTime: e.Cursor.FenceTime, Attempt: 1, IsCommand: order.Kind == KindCommand}
+	if cursor.StartedAt = max(e.Cursor.StartedAt, e.Fence.getDate()); e.Time.IsKnown {
 		cursor.StartedAt = max(cursor.StartedAt, e.StartedAt)
-	} else if e.Fence.Time != Undated {
-		cursor.StartedAt = max(cursor.StartedAt, e.Fence.Time)
 	}
 	if order.Rank == e.Cursor.Rank {
 		cursor.Attempt = e.Cursor.Attempt + 1
-	} else if e.mayHaveRun(order) {
-		cursor.Attempt = 2
+	}
+	if e.mayHaveRun(order) {
+		cursor.Attempt = max(cursor.Attempt, 2)
 	}
 	return cursor
 }

@@ -15,15 +15,19 @@ func (e *evaluation) assessEvidence(index int) Status {
 		return StatusAwaitsStart
 	case canExpire && (!e.Time.IsKnown || !e.isBefore(e.convertWallTime(order.ExpiresAt, e.Time.Latest))):
 		return StatusAwaitsTime
+	case index < e.undatedCommandIndex:
+		return StatusAwaitsTime
 	case e.isNew(order):
 		return StatusPending
+	case order.Kind == KindSetpoint && e.IsFenceOpen && e.PassedRank.IsAbove(order.Rank):
+		return StatusAwaitsFence
 	case order.Kind == KindSetpoint:
-		return e.assessEarlierSetpoint(index)
+		return StatusPending
 	case !e.Time.IsKnown:
 		return StatusAwaitsTime
 	case order.IssuedAt > e.Time.PassedThrough:
 		return StatusAwaitsIssueTime
-	case e.IsFenceOpen || e.findFenceTime(order) == Undated:
+	case e.IsFenceOpen || e.isFenceUndated(order):
 		return StatusAwaitsFence
 	case !e.IsConfirmed:
 		return StatusAwaitsConfirmation
@@ -35,18 +39,4 @@ func (e *evaluation) assessEvidence(index int) Status {
 func (e *evaluation) isNew(order *Order) bool {
 	return e.Time.IsKnown && order.IssuedAt >= max(e.StartedAt, order.Fence.Time, e.Cursor.FenceTime) &&
 		!e.isBefore(e.convertWallTime(order.IssuedAt, e.Time.PassedThrough))
-}
-
-// assessEarlierSetpoint returns the status of a setpoint that is not new. It waits while a command that a fence would
-// cover may be above it.
-func (e *evaluation) assessEarlierSetpoint(index int) Status {
-	if e.IsFenceOpen && e.PassedRank.IsAbove(e.Orders[index].Rank) {
-		return StatusAwaitsFence
-	}
-	for index++; index < len(e.Orders) && !e.IncludesFenced; index++ {
-		if e.findFenceTime(&e.Orders[index]) == Undated {
-			return StatusAwaitsTime
-		}
-	}
-	return StatusPending
 }

@@ -6,7 +6,7 @@ func (e *evaluation) applyFences() {
 	if e.IsCursorVoid && e.Time.IsKnown {
 		e.lowerCursor()
 	}
-	if !e.IsCursorVoid && e.Cursor.Rank.Generation != 0 && e.Fence.Time != Undated && e.Cursor.StartedAt < e.Fence.Time && !e.Fence.IsFirst {
+	if !e.IsCursorVoid && e.Cursor.Rank.Generation != 0 && e.Cursor.StartedAt < e.Fence.getDate() && !e.Fence.IsFirst {
 		e.Cursor.Result, e.Cursor.Attempt, e.Cursor.StartedAt = ResultFenced, 1, e.Fence.Time
 	}
 	if index := findLastIndex(e.Orders, e.isFencedCommand); index >= 0 && e.Orders[index].Rank.IsAbove(e.Cursor.Rank) {
@@ -27,24 +27,28 @@ func (e *evaluation) lowerCursor() {
 func (e *evaluation) fenceCursorAt(order *Order) {
 	e.Cursor.Rank, e.Cursor.IsCommand, e.IsCursorVoid = order.Rank, order.Kind == KindCommand, false
 	e.Cursor.Result, e.Cursor.Attempt = ResultFenced, 1
-	if e.Fence.Time != Undated {
-		e.Cursor.StartedAt = max(e.Cursor.StartedAt, e.Fence.Time)
-	}
+	e.Cursor.StartedAt = max(e.Cursor.StartedAt, e.Fence.getDate())
 }
 
-// findFenceTime returns the time of the latest fence that covers the order's subject and targets.
-func (e *evaluation) findFenceTime(order *Order) int64 {
-	return max(e.Fence.Time, order.Fence.Time, e.Cursor.FenceTime)
+func (e *evaluation) isFenceUndated(order *Order) bool {
+	return e.Fence.Time == Undated || order.Fence.Time == Undated
 }
 
 // isFencedCommand reports whether the order is a command from before a dated fence, which never runs.
 func (e *evaluation) isFencedCommand(order *Order) bool {
-	fenceTime := e.findFenceTime(order)
-	return order.Kind == KindCommand && !e.IncludesFenced && fenceTime != Undated && order.IssuedAt < fenceTime
+	return order.Kind == KindCommand && !e.IncludesFenced && order.IssuedAt < max(e.Fence.getDate(), order.Fence.getDate(), e.Cursor.FenceTime)
 }
 
-// mayHaveRun reports whether an order above the cursor may have been handed out without a record.
+// mayHaveRun reports whether an order may have been handed out without a record.
 func (e *evaluation) mayHaveRun(order *Order) bool {
-	return !e.Fence.IsFirst && order.IssuedAt < e.Fence.Time || !order.Fence.IsFirst && order.IssuedAt < order.Fence.Time ||
-		order.IssuedAt < e.Cursor.FenceTime
+	isCovered := func(fence Fence) bool { return !fence.IsFirst && order.IssuedAt < fence.Time }
+	return !e.isNew(order) && (isCovered(e.Fence) || isCovered(order.Fence) || order.IssuedAt < e.Cursor.FenceTime)
+}
+
+// getDate returns Time, or 0 while that is Undated.
+func (f Fence) getDate() int64 {
+	if f.Time == Undated {
+		return 0
+	}
+	return f.Time
 }

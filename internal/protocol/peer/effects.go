@@ -54,6 +54,8 @@ type PublishResult struct {
 	ID record.OrderID
 	// Duplicate is true if the peer already held the record.
 	Duplicate bool
+	// IsTimeUnknown means that the issue time of a new order was not checked against the known time.
+	IsTimeUnknown bool
 	// Confirmation is set for Peer.Confirm.
 	Confirmation witness.Confirmation
 	Err          error

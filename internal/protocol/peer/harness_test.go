@@ -56,6 +56,7 @@ type testPeer struct {
 	deliveries     []record.OrderID
 	stored         map[record.OrderID][2][]byte
 	states         map[string][]byte
+	journal        map[string][]byte
 	results        []PublishResult
 	signatureCount int
 	flushCount     int
@@ -77,7 +78,7 @@ type testPeer struct {
 // addPeer starts a peer whose neighbors are pinned.
 func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPeer {
 	device := f.keys.NewDevice(uint32(len(f.peers)+1), class)
-	p := &testPeer{host: f.AddHost(), stored: make(map[record.OrderID][2][]byte), states: make(map[string][]byte)}
+	p := &testPeer{host: f.AddHost(), stored: make(map[record.OrderID][2][]byte), states: make(map[string][]byte), journal: make(map[string][]byte)}
 	config := Config{
 		IsUplinkCapped: true, // the virtual network does not limit an uplink
 		Chain:          f.keys.Chain, Certificate: device.Certificate, DeviceKey: device.Key,
@@ -100,7 +101,7 @@ func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPe
 func (f *testFleet) restart(p *testPeer, pinned ...*testPeer) {
 	config := p.config
 	config.State, config.Index, config.Pinned = maps.Clone(p.states), p.reloadIndex(p.orderSet.Index()), nil
-	config.Published = p.published
+	config.Published, config.Journal = p.published, maps.Clone(p.journal)
 	f.startCore(p, config, pinned)
 }
 
@@ -113,6 +114,7 @@ func (f *testFleet) restore(p *testPeer, backup *orderset.Index, pinned ...*test
 		p.actuator.position, p.actuator.held, p.actuator.superseded = len(p.deliveries), nil, nil
 	}
 	clear(p.states)
+	clear(p.journal)
 	f.startCore(p, config, pinned)
 }
 
@@ -227,14 +229,28 @@ func (p *testPeer) Flush(now time.Duration) time.Duration {
 			}
 			p.HandleStateWritten(now, write.Name, p.diskError)
 		}
+		p.writeJournal(now, effects.JournalWrites)
 		p.results = append(p.results, effects.PublishResults...)
 		if p.actuator != nil && (effects.IsEligibilityChanged || len(effects.OrderWrites) > 0) {
 			p.runActuator(now)
 		}
-		if len(effects.OrderWrites)+len(effects.OrderReads)+len(effects.StateWrites) == 0 {
+		if len(effects.OrderWrites)+len(effects.OrderReads)+len(effects.StateWrites)+len(effects.JournalWrites) == 0 {
 			p.checkInvariants()
 			return p.NextDeadline()
 		}
+	}
+}
+
+func (p *testPeer) writeJournal(now time.Duration, writes []wire.JournalWrite) {
+	for _, write := range writes {
+		if p.diskError != nil {
+			break
+		} else if p.journal[write.Key] = write.Value; len(write.Value) == 0 {
+			delete(p.journal, write.Key)
+		}
+	}
+	if len(writes) > 0 {
+		p.HandleJournalWritten(now, len(writes), p.diskError)
 	}
 }
 

@@ -4,6 +4,9 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/knowntime"
 )
 
 // stallTimeout is the time after which a recovery without progress is reported.
@@ -11,6 +14,16 @@ const stallTimeout = 2 * time.Minute
 
 // Status describes a peer's witnesses and its recovery.
 type Status struct {
+	// Evidence is the result of GetEvidence.
+	Evidence decision.Evidence
+	// StartTimeoutCount counts the starts whose bounded wait has ended without the registration or the fence.
+	StartTimeoutCount int
+	WrongClocks       []knowntime.WrongClock
+	// IsCopying means that stations name this peer as their witness, and that it has yet to copy the heads and tokens.
+	IsCopying bool
+	// RefusedStation is the name of a device that this peer has lately refused to serve as a witness, because of its disk cap.
+	RefusedStation string
+
 	IsRecovering, IsSnapshotOpen bool
 	// IsStalled means that the peer has long caught up with its neighbors, but lacks listings or listed orders.
 	IsStalled bool
@@ -35,6 +48,8 @@ type Description struct {
 	Name string
 	// IsAwaited means that the recovery lacks its answer, or a part of it.
 	IsAwaited bool
+	// HasDiskCap and IsRecovering are the reasons for which it has last refused a registration.
+	HasDiskCap, IsRecovering bool
 }
 
 // GetStatus returns the current state.

@@ -34,6 +34,9 @@ type Clocks struct {
 	WallClock func(now time.Duration) int64
 	// IsWallClockTrusted lets WallClock admit a published order that the witnesses' clocks call postdated.
 	IsWallClockTrusted bool
+	// IsWallClockSynchronized, unless it is nil, returns whether the kernel reports WallClock as synchronized.
+	// The core calls it at most once a second.
+	IsWallClockSynchronized func() bool
 	// BootID identifies the current boot of the operating system, or is empty. BootTime is the time from that boot to
 	// the creation of the core. Together they measure the time between two runs of the program.
 	BootID   string

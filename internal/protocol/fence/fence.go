@@ -1,0 +1,2 @@
+// Package fence follows a device's starts and discontinuities.
+package fence

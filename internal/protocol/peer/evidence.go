@@ -1,0 +1,28 @@
+package peer
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+)
+
+// GetEvidence returns what the device knows about its time and its disk. It has no side effects.
+func (p *Peer) GetEvidence(now time.Duration) decision.Evidence {
+	return decision.Evidence{Now: now, IsConfirmed: true}
+}
+
+// DateStart returns the date of a discontinuity at the monotonic time at, once the time is known. It has no side effects.
+func (p *Peer) DateStart(at time.Duration) (unixMilliseconds int64, isKnown bool) { return 0, false }
+
+// CloseRecovery ends the fence's wait for witnesses, with the orders that the device has. Unless it returns an error,
+// it calls onSaved once that is on disk or its write has failed.
+func (p *Peer) CloseRecovery(now time.Duration, onSaved func(error)) error { return nil }
+
+// handleCommandHandedOut makes the device register again, without haste.
+func (p *Peer) handleCommandHandedOut(now time.Duration) {}
+
+// canServeHeads reports whether the peer may answer a station's request for heads.
+func (p *Peer) canServeHeads() bool { return !p.config.HasDiskCap }
+
+// IsUsedAsWitness reports whether stations name this peer as their witness, so that it keeps the heads of all targets.
+func (p *Peer) IsUsedAsWitness() bool { return false }

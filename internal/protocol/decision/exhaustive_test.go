@@ -23,6 +23,7 @@ var reducedEnvironments = []environment{
 	{name: "images", orderCount: 2, maxStartCount: 2, hasImages: true},
 	{name: "old images", orderCount: 1, maxStartCount: 3, hasImages: true, hasWipes: true},
 	{name: "expiry", orderCount: 2, maxStartCount: 1, hasExpiry: true},
+	{name: "expiry after a restart", orderCount: 1, maxStartCount: 2, hasExpiry: true},
 	{name: "postdating", orderCount: 1, maxStartCount: 3, hasWipes: true, hasPostdating: true},
 	{name: "renames", orderCount: 2, maxStartCount: 1, hasRenames: true},
 	{name: "invalidation", orderCount: 2, maxStartCount: 1, hasInvalidation: true},

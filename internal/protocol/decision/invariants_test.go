@@ -40,8 +40,10 @@ func (h *history) checkHandout(s *state, handout decision.Cursor) string {
 		return "an expired order is handed out"
 	case handout.Attempt == 1 && contains(s.effectMask, rank) && isRepetitionKnowable:
 		return "an order that had an effect is handed out as attempt 1"
-	case contains(s.effectMask, rank) && !s.hasLostWork && s.process.cursor.result == decision.ResultFinal && s.process.cursor.rank == rank:
+	case s.process.cursor.rank == rank && s.process.cursor.result == decision.ResultFinal && !s.hasLostWork:
 		return "an acknowledged order is repeated without a discontinuity"
+	case h.kinds[rank] == decision.KindCommand && rank == h.markedRank && h.getIssuedAt(rank) < int64(s.disk.joinedAt) && s.process.cursor.rank != rank:
+		return "a command from before the station joined its group is handed out"
 	}
 	return ""
 }
@@ -49,6 +51,9 @@ func (h *history) checkHandout(s *state, handout decision.Cursor) string {
 // checkDecision judges the statuses, and that the station neither waits nor skips without a need.
 func (h *history) checkDecision(s *state, subject decision.Subject, evidence decision.Evidence, result decision.Decision) string {
 	if result.Cursor != subject.Cursor {
+		if s.hasNewHandout && result.Cursor.Rank == subject.Cursor.Rank && !h.hasRenames {
+			return "a fence forgets the result of an order that is newer than the fence"
+		}
 		subject.IsCursorVoid = subject.IsCursorVoid && result.Cursor.Rank == subject.Cursor.Rank
 		subject.Cursor = result.Cursor
 		if again := decision.DecideSubject(subject, evidence); again.Cursor != result.Cursor || !slices.Equal(again.Statuses, result.Statuses) {

@@ -64,6 +64,8 @@ type process struct {
 	outstandingRank, passedRank             uint8
 	isRunning, isTimeKnown, isStartAwaited  bool
 	hasSyncedToken, isFenceDated, hasEffect bool
+	// hasNewHandout is a ghost variable: the last handout of this process was issued after its start.
+	hasNewHandout bool
 	// isHandoutExcused is a ghost variable: the disk lacks work, and no witness has supplied that within the bounded wait.
 	isHandoutExcused bool
 }
@@ -384,6 +386,7 @@ func (h *history) listDecisionTransitions(s state, emit emitFunc) {
 		next.process.cursor = compactCursor(result.HandoutCursor)
 		next.disk.cursor, next.outstandingRank = next.process.cursor, next.process.cursor.rank
 		isNew := h.getIssuedAt(next.outstandingRank) > int64(s.deviceStartedAt)
+		next.hasNewHandout = isNew && s.isTimeKnown
 		next.isHandoutExcused = s.disk.lacksWork && (!s.disk.needsFence || isNew && !contains(s.disk.knownMask, s.lastEffect))
 		emit("hand out "+string('0'+next.outstandingRank), next, h.checkHandout(&s, result.HandoutCursor))
 	}

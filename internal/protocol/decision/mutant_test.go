@@ -12,11 +12,11 @@ import (
 
 var runsMutants = flag.Bool("mutants", false, "check that the tests fail for a mutant of each rule")
 
-// mutants break one rule each. The exhaustive check alone must detect those that are not marked isTiming,
-// which concern the delays and options that the model omits.
+// mutants break one rule each. The exhaustive check alone must detect each, unless the rule concerns a delay, a seal
+// or a spare's equipment, which the model omits. TestRules must detect those.
 var mutants = []struct {
 	rule, file, original, replacement string
-	isTiming                          bool
+	isOutsideModel                    bool
 }{
 	{"a setpoint supersedes", "decision.go", "if index >= currentIndex {", "if currentIndex >= 0 {", false},
 	{"a tombstone supersedes", "decision.go", "return order.Kind != KindCommand", "return order.Kind == KindSetpoint", false},
@@ -66,7 +66,7 @@ func TestMutantsAreDetected(t *testing.T) {
 			}
 			t.Parallel()
 			pattern := "TestEveryReachableState"
-			if mutant.isTiming {
+			if mutant.isOutsideModel {
 				pattern = "TestRules"
 			}
 			overlayPath := writeOverlay(t, mutant.file, strings.Replace(string(source), mutant.original, mutant.replacement, 1))

@@ -10,8 +10,10 @@ import (
 // findDiskFailure is the core's peer.Config.FindDiskFailure.
 func (d *Daemon) findDiskFailure() error {
 	storage, duration := d.store.Status(), d.writer.getBusyDuration()
-	if !storage.StateWriteStartedAt.IsZero() {
-		duration = max(duration, time.Since(storage.StateWriteStartedAt))
+	for _, startedAt := range []time.Time{storage.StateWriteStartedAt, storage.JournalWriteStartedAt} {
+		if !startedAt.IsZero() {
+			duration = max(duration, time.Since(startedAt))
+		}
 	}
 	if duration > d.options.DiskStallTimeout {
 		return fmt.Errorf("a write has not returned for %s; check the disk", duration.Round(time.Second))

@@ -40,6 +40,7 @@ func (s *Store) HasLostStateFile() bool { return s.hasLostStateFile }
 type epochEvidence struct {
 	markers           markerListing
 	states            map[string]stateCondition // critical states only
+	journal           journalEvidence
 	hasEpochFile      bool
 	savedEpoch        []byte // nil if the epoch file is missing or damaged
 	savedOwner        []byte // nil if that state is missing or damaged
@@ -50,14 +51,19 @@ type epochEvidence struct {
 	isLegacy bool
 }
 
-// isEmpty reports whether there is neither a marker nor an epoch file, as in a directory of the first release.
-func (e *epochEvidence) isEmpty() bool { return len(e.markers.names) == 0 && !e.hasEpochFile }
+// isEmpty reports whether there is no marker, epoch file or journal, as in a directory of the first release.
+func (e *epochEvidence) isEmpty() bool {
+	return len(e.markers.names) == 0 && !e.hasEpochFile && e.journal.sequence == 0
+}
 
 func (s *Store) buildEpochPath() string { return filepath.Clean(s.config.Directory) + epochFileSuffix }
 
 // readEpochEvidence must precede loadLog: under a running daemon, the marker then never covers more than the table.
 func (s *Store) readEpochEvidence() (evidence epochEvidence, err error) {
 	if evidence.markers, err = s.listMarkers(); err != nil {
+		return evidence, err
+	}
+	if evidence.journal, err = s.loadJournal(evidence.markers.newest.journalSequence); err != nil {
 		return evidence, err
 	}
 	if evidence.states, err = s.inspectCriticalStates(); err != nil {
@@ -119,7 +125,7 @@ func (s *Store) findLoss(evidence *epochEvidence) string {
 	case s.table.updateDigest(0, 0, newest.entryCount) != newest.entryDigest:
 		return "entries of the log were lost or replaced"
 	}
-	return ""
+	return s.findJournalLoss(evidence.journal, evidence.markers.newest)
 }
 
 // selectEpoch continues the epoch or starts a new one, and plans the writes that save the result.
@@ -128,7 +134,7 @@ func (s *Store) selectEpoch(evidence *epochEvidence) error {
 	loss := s.findLoss(evidence)
 	switch {
 	case loss != "":
-		hasPast := len(s.segments) > 0 || len(evidence.markers.names) > 0 || len(evidence.states) > 0 || evidence.hasEpochFile
+		hasPast := len(s.segments) > 0 || len(evidence.states) > 0 || !evidence.isEmpty()
 		s.marker = marker{
 			epoch: 1 + rand.Uint64N(math.MaxUint64), isNeverRun: evidence.hasNeverRunFile && !hasPast, inheritedCount: s.table.count,
 		}
@@ -145,6 +151,8 @@ func (s *Store) selectEpoch(evidence *epochEvidence) error {
 		s.marker = evidence.markers.newest
 	}
 	s.epoch, s.isNeverRun = s.marker.epoch, s.marker.isNeverRun
+	s.journalSequence.Store(s.marker.journalSequence)
+	s.journal.isRecorded = s.marker.journalSequence > 0
 	s.marker.inheritedCount = min(s.marker.inheritedCount, s.table.count)
 	for index := range s.marker.inheritedCount {
 		s.table.get(index + 1).flags |= flagRecovered
@@ -226,6 +234,9 @@ func (s *Store) planEpochWrites(evidence *epochEvidence, isEpochNew bool) (write
 		writes = append(writes, func() error {
 			return writeStateFile(fileSystem, s.buildStatePath(ownerStateName), []byte(s.config.Owner))
 		})
+	}
+	if !evidence.hasDamagedInode && !s.hasGuard() {
+		writes = append(writes, func() error { return s.writeGuard(s.buildStatePath(guardStateName)) })
 	}
 	return writes
 }

@@ -7,13 +7,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 )
 
 const (
-	markerName   = "marker"
-	markerPrefix = "epoch-"
-	markerFormat = markerPrefix + "%x-%t-%d-%d-%x-%d-%d-%x-%x"
+	markerName         = "marker"
+	markerPrefix       = "epoch-"
+	markerFormat       = markerPrefix + "%x-%t-%d-%d-%x-%d-%d-%x-%x"
+	markerJournalInfix = "-j"
 	// maxMarkerListingCount bounds the listings of a read-only store, whose daemon may rename the marker at any time.
 	maxMarkerListingCount = 100
 )
@@ -30,16 +32,24 @@ type marker struct {
 	stateCount     int    // of synced critical states; the directory may have more
 	changeCount    uint64
 	identity       fileIdentity // of the marker's file
+	// journalSequence is that of a synced batch of this epoch, or 0. The journal may have more.
+	journalSequence uint64
 }
 
 func (m marker) encodeName() string {
-	return fmt.Sprintf(markerFormat, m.epoch, m.isNeverRun, m.inheritedCount, m.entryCount, m.entryDigest,
+	name := fmt.Sprintf(markerFormat, m.epoch, m.isNeverRun, m.inheritedCount, m.entryCount, m.entryDigest,
 		m.stateCount, m.changeCount, m.identity.birthTime, m.identity.inode)
+	if m.journalSequence == 0 {
+		return name
+	}
+	return name + markerJournalInfix + strconv.FormatUint(m.journalSequence, 10)
 }
 
 func decodeMarkerName(name string) (m marker, valid bool) {
 	_, err := fmt.Sscanf(name, markerFormat, &m.epoch, &m.isNeverRun, &m.inheritedCount, &m.entryCount, &m.entryDigest,
 		&m.stateCount, &m.changeCount, &m.identity.birthTime, &m.identity.inode)
+	_, sequenceText, _ := strings.Cut(name, markerJournalInfix)
+	m.journalSequence, _ = strconv.ParseUint(sequenceText, 10, 64) // The comparison below detects an error.
 	return m, err == nil && m.encodeName() == name
 }
 
@@ -157,7 +167,7 @@ func (s *Store) SyncMarker() error {
 	return s.changeState(markerName, func(string) error { return s.advanceAndSyncMarker() })
 }
 
-// advanceAndSyncMarker is SyncMarker for the holder of s.stateMutex.
+// advanceAndSyncMarker makes the marker durable, so that a later loss of anything that it covers starts a new epoch.
 func (s *Store) advanceAndSyncMarker() error {
 	if err := s.advanceMarker(); err != nil {
 		return err
@@ -169,6 +179,7 @@ func (s *Store) advanceAndSyncMarker() error {
 func (s *Store) renameMarker(synced []pendingRecord) error {
 	next := s.marker
 	next.changeCount++
+	next.journalSequence = s.journalSequence.Load()
 	s.mutex.RLock()
 	next.entryDigest = s.table.updateDigest(next.entryDigest, next.entryCount, s.table.count)
 	next.entryCount, next.stateCount = s.table.count, len(s.criticalStates)

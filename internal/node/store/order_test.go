@@ -46,7 +46,7 @@ func TestSignedOrdersAreReadBackWithTheirMetadata(t *testing.T) {
 		requireNoError(t, err)
 		expected := Entry{
 			Sequence: uint64(index + 1), ID: order.ID, Generation: 1, PayloadSize: uint32(len(order.Payload)),
-			IssuedAt: header.IssuedAt, ExpiresAt: header.ExpiresAt, DeliveredAt: 7, Subject: header.Subject,
+			IssuedAt: header.IssuedAt, Version: header.IssuedAt, ExpiresAt: header.ExpiresAt, DeliveredAt: 7, Subject: header.Subject,
 			TargetGroups: header.TargetGroups, OneShot: header.OneShot, Published: index == 1, startID: result.startID,
 		}
 		if !reflect.DeepEqual(result.Entry, expected) || !bytes.Equal(result.Payload, order.Payload) {

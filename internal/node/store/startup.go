@@ -97,3 +97,5 @@ func (f startupFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (f startupFile) Sync() error { return f.fileSystem.runSync(f.File.Sync) }
+
+func (f startupFile) SyncData() error { return f.fileSystem.runSync(dataSyncer{f.File}.SyncData) }

@@ -200,7 +200,7 @@ func (s *Store) listStateDirectory() ([]string, error) {
 func (s *Store) listStateNames() (names []string, err error) {
 	fileNames, err := s.listStateDirectory()
 	for _, fileName := range fileNames {
-		if name, isState := strings.CutSuffix(fileName, stateExtension); isState && stateNamePattern.MatchString(name) {
+		if name, isState := strings.CutSuffix(fileName, stateExtension); isState && stateNamePattern.MatchString(name) && name != guardStateName {
 			names = append(names, name)
 		}
 	}

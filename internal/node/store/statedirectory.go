@@ -62,6 +62,9 @@ func (s *Store) copyStateDirectory(destination string) error {
 			return err
 		}
 	}
+	if err := s.writeGuard(filepath.Join(destination, guardStateName+stateExtension)); err != nil {
+		return err
+	}
 	if err := s.createMarkerIn(destination); err != nil {
 		return err
 	}

@@ -52,7 +52,11 @@ func readStateFile(fileSystem FileSystem, path string) (data []byte, condition s
 
 // encodeState returns two checksummed copies of data, each followed by a trailer with identity. They share no block.
 func encodeState(data []byte, identity fileIdentity) []byte {
-	encoded := byteOrder.AppendUint16([]byte(stateMagic), formatVersion)
+	return encodeStateVersion(formatVersion, data, identity)
+}
+
+func encodeStateVersion(version uint16, data []byte, identity fileIdentity) []byte {
+	encoded := byteOrder.AppendUint16([]byte(stateMagic), version)
 	encoded = append(byteOrder.AppendUint32(encoded, uint32(len(data))), data...)
 	encoded = byteOrder.AppendUint32(encoded, computeChecksum(encoded))
 	encoded = append(encoded, make([]byte, (blockSize-(len(encoded)+stateTrailerSize)%blockSize)%blockSize)...)

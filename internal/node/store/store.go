@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"marrowbasin.example/quorumcast/record"
@@ -105,6 +106,10 @@ type Store struct {
 	stateMutex sync.Mutex
 	lock       io.Closer // nil if read-only or closed; changed under both mutexes above
 
+	journal journalFile
+	// journalSequence is the value for the next marker.
+	journalSequence atomic.Uint64
+
 	// markerMutex guards the next two fields. It is taken after writeMutex or stateMutex.
 	markerMutex sync.Mutex
 	marker      marker
@@ -112,17 +117,19 @@ type Store struct {
 
 	// mutex guards the fields below and is never held during I/O. Holders of
 	// writeMutex may read segments without it.
-	mutex               sync.RWMutex
-	table               entryTable
-	segments            []segment
-	stateCounts         [StateLost + 1]int // of entries, with those in numbering; the count for StateStored is unused
-	criticalStates      map[string]bool    // the names of those on disk; changed under stateMutex too
-	isCapUnmet          bool
-	epochError          error
-	appendError         error
-	stateErrors         map[string]error
-	stateWriteStartedAt time.Time
-	changeSignal        chan struct{}
+	mutex                 sync.RWMutex
+	table                 entryTable
+	segments              []segment
+	stateCounts           [StateLost + 1]int // of entries, with those in numbering; the count for StateStored is unused
+	criticalStates        map[string]bool    // the names of those on disk; changed under stateMutex too
+	isCapUnmet            bool
+	epochError            error
+	appendError           error
+	stateErrors           map[string]error
+	stateWriteStartedAt   time.Time
+	journalError          error
+	journalWriteStartedAt time.Time
+	changeSignal          chan struct{}
 }
 
 // Status describes the health and size of a Store.
@@ -135,10 +142,12 @@ type Status struct {
 	// IsCapUnmet means that the latest Prune left the log above Config.MaxDiskBytes.
 	IsCapUnmet bool
 	// WriteError is not nil while the latest append, or the latest write of
-	// any state file, has failed.
-	WriteError error
-	// StateWriteStartedAt is zero unless a write of a state is in progress.
-	StateWriteStartedAt time.Time
+	// the journal or of any state file, has failed. JournalError is that of the journal.
+	WriteError, JournalError error
+	// These times are zero unless a write of a state, or of the journal, is in progress.
+	StateWriteStartedAt, JournalWriteStartedAt time.Time
+
+	epochError error
 }
 
 // Open locks the directory, creates the log if there is none, and recovers it
@@ -196,7 +205,7 @@ func (s *Store) prepareDirectory() error {
 	} else if err != nil {
 		return err
 	}
-	s.lock = lock
+	s.lock, s.journal.isWritable = lock, true
 	if err := s.finishStateDirectoryReplacement(); err != nil {
 		return err
 	}
@@ -230,7 +239,7 @@ func (s *Store) Close() error {
 	if s.lock == nil {
 		return nil
 	}
-	err := errors.Join(s.closeActiveSegment(), s.lock.Close())
+	err := errors.Join(s.closeJournal(), s.closeActiveSegment(), s.lock.Close())
 	s.lock = nil
 	return err
 }
@@ -240,13 +249,16 @@ func (s *Store) Status() Status {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	status := Status{
-		EntryCount:          s.table.count,
-		DamagedCount:        s.stateCounts[StateDamaged],
-		PrunedCount:         s.stateCounts[StatePruned],
-		LostCount:           s.stateCounts[StateLost],
-		StateWriteStartedAt: s.stateWriteStartedAt,
-		IsCapUnmet:          s.isCapUnmet,
-		WriteError:          cmp.Or(s.appendError, s.epochError),
+		EntryCount:            s.table.count,
+		DamagedCount:          s.stateCounts[StateDamaged],
+		PrunedCount:           s.stateCounts[StatePruned],
+		LostCount:             s.stateCounts[StateLost],
+		StateWriteStartedAt:   s.stateWriteStartedAt,
+		IsCapUnmet:            s.isCapUnmet,
+		WriteError:            cmp.Or(s.appendError, s.epochError, s.journalError),
+		JournalError:          s.journalError,
+		JournalWriteStartedAt: s.journalWriteStartedAt,
+		epochError:            s.epochError,
 	}
 	for _, segment := range s.segments {
 		status.DiskBytes += int64(segment.dataSize + segment.indexSize)

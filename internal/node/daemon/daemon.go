@@ -69,7 +69,6 @@ type Daemon struct {
 	branchError error
 	// listenErrors holds, by name, the error of each listener that is not open yet.
 	listenErrors sync.Map
-	refetcher    refetcher
 
 	socket io.Closer
 	loop   *eventLoop
@@ -152,6 +151,7 @@ func (d *Daemon) start() (err error) {
 	d.goroutines.Go(func() { d.cancel(d.loop.receivePackets(probe.NewResponder(d.identity.Chain.NetworkID()))) })
 	d.goroutines.Go(d.loop.runTimer)
 	d.goroutines.Go(d.runDiskWriter)
+	d.goroutines.Go(d.runJournalWriter)
 	d.goroutines.Go(d.runDiskReader)
 	d.goroutines.Go(d.runScrubber)
 	d.goroutines.Go(d.runDamageTracker)
@@ -210,7 +210,7 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
 		ContactEntries: d.listContactEntries(nil), WitnessPins: d.options.Config.WitnessFingerprints,
 		Published: listPublishedOrders(d.store), LogEpoch: d.store.GetEpoch(), IsNeverRun: d.store.IsNeverRun(), Clocks: d.getClocks(),
-		Index: buildIndex(d.store), State: states, FindResult: d.findResult, HasConsumers: true, Version: version.Get(),
+		Index: buildIndex(d.store), State: states, Journal: d.store.ReadJournal(), FindResult: d.findResult, HasConsumers: true, Version: version.Get(),
 		FindDiskFailure: d.findDiskFailure, IsBranchUnknown: d.branchError != nil,
 		PublicKeyCost: measurePublicKeyCost(d.identity.DeviceKey), Logger: d.options.Logger,
 	}

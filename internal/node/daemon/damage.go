@@ -2,12 +2,10 @@ package daemon
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
-	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -20,8 +18,8 @@ const (
 // handleDamage may be called while the core is locked.
 func (d *Daemon) handleDamage(store.Entry) { sendSignal(d.writer.damageSignal) }
 
-// runDamageTracker gives the core the store's damaged entries, and the pruned ones that a consumer or a neighbor awaits, for as long
-// as there are any. The core fetches them again, and learns in the same way that a read error was transient.
+// runDamageTracker gives the core the store's damaged entries, for as long as there are any. The core fetches them again,
+// and learns in the same way that a read error was transient.
 func (d *Daemon) runDamageTracker() {
 	for {
 		for d.reportDamage() && d.sleep(damageCheckInterval) {
@@ -37,30 +35,15 @@ func (d *Daemon) runDamageTracker() {
 
 // reportDamage lists the damaged entries while the core is locked, so that no repair is reported in between.
 func (d *Daemon) reportDamage() (hasDamage bool) {
-	isDamaged, availabilities := map[record.OrderID]bool{}, map[record.OrderID]reconcile.Availability{}
-	lists := d.listRefetchCandidates()
-	d.refetcher.setAwaitedIDs(lists)
-	lists = d.appendNeighborCandidates(lists)
-	requestedIDs := d.refetcher.requestOrders(time.Now(), lists)
+	isDamaged := map[record.OrderID]bool{}
 	d.Call(func(now time.Duration, core *peer.Peer) {
 		for _, sequence := range d.store.ListDamaged() {
 			entry, _ := d.store.GetEntry(sequence)
 			isDamaged[entry.ID] = true
 		}
-		for _, id := range requestedIDs {
-			if entry, _ := d.store.FindEntry(id); entry.State == store.StatePruned {
-				isDamaged[id] = true
-			}
-		}
-		hasDamage = core.SetDamagedOrders(now, isDamaged)
-		for _, id := range requestedIDs {
-			availabilities[id] = core.GetAvailability(now, id)
-		}
+		core.SetDamagedOrders(now, isDamaged)
 	})
-	if d.refetcher.recordAvailabilities(time.Now(), availabilities) {
-		d.consumers.Wake()
-	}
-	return hasDamage || len(isDamaged) > 0 || slices.ContainsFunc(slices.Concat(lists...), isPruned)
+	return len(isDamaged) > 0
 }
 
 // rereadDamagedEntries reads in random order, so that permanent damage cannot hide the end of a transient error for good.

@@ -11,12 +11,11 @@ import (
 
 // openDelivery takes the consumers' files out of states.
 func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
-	d.refetcher.diskCap = int64(d.options.Config.Storage.MaxMiB) << 20
 	d.log = delivery.NewLog(delivery.Config{
 		Storage: d.store, LogEpoch: d.store.GetEpoch(), Targets: d.identity.Certificate.ListTargets(), Assess: d.assessOrder, OnHandout: d.recordHandout,
 		TrustedClock: getTrustedClock(d.options.Config, d.options.Now), EstimateWallTime: d.estimateWallTime,
 		HasLostState: d.store.GetEpoch() != 0 && !d.store.IsNeverRun(), ListIncompleteOrders: d.listIncompleteOrders, IsCaughtUp: d.isCaughtUp,
-		OnPrunedAwaited: d.requestPrunedOrder, GetBaseRunID: d.getBaseRunID, IsCertainlyBefore: d.isCertainlyBefore, RenewClocks: d.renewClocks,
+		GetBaseRunID: d.getBaseRunID, IsCertainlyBefore: d.isCertainlyBefore, RenewClocks: d.renewClocks,
 	})
 	d.consumers, err = delivery.LoadConsumers(d.log, states)
 	return err

@@ -49,10 +49,11 @@ type diskWriter struct {
 	busySince            atomic.Pointer[time.Time]
 	mutex                sync.Mutex
 	queued               diskWork
+	journal              *journalQueue
 }
 
 func newDiskWriter() *diskWriter {
-	return &diskWriter{signal: make(chan struct{}, 1), damageSignal: make(chan struct{}, 1)}
+	return &diskWriter{signal: make(chan struct{}, 1), damageSignal: make(chan struct{}, 1), journal: newJournalQueue()}
 }
 
 func (w *diskWriter) queueWrites(orders []orderset.Write, states []peer.StateWrite) {
@@ -213,9 +214,6 @@ func (d *Daemon) appendOrders(writes []orderset.Write) error {
 	if err != nil {
 		d.options.Logger.Error("orders are not delivered because the disk failed", "order_count", len(orders), "error", err)
 	}
-	if len(entries) < len(orders) {
-		d.consumers.Wake() // A repair ends the hold of its entry.
-	}
 	d.logDeliveries(entries)
 	return err
 }
@@ -239,25 +237,12 @@ func (d *Daemon) pruneLog() {
 		d.Call(func(_ time.Duration, core *peer.Peer) { ids = core.ListUnconfirmedOrders() })
 		return ids
 	})
-	selectRefetched := sync.OnceValue(func() map[record.OrderID]store.Entry {
-		return d.refetcher.selectOrders(d.appendNeighborCandidates(d.consumers.ListRefetchCandidates()))
-	})
 	windowStart := d.computePruningStart()
 	entries, err := d.store.Prune(windowStart, func(id record.OrderID) bool {
-		entry, _ := d.store.FindEntry(id)
-		isAwaited := entry.IssuedAt >= windowStart
-		if isAwaited && entry.Refetched {
-			_, isAwaited = selectRefetched()[id]
-		} else if isAwaited {
-			isAwaited = d.consumers.IsAwaited(id)
-		}
-		return isAwaited || slices.Contains(listUnconfirmed(), id)
+		return slices.Contains(listUnconfirmed(), id)
 	})
 	if err != nil {
 		d.options.Logger.Error("pruning failed", "error", err)
-	}
-	if d.store.Status().IsCapUnmet {
-		d.Call(func(_ time.Duration, core *peer.Peer) { core.CancelBacklogHolds() })
 	}
 	if len(entries) == 0 {
 		return

@@ -148,15 +148,13 @@ func (l *eventLoop) performEffects() {
 	if l.effects.IsEligibilityChanged {
 		l.wakeConsumers()
 	}
-	if l.effects.HasPrunedRequest {
-		sendSignal(l.writer.damageSignal)
-	}
 	if l.isStopped {
 		return
 	}
 	l.sendPackets()
 	l.queueReads(l.effects.OrderReads)
 	l.writer.queueWrites(l.effects.OrderWrites, l.effects.StateWrites)
+	l.writer.journal.queueWrites(l.effects.JournalWrites)
 	deadline := l.core.NextDeadline()
 	if l.isPolling {
 		deadline = wire.Never

@@ -49,7 +49,6 @@ func (d *Daemon) GetStatus() client.Status {
 	status.Problems = append(status.Problems, listCheckpointProblems(&core, uptime)...)
 	status.Problems = append(status.Problems, listCatchUpProblems(core.CatchUp)...)
 	status.Problems = append(status.Problems, d.listStartProblems()...)
-	status.Problems = append(status.Problems, d.listPrunedProblems()...)
 	status.Problems = append(status.Problems, d.consumers.ListProblems()...)
 	d.addUnsealedReports(&status, core.Chain.Reports)
 	status.Healthy = len(status.Problems) == 0
@@ -71,7 +70,7 @@ func (d *Daemon) GetStatus() client.Status {
 
 // isSynchronized is stricter than the core, for which an order in memory is held, and so is a pruned one that a reader awaits.
 func (d *Daemon) isSynchronized(core *peer.Status) bool {
-	return core.Synchronized && core.UnwrittenCount == 0 && len(d.refetcher.listAwaitedIDs()) == 0
+	return core.Synchronized && core.UnwrittenCount == 0
 }
 
 func describeCatchUp(progress reconcile.Status) client.CatchUpStatus {

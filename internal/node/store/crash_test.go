@@ -262,7 +262,7 @@ func TestFailedSyncDeliversNothingAndShowsInStatus(t *testing.T) {
 }
 
 func TestFullDiskDeliversNothingUntilPruningFreesSpace(t *testing.T) {
-	const epochFileSize = 2 * blockSize
+	const epochFileSize = 4 * blockSize // with the guard
 	for capacity := epochFileSize + 4000; capacity < epochFileSize+6000; capacity += 23 {
 		m := newMemoryFileSystem(1)
 		m.capacity = capacity

@@ -114,7 +114,7 @@ func TestPruneKeepsIDsAndEverythingInsideTheWindow(t *testing.T) {
 	if entries, err := appendNumbers(s, int(pruned[0].IssuedAt)); err != nil || len(entries) != 0 {
 		t.Errorf("replay of a pruned order added %d entries, error %v", len(entries), err)
 	}
-	logSize := m.countUsedBytes() - len(m.names[s.buildEpochPath()].cached)
+	logSize := m.countUsedBytes() - len(m.names[s.buildEpochPath()].cached) - len(m.names[s.buildStatePath(guardStateName)].cached)
 	if status := s.Status(); status.PrunedCount != len(pruned) || status.DiskBytes != int64(logSize) {
 		t.Errorf("status %+v, expected %d pruned entries and %d bytes", status, len(pruned), logSize)
 	}

@@ -1,0 +1,219 @@
+package actuator
+
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// No retry starts while runningRetryLimit retries are running, so that attempts which
+	// block until their timeout leave a consumer capacity for new orders.
+	runningRetryLimit = 4
+	// After crashLoopLength interruptions, an order is reported as failed, and its attempts follow the new orders like retries.
+	crashLoopLength = 3
+)
+
+// Handout is one attempt at an order.
+type Handout struct {
+	Rank    record.Rank
+	Subject string
+	// Attempt is 1 only if the actuator has certainly never acted on the order.
+	// BlockedCount is the number of earlier attempts that were acknowledged with IsBlocked.
+	Attempt, BlockedCount uint32
+	// FenceTime is the time of the latest dated fence that covers the subject, or 0.
+	FenceTime int64
+	// ExpiresIn is a lower bound of the remaining lifetime. It is 0 if the order has none, or if that is unknown.
+	ExpiresIn time.Duration
+	IsCommand bool
+}
+
+// request is one call of TakeNext.
+type request struct {
+	name         string
+	epoch        uint64
+	busySubjects []string
+	onDone       func(*Handout, error)
+}
+
+// TakeNext hands out the next order of an actuator. It first ends each attempt that is neither acknowledged nor running.
+// An epoch of 0 is not checked, and each of busySubjects counts as having a running attempt.
+//
+// onDone is called once: with a handout when its cursor is on disk, with nil if no order is due, or with an error.
+// It must not call the Set. A handout that does not reach the consumer is acknowledged with ResponseUnstarted.
+func (s *Set) TakeNext(now time.Duration, name string, epoch uint64, busySubjects []string, onDone func(*Handout, error)) {
+	s.refresh(now)
+	a, err := s.findActuator(name, epoch)
+	if err != nil {
+		onDone(nil, err)
+		return
+	}
+	s.recordPresence(a, epoch != 0)
+	for _, subject := range a.attempts.list() {
+		if !a.cursors[subject].IsRunning {
+			s.interruptAttempt(a, subject)
+		}
+	}
+	s.startHandout(a, &request{name: name, epoch: a.Epoch, busySubjects: busySubjects, onDone: onDone})
+}
+
+func (s *Set) startHandout(a *actuator, r *request) {
+	for w := s.selectSubject(a, r.busySubjects); w != nil; w = s.selectSubject(a, r.busySubjects) {
+		e := s.evaluateSubject(a, w.subject, scope{})
+		if e.HandoutIndex == decision.NoHandout {
+			s.updateSubject(a, w.subject, scope{})
+			continue
+		}
+		s.modifyCursor(a, w.subject)
+		w.handout, w.isSyncing = &Cursor{Cursor: e.HandoutCursor, AttemptID: e.HandoutCursor.Rank.ID}, true
+		a.ready.update(w, false)
+		s.commit(func(err error) { s.finishHandout(w, r, err) })
+		return
+	}
+	s.commitChanges()
+	r.onDone(nil, nil)
+}
+
+// selectSubject returns the ready subject of the highest priority, or nil.
+func (s *Set) selectSubject(a *actuator, busySubjects []string) (selected *watch) {
+	var skipped []*watch
+	for selected = a.ready.peek(); selected != nil; selected = a.ready.peek() {
+		if priority := s.findPriorityByAge(selected); priority > selected.priority {
+			selected.priority = priority
+			a.ready.update(selected, true)
+		} else if slices.Contains(busySubjects, selected.subject) {
+			skipped = append(skipped, selected)
+			a.ready.update(selected, false)
+		} else {
+			break
+		}
+	}
+	for _, w := range skipped {
+		a.ready.update(w, true)
+	}
+	if selected != nil && selected.priority == priorityRetry && a.countRunningRetries() >= runningRetryLimit {
+		return nil
+	}
+	return selected
+}
+
+func (a *actuator) countRunningRetries() (count int) {
+	for _, subject := range a.attempts.list() {
+		if w := a.watches[subject]; w != nil && w.isRetry {
+			count++
+		}
+	}
+	return count
+}
+
+// finishHandout releases a handout if the decision is still the same.
+// Otherwise it restores the previous cursor on disk, and selects again.
+func (s *Set) finishHandout(w *watch, r *request, err error) {
+	a := w.actuator
+	s.refresh(s.now)
+	synced := w.handout
+	w.handout, w.isSyncing = nil, false
+	if err == nil {
+		_, err = s.findActuator(r.name, r.epoch)
+	}
+	if err == nil && synced != nil {
+		if e := s.evaluateSubject(a, w.subject, scope{}); e.HandoutIndex != decision.NoHandout && e.HandoutCursor == synced.Cursor {
+			s.releaseHandout(w, r, &e, synced)
+			return
+		}
+	}
+	if !a.isDeleted {
+		s.modifyCursor(a, w.subject)
+		s.updateSubject(a, w.subject, scope{})
+	}
+	if err == nil {
+		s.startHandout(a, r)
+		return
+	}
+	s.commitChanges()
+	r.onDone(nil, err)
+}
+
+func (s *Set) releaseHandout(w *watch, r *request, e *evaluation, synced *Cursor) {
+	a, handout := w.actuator, s.buildHandout(w.actuator, e, &e.Orders[e.HandoutIndex], synced.Attempt)
+	if synced.Rank != e.Decision.Cursor.Rank {
+		w.interruptionCount = 0
+	}
+	*a.cursors[w.subject], w.isAttemptConfirmed, w.isRetry = *synced, true, w.priority == priorityRetry
+	a.attempts.add(w.subject)
+	s.recordUndatedHandout(a, w.subject)
+	if result := a.results[synced.AttemptID]; result != nil && (result.Skip != "" || result.IsDismissed) {
+		s.modifyResult(a, synced.AttemptID, w.subject)
+		if result.Skip, result.IsDismissed = "", false; result.Outcome != OutcomeFailed {
+			result.Report = ""
+		}
+	}
+	s.updateSubject(a, w.subject, scope{})
+	s.commitChanges()
+	if handout.IsCommand {
+		s.config.OnCommandHandedOut(s.now)
+	}
+	r.onDone(handout, nil)
+}
+
+func (s *Set) recordUndatedHandout(a *actuator, subject string) {
+	if !s.evidence.Time.IsKnown {
+		setElement(&a.undatedHandouts, subject, s.now)
+	}
+}
+
+func (s *Set) buildHandout(a *actuator, e *evaluation, order *decision.Order, attempt uint32) *Handout {
+	handout := &Handout{
+		Rank: order.Rank, Subject: e.subject, Attempt: attempt, BlockedCount: s.getResult(a, order.Rank.ID).BlockedCount,
+		FenceTime: s.findDatedFence(a, e), IsCommand: order.Kind == decision.KindCommand,
+	}
+	if order.ExpiresAt != 0 && s.evidence.Time.IsKnown {
+		const maxLifetime = int64(100 * 365 * 24 * time.Hour / time.Millisecond) // keeps the duration from overflowing
+		handout.ExpiresIn = time.Duration(max(0, min(order.ExpiresAt-s.evidence.Time.Latest, maxLifetime))) * time.Millisecond
+	}
+	return handout
+}
+
+// findDatedFence returns the time of the latest dated fence that covers the cursor or an order of e, or 0.
+func (s *Set) findDatedFence(a *actuator, e *evaluation) int64 {
+	fenceTime := max(a.FenceTime, e.Decision.Cursor.FenceTime)
+	if s.evidence.Fence.Time != decision.Undated {
+		fenceTime = max(fenceTime, s.evidence.Fence.Time)
+	}
+	for index := range e.Orders {
+		if fence := e.Orders[index].Fence; fence.Time != decision.Undated {
+			fenceTime = max(fenceTime, fence.Time)
+		}
+	}
+	return fenceTime
+}
+
+// interruptAttempts ends the attempts of an earlier process.
+func (s *Set) interruptAttempts(a *actuator) {
+	for _, subject := range a.attempts.list() {
+		w := s.materializeWatch(a, subject)
+		if w.interruptionCount++; w.interruptionCount >= crashLoopLength {
+			w.retryAt = s.now
+			s.recordFailure(a, a.cursors[subject].AttemptID, subject, ReasonCrashLoop, "")
+		}
+		s.interruptAttempt(a, subject)
+	}
+}
+
+// interruptAttempt ends an attempt without a result. The decision then says whether its order is due again.
+func (s *Set) interruptAttempt(a *actuator, subject string) {
+	id := a.cursors[subject].AttemptID
+	result := s.modifyResult(a, id, subject)
+	result.WasHandedOut, result.IsInterrupted, result.IsForwarded = true, true, false
+	s.endAttempt(a, subject)
+	s.updateSubject(a, subject, scope{id: id})
+}
+
+func (s *Set) endAttempt(a *actuator, subject string) {
+	cursor := s.modifyCursor(a, subject)
+	cursor.AttemptID, cursor.IsRunning = record.OrderID{}, false
+	a.attempts.remove(subject)
+	s.config.OnChanged() // A retry may have waited for runningRetryLimit.
+}

@@ -1,0 +1,350 @@
+package actuator
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// writeRetryDelay is the time after which failed writes are repeated, unless a request repeats them first.
+const writeRetryDelay = time.Second
+
+// The kinds of journal keys. A decoder ignores fields that follow those which it knows.
+const (
+	keyDeletedEpoch = iota // "a/"
+	keyDefinition          // "a/NAME"
+	keyCounters            // "a/NAME/counters"
+	keyCursor              // "c/NAME/SUBJECT"
+	keyResult              // "r/NAME/ID"
+)
+
+// Cursor is the stored state of one actuator and subject.
+type Cursor struct {
+	decision.Cursor
+	// AttemptID is the order with an attempt in progress, or zero. A fence can move the cursor away from it.
+	AttemptID record.OrderID
+	// IsRunning means that the attempt was acknowledged with ResponseRunning.
+	IsRunning bool
+}
+
+func (c *Cursor) hasAttempt() bool { return c.AttemptID != record.OrderID{} }
+
+// journalKey names a value. Its content is read from memory when it is written, so a repeated write is never stale.
+type journalKey struct {
+	kind          int
+	name, subject string
+	id            record.OrderID
+}
+
+func (k journalKey) String() string {
+	switch k.kind {
+	case keyCounters:
+		return "a/" + k.name + "/counters"
+	case keyCursor:
+		return "c/" + k.name + "/" + k.subject
+	case keyResult:
+		return "r/" + k.name + "/" + k.id.String()
+	}
+	return "a/" + k.name
+}
+
+type journalState struct {
+	changedKeys, failedKeys orderedSet[journalKey]
+	retryAt                 time.Duration
+	// commits has the writes in progress, oldest first.
+	commits []*commitment
+}
+
+type commitment struct{ callbacks []func(error) }
+
+func (s *Set) markDefinition(a *actuator) {
+	s.journal.changedKeys.add(journalKey{kind: keyDefinition, name: a.name})
+}
+
+func (s *Set) modifyCounters(a *actuator) *Counters {
+	s.journal.changedKeys.add(journalKey{kind: keyCounters, name: a.name})
+	return &a.counters
+}
+
+func (s *Set) materializeCursor(a *actuator, subject string) *Cursor {
+	if a.cursors[subject] == nil {
+		setElement(&a.cursors, subject, new(s.getCursor(a, subject)))
+	}
+	return a.cursors[subject]
+}
+
+func (s *Set) modifyCursor(a *actuator, subject string) *Cursor {
+	s.journal.changedKeys.add(journalKey{kind: keyCursor, name: a.name, subject: subject})
+	if w := a.watches[subject]; w != nil {
+		w.handout = nil
+	}
+	return s.materializeCursor(a, subject)
+}
+
+func (s *Set) modifyResult(a *actuator, id record.OrderID, subject string) *Result {
+	s.journal.changedKeys.add(journalKey{kind: keyResult, name: a.name, id: id})
+	if a.results[id] == nil {
+		setElement(&a.results, id, new(s.getResult(a, id)))
+		a.results[id].Subject = subject
+	}
+	return a.results[id]
+}
+
+func (s *Set) deleteResult(a *actuator, id record.OrderID) {
+	s.journal.changedKeys.add(journalKey{kind: keyResult, name: a.name, id: id})
+	delete(a.results, id)
+	a.reported.remove(id)
+}
+
+// commitChanges writes the changes for which no request waits.
+func (s *Set) commitChanges() {
+	if s.journal.changedKeys.count() > 0 {
+		s.commit(nil)
+	}
+}
+
+// commit writes the changed keys and those whose write has failed. It calls onDone, unless that is nil, once the present
+// state is on disk or a write has failed.
+func (s *Set) commit(onDone func(error)) {
+	j := &s.journal
+	for _, key := range j.failedKeys.take() {
+		j.changedKeys.add(key)
+	}
+	keys := j.changedKeys.take()
+	if j.retryAt = wire.Never; len(keys) > 0 {
+		writes := make([]wire.JournalWrite, len(keys))
+		for index, key := range keys {
+			writes[index] = wire.JournalWrite{Key: key.String(), Value: s.encodeValue(key)}
+		}
+		j.commits = append(j.commits, &commitment{})
+		defer s.config.WriteJournal(func(now time.Duration, err error) { s.handleWritten(now, keys, err) }, writes...)
+	}
+	switch {
+	case onDone == nil:
+	case len(j.commits) == 0:
+		onDone(nil)
+	default:
+		last := j.commits[len(j.commits)-1]
+		last.callbacks = append(last.callbacks, onDone)
+	}
+}
+
+// handleWritten fails every waiting request after an error, since a later write may depend on the failed one.
+func (s *Set) handleWritten(now time.Duration, keys []journalKey, err error) {
+	j := &s.journal
+	callbacks := j.commits[0].callbacks
+	if s.now, j.commits = now, j.commits[1:]; len(j.commits) == 0 {
+		j.commits = nil
+	}
+	if err != nil {
+		for _, key := range keys {
+			j.failedKeys.add(key)
+		}
+		for _, later := range j.commits {
+			callbacks, later.callbacks = append(callbacks, later.callbacks...), nil
+		}
+		j.retryAt = now + writeRetryDelay
+	}
+	for _, callback := range callbacks {
+		callback(err)
+	}
+}
+
+// encodeValue returns nil for a key that is to be deleted.
+func (s *Set) encodeValue(key journalKey) []byte {
+	index, exists := s.searchActuator(key.name)
+	if key.kind == keyDeletedEpoch {
+		return EncodeDeletedEpoch(s.deletedEpoch).Value
+	} else if !exists {
+		return nil
+	}
+	switch a := s.actuators[index]; key.kind {
+	case keyDefinition:
+		return a.definition.encode()
+	case keyCounters:
+		return a.counters.encode()
+	case keyResult:
+		return a.results[key.id].encode()
+	default:
+		if w := a.watches[key.subject]; w != nil && w.handout != nil {
+			return w.handout.encode()
+		}
+		return a.cursors[key.subject].encode()
+	}
+}
+
+func (d *definition) encode() []byte {
+	encoded, err := json.Marshal(d)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
+
+func appendIntegers(encoded []byte, values ...uint64) []byte {
+	for _, value := range values {
+		encoded = binary.AppendUvarint(encoded, value)
+	}
+	return encoded
+}
+
+func (c *Counters) encode() []byte {
+	return appendIntegers([]byte{wire.EncodeFlags(c.HasMissedOrder)}, c.AppliedCount, c.FailedCount, c.SkippedCount,
+		c.FailedCommandCount, c.SkippedCommandCount, c.OvertakenCount, c.FencedCount)
+}
+
+func readCounters(r *wire.Reader) (c Counters) {
+	r.Flags(&c.HasMissedOrder)
+	c.AppliedCount, c.FailedCount, c.SkippedCount = r.Uvarint(), r.Uvarint(), r.Uvarint()
+	c.FailedCommandCount, c.SkippedCommandCount, c.OvertakenCount, c.FencedCount = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
+	return c
+}
+
+func (c *Cursor) encode() []byte {
+	if c == nil || *c == (Cursor{}) {
+		return nil
+	}
+	hasOtherAttempt := c.hasAttempt() && c.AttemptID != c.Rank.ID
+	encoded := append([]byte{wire.EncodeFlags(c.IsCommand, c.IsRunning, c.hasAttempt(), hasOtherAttempt)}, c.Rank.ID[:]...)
+	encoded = appendIntegers(encoded, uint64(c.Rank.Generation), uint64(c.Rank.Version), uint64(c.StartedAt), uint64(c.FenceTime),
+		uint64(c.Attempt), uint64(c.Result))
+	if hasOtherAttempt {
+		encoded = append(encoded, c.AttemptID[:]...)
+	}
+	return encoded
+}
+
+func readCursor(r *wire.Reader) *Cursor {
+	var c Cursor
+	var hasAttempt, hasOtherAttempt bool
+	r.Flags(&c.IsCommand, &c.IsRunning, &hasAttempt, &hasOtherAttempt)
+	copy(c.Rank.ID[:], r.Bytes(len(c.Rank.ID)))
+	c.Rank.Generation, c.Rank.Version = uint32(r.Uvarint()), int64(r.Uvarint())
+	c.StartedAt, c.FenceTime = int64(r.Uvarint()), int64(r.Uvarint())
+	c.Attempt, c.Result = uint32(r.Uvarint()), decision.Result(r.Count(int(decision.ResultFinal)))
+	if hasOtherAttempt {
+		copy(c.AttemptID[:], r.Bytes(len(c.AttemptID)))
+	} else if hasAttempt {
+		c.AttemptID = c.Rank.ID
+	}
+	return &c
+}
+
+func (r *Result) encode() []byte {
+	if r == nil {
+		return nil
+	}
+	flags := wire.EncodeFlags(r.WasHandedOut, r.IsInterrupted, r.IsForwarded, r.IsFromSubscriber, r.IsDismissed, r.IsFailureCounted)
+	encoded := appendIntegers([]byte{flags}, uint64(r.Outcome), uint64(r.BlockedCount), uint64(r.ReportedAt))
+	for _, text := range []string{r.Subject, string(r.Skip), string(r.Report), r.Detail} {
+		encoded = wire.AppendLengthPrefixed(encoded, []byte(text))
+	}
+	return encoded
+}
+
+func readResult(reader *wire.Reader) *Result {
+	var r Result
+	reader.Flags(&r.WasHandedOut, &r.IsInterrupted, &r.IsForwarded, &r.IsFromSubscriber, &r.IsDismissed, &r.IsFailureCounted)
+	r.Outcome, r.BlockedCount = Outcome(reader.Count(int(OutcomeFailed))), uint32(reader.Uvarint())
+	r.ReportedAt, r.Subject = int64(reader.Uvarint()), string(reader.LengthPrefixed())
+	r.Skip, r.Report, r.Detail = Reason(reader.LengthPrefixed()), Reason(reader.LengthPrefixed()), string(reader.LengthPrefixed())
+	return &r
+}
+
+// load reads the keys in ascending order, in which a definition precedes the other keys of its actuator.
+func (s *Set) load(journal map[string][]byte) error {
+	for _, key := range slices.Sorted(maps.Keys(journal)) {
+		prefix, rest, _ := strings.Cut(key, "/")
+		if prefix != "a" && prefix != "c" && prefix != "r" || len(journal[key]) == 0 {
+			continue
+		}
+		if err := s.loadValue(prefix, rest, journal[key]); err != nil {
+			return fmt.Errorf("decode journal key %q: %w", key, err)
+		}
+	}
+	return nil
+}
+
+func (s *Set) loadValue(prefix, path string, value []byte) error {
+	name, item, hasItem := strings.Cut(path, "/")
+	reader := wire.NewReader(value)
+	if prefix == "a" && path == "" {
+		s.deletedEpoch = reader.Uvarint()
+		return reader.Err()
+	} else if prefix == "a" && !hasItem {
+		return json.Unmarshal(value, &s.addActuator(name).definition)
+	}
+	a, err := s.findActuator(name, 0)
+	switch {
+	case err != nil: // The write of the definition has failed.
+		id, _ := record.ParseOrderID(item)
+		kind := map[string]int{"a": keyCounters, "c": keyCursor, "r": keyResult}[prefix]
+		s.journal.changedKeys.add(journalKey{kind: kind, name: name, subject: item, id: id})
+	case prefix == "a":
+		a.counters = readCounters(reader)
+	case prefix == "c":
+		if setElement(&a.cursors, item, readCursor(reader)); a.cursors[item].hasAttempt() {
+			a.attempts.add(item)
+		}
+	default:
+		id, err := record.ParseOrderID(item)
+		if err != nil {
+			return err
+		}
+		if setElement(&a.results, id, readResult(reader)); a.results[id].Report != "" && !a.results[id].IsDismissed {
+			a.reported.add(id)
+		}
+	}
+	return reader.Err()
+}
+
+// Snapshot is an actuator that the migration or the simulator installs. It adopts the device's groups without a fence.
+type Snapshot struct {
+	Name     string
+	Options  Options
+	Epoch    uint64
+	Counters Counters
+	// Cursors has the cursor of each subject. One with decision.ResultUnknown has an attempt in progress.
+	Cursors map[string]Cursor
+	// Results with an Outcome count as handed out, and a failure is reported unless it is dismissed.
+	// A head without a recorded success has ReasonUnverified as its Skip and Report.
+	Results map[record.OrderID]Result
+}
+
+// Encode returns the content of the journal for s.
+func (s *Snapshot) Encode() []wire.JournalWrite {
+	writes := []wire.JournalWrite{
+		{Key: journalKey{kind: keyDefinition, name: s.Name}.String(), Value: (&definition{Options: s.Options, Epoch: s.Epoch}).encode()},
+		{Key: journalKey{kind: keyCounters, name: s.Name}.String(), Value: s.Counters.encode()},
+	}
+	for _, subject := range slices.Sorted(maps.Keys(s.Cursors)) {
+		cursor := s.Cursors[subject]
+		if cursor.Result == decision.ResultUnknown {
+			cursor.AttemptID = cursor.Rank.ID
+		}
+		key := journalKey{kind: keyCursor, name: s.Name, subject: subject}
+		writes = append(writes, wire.JournalWrite{Key: key.String(), Value: cursor.encode()})
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(s.Results), compareIDs) {
+		result := s.Results[id]
+		result.WasHandedOut = result.WasHandedOut || result.Outcome != OutcomeNone
+		if result.IsForwarded = result.IsForwarded || result.Outcome == OutcomeAcknowledged; result.Outcome == OutcomeFailed && result.Report == "" {
+			result.Report = ReasonFailed
+		}
+		writes = append(writes, wire.JournalWrite{Key: journalKey{kind: keyResult, name: s.Name, id: id}.String(), Value: result.encode()})
+	}
+	return writes
+}
+
+// EncodeDeletedEpoch records that the device has had actuators that are deleted, and the highest of their epochs.
+func EncodeDeletedEpoch(epoch uint64) wire.JournalWrite {
+	return wire.JournalWrite{Key: journalKey{kind: keyDeletedEpoch}.String(), Value: appendIntegers(nil, max(epoch, 1))}
+}

@@ -1,0 +1,220 @@
+package actuator
+
+import (
+	"bytes"
+	"maps"
+	"regexp"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// MaxCount bounds the actuators of a device. Open refuses more.
+	MaxCount      = 64
+	maxNameLength = 64
+	// maxEpochGap keeps epochs within 31 bits for over a hundred lost disks.
+	maxEpochGap = 1 << 24
+	// presenceTimeout is the time within which a process that serves an actuator makes a request.
+	presenceTimeout = 30 * time.Second
+)
+
+var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_.-]*$`)
+
+// Options are those with which an actuator was last opened.
+type Options struct {
+	// Subjects is the argument of MatchesSubject. Groups is a subset of the device's groups; empty means all of them.
+	Subjects []string `json:"subjects,omitempty"`
+	Groups   []string `json:"groups,omitempty"`
+	// IncludesExpired, IncludesFenced and RetriesCommands are those of decision.Subject.
+	IncludesExpired bool `json:"includes_expired,omitempty"`
+	IncludesFenced  bool `json:"includes_fenced,omitempty"`
+	RetriesCommands bool `json:"retries_commands,omitempty"`
+	// StartsAtEnd starts the cursors of a new actuator at the highest orders in the log. It has no effect on a device
+	// that has lost its state, where the name may have existed.
+	StartsAtEnd bool `json:"starts_at_end,omitempty"`
+	// RetryDelay is the delay after the first failed attempt, or 0 for 1 s. It doubles up to 15 s.
+	RetryDelay time.Duration `json:"retry_delay,omitempty"`
+	// AwaitsResult reports an order that was acknowledged without a result, unless one follows within ResultTimeout.
+	AwaitsResult bool `json:"awaits_result,omitempty"`
+	// IsDisplay declares that the consumer moves no equipment, so that the device can be applied without its result.
+	IsDisplay bool `json:"display,omitempty"`
+	// DriverData is only stored and returned.
+	DriverData string `json:"driver_data,omitempty"`
+}
+
+// definition is the stored state of an actuator that does not depend on its orders.
+type definition struct {
+	Options Options `json:"options"`
+	Epoch   uint64  `json:"epoch"`
+	// LogEpoch is Config.LogEpoch at the last opening.
+	LogEpoch  uint64 `json:"log_epoch,omitempty"`
+	View      view   `json:"view"`
+	PastViews []view `json:"past_views,omitempty"`
+	// FenceTime is that of the actuator's last dated fence, or 0.
+	FenceTime      int64 `json:"fence_time,omitempty"`
+	IsFenceUndated bool  `json:"fence_undated,omitempty"`
+	// IsDisplaced means that another actuator has taken over some of its subjects, and that it has not asked for an order since.
+	IsDisplaced bool `json:"displaced,omitempty"`
+}
+
+// ValidateOptions returns the ErrInvalidRequest with which Open would refuse name or options.
+func (s *Set) ValidateOptions(name string, options Options) error {
+	if len(name) > maxNameLength || !namePattern.MatchString(name) {
+		return newError(ErrInvalidRequest,
+			"consumer name %.80q must have 1 to %d lowercase letters, digits, '_', '.' or '-'", name, maxNameLength)
+	}
+	deviceGroups := slices.DeleteFunc(slices.Clone(s.config.Targets), record.IsDeviceTarget)
+	for _, group := range options.Groups {
+		if !slices.Contains(deviceGroups, group) {
+			return newError(ErrInvalidRequest, "group %q is not one of this device's groups %q", group, deviceGroups)
+		}
+	}
+	if options.RetryDelay < 0 || options.RetryDelay > MaxRetryDelay {
+		return newError(ErrInvalidRequest,
+			"retry_delay_s is %g, expected 0 to %g", options.RetryDelay.Seconds(), MaxRetryDelay.Seconds())
+	}
+	return nil
+}
+
+// Open creates an actuator or replaces its options, ends its attempts and starts a new epoch. No epoch of a name is ever
+// reused. onDone is called once, with the epoch, when that is on disk or the request has failed.
+func (s *Set) Open(now time.Duration, name string, options Options, onDone func(epoch uint64, err error)) {
+	s.refresh(now)
+	if err := s.ValidateOptions(name, options); err != nil {
+		onDone(0, err)
+		return
+	}
+	a, err := s.findActuator(name, 0)
+	isNew := err != nil
+	if isNew && len(s.actuators) >= MaxCount {
+		onDone(0, newError(ErrInvalidRequest, "this peer has %d consumers, which is the limit; delete one first", MaxCount))
+		return
+	} else if isNew {
+		hasHadActuator := len(s.actuators) > 0 || s.deletedEpoch != 0
+		a = s.addActuator(name)
+		a.Epoch, a.IsFenceUndated = s.deletedEpoch, hasHadActuator
+	}
+	if a.LogEpoch != s.config.LogEpoch { // Processes may still use epochs that a lost disk had given out.
+		a.Epoch, a.LogEpoch = a.Epoch+s.config.LogEpoch%maxEpochGap, s.config.LogEpoch
+	}
+	previousView := a.View
+	a.Epoch, a.Options = a.Epoch+1, options
+	s.markDefinition(a)
+	if s.updateView(a); a.IsDisplaced {
+		s.fenceReturnedActuator(a)
+	} else if isNew || !slices.Equal(previousView.Subjects, a.View.Subjects) {
+		s.displaceOthers(a)
+	}
+	s.dateChanges(a)
+	if fence := s.evidence.Fence; isNew && options.StartsAtEnd && (fence.Time == 0 || fence.IsFirst) {
+		s.startCursorsAtEnd(a)
+	}
+	s.interruptAttempts(a)
+	s.updateAllSubjects(a)
+	s.config.OnChanged()
+	epoch := a.Epoch
+	s.commit(func(err error) { onDone(epoch, err) })
+}
+
+// displaceOthers marks the actuators that a may replace. One that is still served removes its mark with its next request.
+func (s *Set) displaceOthers(a *actuator) {
+	for _, other := range s.actuators {
+		isRival := other != a && !a.Options.IsDisplay && !other.Options.IsDisplay
+		if isRival && !other.IsDisplaced && haveCommonSubject(a.View.Subjects, other.View.Subjects) {
+			other.IsDisplaced, other.displacedAt = true, s.now
+			s.markDefinition(other)
+			s.config.OnChanged()
+		}
+	}
+}
+
+// fenceReturnedActuator treats a as new, since another may have acted on its subjects in its absence.
+func (s *Set) fenceReturnedActuator(a *actuator) {
+	a.IsDisplaced, a.IsFenceUndated, a.changedAt, a.undatedHandouts = false, true, s.now, nil
+	s.markDefinition(a)
+	s.displaceOthers(a)
+}
+
+// recordPresence handles a request for an order. With an epoch, it proves that the process which opened a still serves it.
+func (s *Set) recordPresence(a *actuator, hasEpoch bool) {
+	if a.counters.HasMissedOrder {
+		s.modifyCounters(a).HasMissedOrder = false
+	}
+	switch {
+	case !a.IsDisplaced:
+	case hasEpoch || a.displacedAt > s.startedAt && s.now-a.displacedAt < presenceTimeout:
+		a.IsDisplaced = false
+		s.markDefinition(a)
+	default:
+		s.fenceReturnedActuator(a)
+		s.dateChanges(a)
+		s.updateAllSubjects(a)
+	}
+}
+
+func (s *Set) startCursorsAtEnd(a *actuator) {
+	startedAt := a.FenceTime
+	if s.evidence.Time.IsKnown {
+		startedAt = s.getEvidence(a).StartedAt
+	}
+	for _, subject := range s.listSubjects(a) {
+		for _, order := range s.collectOrders(a, subject, scope{isDeep: true}) {
+			if !order.IsComplete {
+				continue
+			}
+			s.modifyCursor(a, subject).Cursor = decision.Cursor{
+				Rank: order.Rank, StartedAt: startedAt, Result: decision.ResultFinal, IsCommand: order.Kind == decision.KindCommand,
+			}
+			s.modifyResult(a, order.Rank.ID, subject).Skip = ReasonStartedAtEnd
+			s.recordUndatedHandout(a, subject)
+		}
+	}
+}
+
+// Delete removes an actuator with its cursors and results. onDone is called once, when that is on disk or has failed.
+func (s *Set) Delete(now time.Duration, name string, onDone func(error)) {
+	s.refresh(now)
+	a, err := s.findActuator(name, 0)
+	if err != nil {
+		onDone(err)
+		return
+	}
+	for _, subject := range slices.Sorted(maps.Keys(a.cursors)) {
+		s.modifyCursor(a, subject)
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(a.results), compareIDs) {
+		s.deleteResult(a, id)
+	}
+	for _, w := range a.listWatches() {
+		s.removeWatch(w)
+	}
+	s.markDefinition(a)
+	s.modifyCounters(a)
+	s.journal.changedKeys.add(journalKey{kind: keyDeletedEpoch})
+	a.isDeleted, s.deletedEpoch = true, max(s.deletedEpoch, a.Epoch, 1)
+	s.actuators = slices.DeleteFunc(s.actuators, func(other *actuator) bool { return other == a })
+	s.config.OnChanged()
+	s.commit(onDone)
+}
+
+func compareIDs(a, b record.OrderID) int { return bytes.Compare(a[:], b[:]) }
+
+// ListNames returns the names of the actuators in ascending order.
+func (s *Set) ListNames() (names []string) {
+	for _, a := range s.actuators {
+		names = append(names, a.name)
+	}
+	return names
+}
+
+// GetOptions returns the options and the epoch of an actuator, or ErrNotFound.
+func (s *Set) GetOptions(name string) (options Options, epoch uint64, err error) {
+	a, err := s.findActuator(name, 0)
+	if err != nil {
+		return Options{}, 0, err
+	}
+	return a.Options, a.Epoch, nil
+}

@@ -1,0 +1,211 @@
+package actuator
+
+import (
+	"cmp"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// The reasons that only receipts have. That of a held order is the name of its decision.Status.
+const (
+	// ReasonCancellation is that of a skipped tombstone which is in force, as intended.
+	ReasonCancellation Reason = "cancellation in force"
+	ReasonNoConsumer   Reason = "no consumer"
+	ReasonNoMatch      Reason = "no consumer matches"
+	// ReasonAbandoned is that of an order on a branch that the device has left by a pin.
+	ReasonAbandoned Reason = "abandoned"
+	// ReasonUnsealed holds an order that a seal omits, since a supplement may adopt it.
+	ReasonUnsealed Reason = "unsealed"
+)
+
+// standing orders the answers of several actuators. The highest is that of the device.
+type standing int
+
+const (
+	standingNoMatch standing = iota
+	// standingPassed is a skip of an order that precedes the actuator, and that needs no attention.
+	standingPassed
+	standingDisplayed
+	standingApplied
+	// standingUnreported is an acknowledgement without a result, by a consumer that is no display.
+	standingUnreported
+	standingCancellation
+	standingSuperseded
+	standingPending
+	standingHeld
+	standingSkipped
+	standingFailed
+)
+
+var receiptStates = [...]survey.State{
+	standingNoMatch: survey.StateSkipped, standingPassed: survey.StateSkipped, standingDisplayed: survey.StateStored,
+	standingApplied: survey.StateApplied, standingUnreported: survey.StateStored, standingCancellation: survey.StateSkipped,
+	standingSuperseded: survey.StateSkipped, standingPending: survey.StatePending, standingHeld: survey.StateHeld,
+	standingSkipped: survey.StateSkipped, standingFailed: survey.StateFailed,
+}
+
+// GetReceipt combines what the actuators did, or will do, with an order on disk. The reason of a failure or of a pending order
+// starts with the name of the actuator.
+func (s *Set) GetReceipt(now time.Duration, id record.OrderID) (state survey.State, reason string) {
+	s.refresh(now)
+	order, isKnown := s.config.Device.FindOrder(id)
+	highest, reason := standingNoMatch, string(ReasonNoMatch)
+	if !isKnown {
+		reason = string(ReasonAbandoned)
+	}
+	for _, a := range s.actuators {
+		var other standing
+		var otherReason string
+		if isKnown && a.View.matchesOrder(&order) {
+			other, otherReason = s.assessStanding(a, &order)
+		} else if result := a.results[id]; result != nil {
+			other, otherReason = assessResult(a, result)
+		}
+		if other > highest {
+			highest, reason = other, otherReason
+		}
+	}
+	switch {
+	case highest == standingNoMatch && isKnown && !order.Targets.Matches(s.config.Targets):
+		return survey.StateUntargeted, ""
+	case highest == standingNoMatch && isKnown && (len(s.actuators) == 0 || order.Kind == decision.KindTombstone):
+		return s.getReceiptWithoutActuator(&order)
+	}
+	return receiptStates[highest], reason
+}
+
+func (s *Set) getReceiptWithoutActuator(order *Order) (survey.State, string) {
+	a := &actuator{}
+	a.View = s.buildView(&a.Options)
+	result, reason := s.assessStanding(a, order)
+	// An order to every device also reaches those that act on none.
+	isUnaddressed := order.Targets.Matches(nil) && result != standingSuperseded && result != standingCancellation
+	if result == standingPending || isUnaddressed && reason != string(ReasonUnsealed) {
+		return survey.StateStored, string(ReasonNoConsumer)
+	}
+	return receiptStates[result], reason
+}
+
+// assessResult returns standingNoMatch for a result without an outcome.
+func assessResult(a *actuator, result *Result) (standing, string) {
+	switch {
+	case result.Outcome == OutcomeFailed:
+		if result.Report.IsFailure() && result.Report != ReasonFailed {
+			return standingFailed, a.name + ": " + string(result.Report)
+		}
+		return standingFailed, a.name + ": " + result.Detail
+	case result.Outcome == OutcomeApplied:
+		return standingApplied, ""
+	case result.Outcome == OutcomeAcknowledged && a.Options.IsDisplay:
+		return standingDisplayed, ""
+	case result.Outcome == OutcomeAcknowledged:
+		return standingUnreported, ""
+	}
+	return standingNoMatch, ""
+}
+
+func (s *Set) assessStanding(a *actuator, order *Order) (standing, string) {
+	id := order.Rank.ID
+	e, result := s.evaluateSubject(a, order.Subject, scope{id: id}), s.getResult(a, id)
+	recorded, reason := assessResult(a, &result)
+	index, cursor := e.findIndex(id), s.getCursor(a, order.Subject)
+	switch {
+	case recorded == standingFailed:
+		return recorded, reason
+	case cursor.AttemptID == id || index >= 0 && e.Statuses[index] == decision.StatusPending:
+		return standingPending, a.name
+	case index >= 0 && e.Statuses[index].IsHeld():
+		return standingHeld, e.Statuses[index].String()
+	case recorded != standingNoMatch:
+		return recorded, reason
+	case index < 0:
+		return standingHeld, string(ReasonUnsealed)
+	case e.Statuses[index] == decision.StatusTombstone && cursor.hasAttempt() && order.Rank.IsAbove(cursor.Rank):
+		return standingPending, a.name // The cancelled order is still in progress.
+	case e.Statuses[index] == decision.StatusTombstone:
+		return standingCancellation, string(ReasonCancellation)
+	}
+	return a.assessSkip(&e, index, &result)
+}
+
+func (a *actuator) assessSkip(e *evaluation, index int, result *Result) (standing, string) {
+	reason := cmp.Or(result.Skip, skipReasons[e.Statuses[index]], ReasonUnverified)
+	isOlderThanActuator := e.Orders[index].IssuedAt < a.FenceTime || reason == ReasonStartedAtEnd
+	if e.Statuses[index] == decision.StatusSuperseded && e.Orders[index].Kind != decision.KindCommand {
+		reason = ReasonSuperseded
+	}
+	// Only a dismissal confirms that another actuator was an earlier name of this one.
+	if reported := a.findFenceReport(e); reason == ReasonFenced && reported >= 0 {
+		result = a.results[e.Orders[reported].Rank.ID]
+	}
+	switch {
+	case isOlderThanActuator && (result.Report == "" || result.IsDismissed || reason == ReasonSuperseded):
+		return standingPassed, string(reason)
+	case reason == ReasonSuperseded:
+		return standingSuperseded, string(reason)
+	}
+	return standingSkipped, string(reason)
+}
+
+// Assessment describes an order for a reader that has no cursor, such as an observer.
+type Assessment struct {
+	// Status is that for an actuator which has got nothing, and which includes fenced commands.
+	// An order for other targets is assessed as if it had the reader's.
+	Status     decision.Status
+	IsTargeted bool
+	// IsInvalid means that a seal omits the order. Its Status is then decision.StatusAwaitsSeal.
+	IsInvalid bool
+	// IsExpired and IsExpiryUnknown do not depend on Status.
+	IsExpired, IsExpiryUnknown bool
+	// IsFenced means that the order was issued before the device's last dated fence. IsRecovered adds that a record was lost.
+	IsFenced, IsRecovered bool
+	// ReviewAt is that of decision.Decision.
+	ReviewAt time.Duration
+}
+
+// AssessOrder describes an order for a reader with the Groups and IncludesExpired of options. It has no side effects.
+// It returns false if the device does not know the order, or a pin has abandoned it.
+func (s *Set) AssessOrder(now time.Duration, id record.OrderID, options Options) (Assessment, bool) {
+	order, isKnown := s.config.Device.FindOrder(id)
+	if !isKnown {
+		return Assessment{}, false
+	}
+	reader := &actuator{definition: definition{View: s.buildView(&options)}}
+	evidence := s.config.Device.GetEvidence(now)
+	isFenced := evidence.Fence.Time != decision.Undated && order.IssuedAt < evidence.Fence.Time
+	isExpired := order.ExpiresAt != 0 && evidence.Time.IsKnown && evidence.Time.Earliest >= order.ExpiresAt
+	assessment := Assessment{
+		Status: decision.StatusAwaitsSeal, IsTargeted: order.Targets.Matches(reader.View.Targets), ReviewAt: wire.Never,
+		IsInvalid: s.config.Device.IsInvalid(order.Rank), IsFenced: isFenced, IsRecovered: isFenced && !evidence.Fence.IsFirst,
+		IsExpired:       isExpired,
+		IsExpiryUnknown: order.ExpiresAt != 0 && !isExpired && (!evidence.Time.IsKnown || evidence.Time.Latest >= order.ExpiresAt),
+	}
+	if !assessment.IsInvalid {
+		e := evaluation{Subject: decision.Subject{IncludesExpired: options.IncludesExpired, IncludesFenced: true}}
+		e.Orders = s.collectOrders(reader, order.Subject, scope{})
+		e.insertOrder(order.Order)
+		decided := decision.DecideSubject(e.Subject, evidence)
+		assessment.Status, assessment.ReviewAt = decided.Statuses[e.findIndex(id)], decided.ReviewAt
+	}
+	return assessment, true
+}
+
+// ListCurrentOrders returns the highest setpoint or tombstone that targets the device, for each subject that matches patterns.
+func (s *Set) ListCurrentOrders(patterns []string) (orders []Order) {
+	for subject := range s.config.Device.ListSubjects() {
+		if !MatchesSubject(patterns, subject) {
+			continue
+		}
+		for order := range s.config.Device.ListOrders(subject) {
+			if order.Kind != decision.KindCommand && order.Targets.Matches(s.config.Targets) {
+				orders = append(orders, order)
+				break
+			}
+		}
+	}
+	return orders
+}

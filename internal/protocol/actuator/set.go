@@ -1,0 +1,233 @@
+// Package actuator keeps the named consumers that act on orders: their cursors, attempts, results and reports.
+//
+// It is deterministic and does no I/O. decision.DecideSubject makes every decision; this package supplies its inputs,
+// stores its outputs, and chooses between subjects. Any method may write to the journal, so the driver flushes after each call.
+package actuator
+
+import (
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Order is a verified order. The Fence of its decision.Order is set by this package.
+type Order struct {
+	decision.Order
+	Subject string
+	Targets orderset.TargetSet
+}
+
+// Device is what a Set reads from the rest of the core. No method may call the Set.
+type Device interface {
+	// ListSubjects yields, in a deterministic sequence, at least the subjects with an order that targets the device.
+	ListSubjects() iter.Seq[string]
+	// ListOrders yields the valid orders of subject, for any targets, in descending rank.
+	ListOrders(subject string) iter.Seq[Order]
+	// FindOrder also finds an order that a seal omits.
+	FindOrder(id record.OrderID) (Order, bool)
+	// IsInvalid reports whether a seal omits the order of rank, or a pin has abandoned it.
+	IsInvalid(rank record.Rank) bool
+	GetEvidence(now time.Duration) decision.Evidence
+	// DateStart returns the date of a discontinuity at a monotonic time, once the time is known.
+	DateStart(at time.Duration) (int64, bool)
+}
+
+// Config is everything that a Set knows when it starts.
+type Config struct {
+	Device Device
+	// Targets is record.Certificate.ListTargets.
+	Targets []string
+	// Journal has the last value of each key. The Set does not retain it.
+	Journal      map[string][]byte
+	WriteJournal wire.JournalWriter
+	// LogEpoch identifies the latest loss or restore of the disk, or is 0.
+	LogEpoch uint64
+	// OnChanged means that a call of TakeNext which found nothing may now have another result.
+	OnChanged func()
+	// OnCommandHandedOut is called before the handout of a command is released.
+	OnCommandHandedOut func(now time.Duration)
+	// IsInHistory is nil except in the simulator. It selects orders that every actuator has applied, so that
+	// simulated devices share one history, and store neither cursors nor results for it.
+	IsInHistory func(record.OrderID) bool
+}
+
+// Set is the actuators of one device. It is not safe for concurrent use.
+type Set struct {
+	config    Config
+	now       time.Duration
+	startedAt time.Duration
+	actuators []*actuator // by name
+	// deletedEpoch is the highest epoch of a deleted actuator.
+	deletedEpoch uint64
+	evidence     decision.Evidence
+	// newestIssuedAt is the latest issue time of the evaluated orders.
+	newestIssuedAt int64
+
+	changedSubjects                    orderedSet[string]
+	isEvidenceChanged, isRescanPending bool
+	reviews                            queue
+	watchCount                         uint64
+	journal                            journalState
+	// orderBuffer is the storage of the one evaluation that is in use.
+	orderBuffer []decision.Order
+}
+
+// actuator is one named consumer.
+type actuator struct {
+	name string
+	definition
+	counters Counters
+	cursors  map[string]*Cursor
+	results  map[record.OrderID]*Result
+	// reported has the results with a Report that may still be unresolved.
+	reported orderedSet[record.OrderID]
+	// watches has the subjects whose decision can change without a new order.
+	watches map[string]*watch
+	ready   queue
+	// attempts has the subjects with an attempt in progress.
+	attempts orderedSet[string]
+	// undatedHandouts has the monotonic time of each cursor that was set while the time was unknown.
+	undatedHandouts map[string]time.Duration
+	// changedAt and displacedAt are the monotonic times of the latest undated fence and of IsDisplaced.
+	changedAt, displacedAt time.Duration
+	revision               uint64
+	revisionEndsAt         time.Duration
+	// sweepThreshold is the number of results at which those of discarded orders are deleted.
+	sweepThreshold int
+	isDeleted      bool
+}
+
+// New returns the actuators in config.Journal. It does not call config.Device.
+func New(now time.Duration, config Config) (*Set, error) {
+	s := &Set{config: config, now: now, startedAt: now, isRescanPending: true, reviews: queue{kind: queueReviews}}
+	s.journal.retryAt = wire.Never
+	s.config.Journal = nil
+	if err := s.load(config.Journal); err != nil {
+		return nil, err
+	}
+	for _, a := range s.actuators {
+		s.updateView(a)
+	}
+	return s, nil
+}
+
+func (s *Set) addActuator(name string) *actuator {
+	a := &actuator{name: name, ready: queue{kind: queueReady}, changedAt: s.now, displacedAt: s.now, revisionEndsAt: wire.Never}
+	index, _ := s.searchActuator(name)
+	s.actuators = slices.Insert(s.actuators, index, a)
+	return a
+}
+
+func (s *Set) searchActuator(name string) (index int, isFound bool) {
+	return slices.BinarySearchFunc(s.actuators, name, func(a *actuator, name string) int { return strings.Compare(a.name, name) })
+}
+
+// findActuator does not check an epoch of 0.
+func (s *Set) findActuator(name string, epoch uint64) (*actuator, error) {
+	index, isFound := s.searchActuator(name)
+	if !isFound {
+		return nil, newError(ErrNotFound, "consumer %.80q does not exist; open it first", name)
+	}
+	a := s.actuators[index]
+	if epoch != 0 && epoch != a.Epoch {
+		return nil, newError(ErrReplaced,
+			"consumer %q was opened by another process (epoch %d, now %d); give each process its own name", name, epoch, a.Epoch)
+	}
+	return a, nil
+}
+
+// HandleSubjectChanged must follow every change of the orders of subject.
+func (s *Set) HandleSubjectChanged(subject string) {
+	if len(s.actuators) > 0 {
+		s.changedSubjects.add(subject)
+	}
+}
+
+// HandleAllSubjectsChanged must follow a change that may affect the orders of any subject.
+func (s *Set) HandleAllSubjectsChanged() { s.isRescanPending = true }
+
+// HandleEvidenceChanged must follow every change of Device.GetEvidence other than the passing of time.
+func (s *Set) HandleEvidenceChanged() { s.isEvidenceChanged = true }
+
+// NextDeadline returns the time at which to call HandleTimer, or wire.Never.
+func (s *Set) NextDeadline() time.Duration {
+	if len(s.actuators) > 0 && (s.isRescanPending || s.isEvidenceChanged || s.changedSubjects.count() > 0) {
+		return s.now
+	}
+	if next := s.reviews.peek(); next != nil {
+		return min(next.reviewAt, s.journal.retryAt)
+	}
+	return s.journal.retryAt
+}
+
+// HandleTimer evaluates the subjects that have changed or are due, and repeats failed writes.
+func (s *Set) HandleTimer(now time.Duration) {
+	s.refresh(now)
+	if now >= s.journal.retryAt {
+		s.commit(nil)
+	}
+}
+
+// refresh brings every decision up to date. Its cost is proportional to the subjects that changed.
+func (s *Set) refresh(now time.Duration) {
+	previous := s.evidence
+	s.now, s.evidence = now, s.config.Device.GetEvidence(now)
+	isRescanDue := s.isRescanPending || previous.Fence != s.evidence.Fence ||
+		previous.IsStartAwaited != s.evidence.IsStartAwaited || previous.Time.IsKnown != s.evidence.Time.IsKnown
+	changedSubjects, isEvidenceChanged := s.changedSubjects.take(), s.isEvidenceChanged
+	s.isRescanPending, s.isEvidenceChanged = false, false
+	for _, a := range s.actuators {
+		isDated := s.dateChanges(a)
+		for _, subject := range changedSubjects {
+			s.updateSubject(a, subject, scope{isDeep: true})
+		}
+		if isRescanDue || isDated {
+			s.updateAllSubjects(a)
+		} else if isEvidenceChanged {
+			a.revision++
+			for _, w := range a.listWatches() {
+				s.updateSubject(a, w.subject, scope{})
+			}
+		}
+		s.discardResults(a)
+	}
+	for next := s.reviews.peek(); next != nil && next.reviewAt <= now; next = s.reviews.peek() {
+		s.updateSubject(next.actuator, next.subject, scope{})
+	}
+	s.commitChanges()
+}
+
+func (s *Set) updateAllSubjects(a *actuator) {
+	for _, subject := range s.listSubjects(a) {
+		s.updateSubject(a, subject, scope{isDeep: true})
+	}
+}
+
+// listSubjects returns the subjects that match the filters of a and have an order, a cursor or a watch.
+func (s *Set) listSubjects(a *actuator) []string {
+	var subjects orderedSet[string]
+	for subject := range s.config.Device.ListSubjects() {
+		if MatchesSubject(a.View.Subjects, subject) {
+			subjects.add(subject)
+		}
+	}
+	var others []string
+	for subject := range a.cursors {
+		if !subjects.contains(subject) && MatchesSubject(a.View.Subjects, subject) {
+			others = append(others, subject)
+		}
+	}
+	for subject := range a.watches {
+		if !subjects.contains(subject) && a.cursors[subject] == nil {
+			others = append(others, subject)
+		}
+	}
+	slices.Sort(others)
+	return append(subjects.take(), others...)
+}

@@ -1,0 +1,206 @@
+package actuator
+
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Status describes an actuator.
+type Status struct {
+	Name    string
+	Options Options
+	Epoch   uint64
+	Counters
+	// UnreadCount counts the orders that are waiting or held.
+	UnreadCount int
+	// WaitingCount counts those that wait only for the consumer. AttemptCount of them have an attempt in progress,
+	// RunningCount one that is acknowledged as running, and RetryingCount await a retry.
+	WaitingCount, AttemptCount, RunningCount, RetryingCount int
+	// HeldCounts counts the other orders by what they wait for.
+	HeldCounts map[decision.Status]int
+	// Unresolved has the oldest report first.
+	Unresolved []UnresolvedOrder
+}
+
+// UnresolvedOrder is a report that needs the attention of an operator.
+type UnresolvedOrder struct {
+	ID        record.OrderID
+	Subject   string
+	IsCommand bool
+	Reason    Reason
+	// Detail is the consumer's text for ReasonFailed.
+	Detail string
+}
+
+// IsFailure reports whether r is the reason of an attempt that did not succeed.
+func (r Reason) IsFailure() bool {
+	return r == ReasonFailed || r == ReasonInterrupted || r == ReasonCrashLoop
+}
+
+// GetStatus returns the status of an actuator, or ErrNotFound. Its cost is proportional to the unread and unresolved orders.
+func (s *Set) GetStatus(now time.Duration, name string) (Status, error) {
+	s.refresh(now)
+	a, err := s.findActuator(name, 0)
+	if err != nil {
+		return Status{}, err
+	}
+	status := Status{Name: name, Options: a.Options, Epoch: a.Epoch, Counters: a.counters, AttemptCount: a.attempts.count()}
+	for _, w := range a.watches {
+		status.addSubject(w, s.getCursor(a, w.subject))
+	}
+	for _, id := range a.reported.list() {
+		if unresolved, isUnresolved := s.assessReport(a, id); isUnresolved {
+			status.Unresolved = append(status.Unresolved, unresolved)
+		}
+	}
+	s.commitChanges()
+	return status, nil
+}
+
+func (s *Status) addSubject(w *watch, cursor Cursor) {
+	for _, status := range w.statuses {
+		if s.UnreadCount++; status.IsHeld() {
+			setElement(&s.HeldCounts, status, s.HeldCounts[status]+1)
+		} else {
+			s.WaitingCount++
+		}
+	}
+	if cursor.hasAttempt() && !w.isCursorOpen {
+		s.UnreadCount, s.WaitingCount = s.UnreadCount+1, s.WaitingCount+1
+	}
+	if cursor.IsRunning {
+		s.RunningCount++
+	} else if cursor.Result == decision.ResultRetry && w.isCursorOpen {
+		s.RetryingCount++
+	}
+}
+
+// assessReport also dates a report, and stops tracking one that has ended for good.
+func (s *Set) assessReport(a *actuator, id record.OrderID) (UnresolvedOrder, bool) {
+	result := a.results[id]
+	if result.ReportedAt == 0 && s.evidence.Time.IsKnown {
+		s.modifyResult(a, id, result.Subject).ReportedAt = s.evidence.Time.Latest
+	}
+	order, isKnown := s.config.Device.FindOrder(id)
+	if !isKnown || !a.View.matchesOrder(&order) || s.now < result.visibleAt {
+		return UnresolvedOrder{}, false
+	}
+	if result.Report == "" || result.IsDismissed || s.hasReportEnded(a, &order, result) {
+		if s.modifyResult(a, id, result.Subject); !result.Report.IsFailure() && result.Report != ReasonFenced {
+			result.Report = ""
+		}
+		a.reported.remove(id)
+		return UnresolvedOrder{}, false
+	}
+	return UnresolvedOrder{id, result.Subject, order.Kind == decision.KindCommand, result.Report, result.Detail}, true
+}
+
+func (s *Set) hasReportEnded(a *actuator, order *Order, result *Result) bool {
+	e := s.evaluateSubject(a, order.Subject, scope{id: order.Rank.ID})
+	index := e.findIndex(order.Rank.ID)
+	if order.Kind == decision.KindCommand {
+		isWithholding := result.Report == ReasonFenced && index >= 0 && e.Statuses[index] == decision.StatusFenced &&
+			e.Orders[0].Kind == decision.KindSetpoint && !s.isExpired(&e.Orders[0])
+		return !s.isInReportPeriod(result.ReportedAt) && !isWithholding && (index < 0 || !isOpen(e.Statuses[index]))
+	}
+	switch {
+	case result.Report == ReasonNoResult:
+		return e.Decision.Cursor.Rank != order.Rank
+	case index < 0 || e.Statuses[index] == decision.StatusSuperseded:
+		return true
+	}
+	return s.isExpired(&order.Order) && (result.Report.IsFailure() || !s.isRecent(&order.Order))
+}
+
+// SubjectState tells a bridge what a receiver that keeps state may hold for one subject.
+type SubjectState struct {
+	Subject string
+	// Setpoint is the one at the cursor, if that was handed out and is neither expired nor superseded.
+	// If it is nil, nothing may be retained, unless IsUndecided.
+	Setpoint *Handout
+	// IsUndecided means that the setpoint at the cursor awaits its evidence or its repetition after a fence.
+	// The bridge then neither publishes nor deletes.
+	IsUndecided bool
+	// FenceTime is that of Handout.
+	FenceTime int64
+}
+
+// GetRevision returns a number that changes, within one process, whenever the result of ListSubjects may have.
+func (s *Set) GetRevision(now time.Duration, name string, epoch uint64) (uint64, error) {
+	s.refresh(now)
+	a, err := s.findActuator(name, epoch)
+	if err != nil {
+		return 0, err
+	}
+	if now >= a.revisionEndsAt {
+		a.revision, a.revisionEndsAt = a.revision+1, wire.Never
+	}
+	return a.revision, nil
+}
+
+// ListSubjects describes, in ascending order, the subjects that match the filters of an actuator and have an order or a cursor.
+func (s *Set) ListSubjects(now time.Duration, name string, epoch uint64) (states []SubjectState, err error) {
+	s.refresh(now)
+	a, err := s.findActuator(name, epoch)
+	if err != nil {
+		return nil, err
+	}
+	for _, subject := range slices.Sorted(slices.Values(s.listSubjects(a))) {
+		if state, exists := s.describeSubject(a, subject); exists {
+			states = append(states, state)
+		}
+	}
+	return states, nil
+}
+
+// GetSubject returns one element of ListSubjects, or false.
+func (s *Set) GetSubject(now time.Duration, name string, epoch uint64, subject string) (SubjectState, bool, error) {
+	s.refresh(now)
+	a, err := s.findActuator(name, epoch)
+	if err != nil || !MatchesSubject(a.View.Subjects, subject) {
+		return SubjectState{}, false, err
+	}
+	state, exists := s.describeSubject(a, subject)
+	return state, exists, nil
+}
+
+// describeSubject asks whether the setpoint at the cursor could be handed out again, so a repetition needs the same evidence.
+func (s *Set) describeSubject(a *actuator, subject string) (state SubjectState, exists bool) {
+	e := s.evaluateSubject(a, subject, scope{})
+	cursor := e.Decision.Cursor
+	state = SubjectState{Subject: subject, FenceTime: s.findDatedFence(a, &e)}
+	if index := e.findIndex(cursor.Rank.ID); index >= 0 && !cursor.IsCommand && cursor.Attempt > 0 {
+		e.Subject.Cursor.Result, e.IncludesExpired = decision.ResultUnstarted, false
+		repetition := decision.DecideSubject(e.Subject, e.evidence)
+		a.revisionEndsAt = min(a.revisionEndsAt, repetition.ReviewAt)
+		if status := repetition.Statuses[index]; status == decision.StatusPending && cursor.Result != decision.ResultFenced {
+			state.Setpoint = s.buildHandout(a, &e, &e.Orders[index], max(cursor.Attempt, 2))
+		} else {
+			state.IsUndecided = isOpen(status)
+		}
+	}
+	return state, len(e.Orders) > 0 || cursor != decision.Cursor{}
+}
+
+// IsOrderNeeded reports whether an actuator works on an order or may still get it, so that pruning must keep its payload.
+func (s *Set) IsOrderNeeded(now time.Duration, id record.OrderID) bool {
+	s.refresh(now)
+	order, isKnown := s.config.Device.FindOrder(id)
+	return isKnown && slices.ContainsFunc(s.actuators, func(a *actuator) bool {
+		if !a.View.matchesOrder(&order) {
+			// The order of a void cursor shows that it no longer targets the actuator.
+			cursor := a.cursors[order.Subject]
+			return cursor != nil && cursor.Rank == order.Rank && !cursor.IsCommand
+		}
+		if a.watches[order.Subject] == nil {
+			return false
+		}
+		e := s.evaluateSubject(a, order.Subject, scope{})
+		index := e.findIndex(id)
+		return index >= 0 && isOpen(e.Statuses[index]) || s.getCursor(a, order.Subject).AttemptID == id
+	})
+}

@@ -1,0 +1,159 @@
+package actuator
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// maxPastViewCount bounds definition.PastViews. Beyond it, the fence that ended the oldest view covers every order.
+const maxPastViewCount = 16
+
+// view selects the orders of an actuator. One without Targets selects none.
+type view struct {
+	Subjects []string `json:"subjects,omitempty"`
+	Targets  []string `json:"targets,omitempty"`
+	// EndedAt is the time of the fence that ended a past view.
+	EndedAt int64 `json:"ended_at,omitempty"`
+}
+
+func (s *Set) buildView(options *Options) view {
+	if len(options.Groups) == 0 {
+		return view{Subjects: options.Subjects, Targets: s.config.Targets}
+	}
+	return view{Subjects: options.Subjects, Targets: slices.DeleteFunc(slices.Clone(s.config.Targets), func(target string) bool {
+		return !record.IsDeviceTarget(target) && !slices.Contains(options.Groups, target)
+	})}
+}
+
+func (v *view) isEqual(other view) bool {
+	return slices.Equal(v.Subjects, other.Subjects) && slices.Equal(v.Targets, other.Targets)
+}
+
+func (v *view) matchesOrder(order *Order) bool {
+	return len(v.Targets) > 0 && order.Targets.Matches(v.Targets) && MatchesSubject(v.Subjects, order.Subject)
+}
+
+// updateView adapts a to its options and the device's groups. An actuator without a view adopts them without a fence.
+func (s *Set) updateView(a *actuator) {
+	previous := a.View
+	if a.View = s.buildView(&a.Options); previous.isEqual(a.View) {
+		return
+	}
+	s.markDefinition(a)
+	if len(previous.Targets) == 0 {
+		return
+	}
+	previous.EndedAt, a.changedAt = decision.Undated, s.now
+	if a.PastViews = append(slices.DeleteFunc(a.PastViews, previous.isEqual), previous); len(a.PastViews) > maxPastViewCount {
+		a.PastViews = a.PastViews[1:]
+		a.PastViews[0] = view{EndedAt: a.PastViews[0].EndedAt}
+	}
+}
+
+// findOrderFence returns the fence that ended the last view which did not select order.
+func (a *actuator) findOrderFence(order *Order) (fence decision.Fence) {
+	for index := range a.PastViews {
+		if past := &a.PastViews[index]; !past.matchesOrder(order) {
+			fence.Time = max(fence.Time, past.EndedAt)
+		}
+	}
+	return fence
+}
+
+// getEvidence adds the fence of a to the device's evidence.
+func (s *Set) getEvidence(a *actuator) decision.Evidence {
+	evidence := s.evidence
+	if a.IsFenceUndated {
+		evidence.Fence = decision.Fence{Time: decision.Undated}
+	} else if a.FenceTime != 0 {
+		evidence.Fence = decision.Fence{Time: max(evidence.Fence.Time, a.FenceTime)}
+	}
+	evidence.StartedAt = max(evidence.StartedAt, a.FenceTime)
+	return evidence
+}
+
+// dateChanges dates the fences and handouts of a that preceded the known time. It reports whether there was such a fence.
+func (s *Set) dateChanges(a *actuator) (hasDatedFence bool) {
+	if !s.evidence.Time.IsKnown {
+		return false
+	}
+	if a.IsFenceUndated || len(a.PastViews) > 0 && a.PastViews[len(a.PastViews)-1].EndedAt == decision.Undated {
+		hasDatedFence = s.dateFences(a)
+	}
+	// Otherwise the fence of this start would take these cursors for those of an earlier one.
+	for _, subject := range slices.Sorted(maps.Keys(a.undatedHandouts)) {
+		if date, isKnown := s.config.Device.DateStart(a.undatedHandouts[subject]); isKnown {
+			cursor := s.modifyCursor(a, subject)
+			cursor.StartedAt = max(cursor.StartedAt, min(date, s.getEvidence(a).StartedAt))
+		}
+	}
+	a.undatedHandouts = nil
+	return hasDatedFence
+}
+
+func (s *Set) dateFences(a *actuator) bool {
+	date, isKnown := s.config.Device.DateStart(a.changedAt)
+	if !isKnown {
+		return false
+	}
+	if a.IsFenceUndated {
+		a.IsFenceUndated, a.FenceTime = false, max(date, a.FenceTime+1)
+	}
+	for index := range a.PastViews {
+		if past := &a.PastViews[index]; past.EndedAt == decision.Undated {
+			past.EndedAt = date
+		}
+	}
+	s.markDefinition(a)
+	return true
+}
+
+// MatchesSubject reports whether patterns is empty or one of them matches subject.
+func MatchesSubject(patterns []string, subject string) bool {
+	for _, pattern := range patterns {
+		if matchesPattern(pattern, subject) {
+			return true
+		}
+	}
+	return len(patterns) == 0
+}
+
+// matchesPattern treats '*' as any text, slashes included, and every other
+// character as itself. Subjects are free text, so path.Match does not fit.
+func matchesPattern(pattern, subject string) bool {
+	prefix, pattern, hasWildcard := strings.Cut(pattern, "*")
+	if !hasWildcard {
+		return prefix == subject
+	}
+	subject, isMatch := strings.CutPrefix(subject, prefix)
+	for isMatch {
+		var literal string
+		if literal, pattern, hasWildcard = strings.Cut(pattern, "*"); !hasWildcard {
+			return strings.HasSuffix(subject, literal)
+		}
+		_, subject, isMatch = strings.Cut(subject, literal)
+	}
+	return false
+}
+
+// haveCommonSubject reports whether some subject matches both lists of patterns.
+func haveCommonSubject(first, second []string) bool {
+	return len(first) == 0 || len(second) == 0 || slices.ContainsFunc(first, func(a string) bool {
+		return slices.ContainsFunc(second, func(b string) bool { return haveCommonMatch(a, b) })
+	})
+}
+
+// haveCommonMatch compares only the ends of two patterns with wildcards, since either wildcard absorbs the other's middle.
+func haveCommonMatch(a, b string) bool {
+	if !strings.Contains(a, "*") || !strings.Contains(b, "*") {
+		return matchesPattern(a, b) || matchesPattern(b, a)
+	}
+	prefixA, prefixB := a[:strings.Index(a, "*")], b[:strings.Index(b, "*")]
+	suffixA, suffixB := a[strings.LastIndex(a, "*")+1:], b[strings.LastIndex(b, "*")+1:]
+	return (strings.HasPrefix(prefixA, prefixB) || strings.HasPrefix(prefixB, prefixA)) &&
+		(strings.HasSuffix(suffixA, suffixB) || strings.HasSuffix(suffixB, suffixA))
+}

@@ -55,8 +55,9 @@ type watch struct {
 	readyAt                  time.Duration
 	issuedAt, latestIssuedAt int64
 	// statuses has those of the pending and held orders. isCursorOpen means that the order at the cursor is one of them.
-	statuses     []decision.Status
-	isCursorOpen bool
+	statuses        []decision.Status
+	isCursorOpen    bool
+	awaitsWitnesses bool
 	// handout is the cursor that is being synced, if there is one. Any change of the stored cursor cancels it.
 	handout *Cursor
 	// isSyncing lasts until the end of that sync, even if it is cancelled.
@@ -210,7 +211,23 @@ func (s *Set) removeWatch(w *watch) {
 	s.reviews.update(w, false)
 	w.actuator.ready.update(w, false)
 	w.handout = nil
+	s.setWitnessWait(w, false)
 	delete(w.actuator.watches, w.subject)
+}
+
+func (s *Set) setWitnessWait(w *watch, awaitsWitnesses bool) {
+	if w.awaitsWitnesses == awaitsWitnesses {
+		return
+	}
+	if w.awaitsWitnesses = awaitsWitnesses; !awaitsWitnesses {
+		s.witnessWaitCount--
+	} else if s.witnessWaitCount++; s.witnessWaitCount == 1 {
+		s.config.OnWitnessesAwaited(s.now)
+	}
+}
+
+func isHeldForWitnesses(status decision.Status) bool {
+	return status == decision.StatusAwaitsTime || status == decision.StatusAwaitsFence || status == decision.StatusAwaitsConfirmation
 }
 
 func isOpen(status decision.Status) bool { return status == decision.StatusPending || status.IsHeld() }
@@ -234,6 +251,7 @@ func (s *Set) updateWatch(a *actuator, e *evaluation) {
 			w.latestIssuedAt = max(w.latestIssuedAt, e.Orders[index].IssuedAt)
 		}
 	}
+	s.setWitnessWait(w, slices.ContainsFunc(w.statuses, isHeldForWitnesses))
 	s.newestIssuedAt = max(s.newestIssuedAt, w.latestIssuedAt)
 	s.reviews.update(w, w.reviewAt != wire.Never)
 	if e.HandoutIndex != decision.NoHandout {

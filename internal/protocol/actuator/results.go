@@ -40,7 +40,7 @@ const (
 const (
 	// ReasonFailed means that the consumer has reported the failure.
 	ReasonFailed      Reason = "failed"
-	ReasonInterrupted Reason = "the consumer stopped before it reported a result; the command may have run"
+	ReasonInterrupted Reason = "the consumer stopped before it reported a result; the command may have run, so its effect is unknown"
 	ReasonCrashLoop   Reason = "the consumer keeps stopping before it reports a result"
 	ReasonNoResult    Reason = "forwarded without a result"
 )

@@ -52,6 +52,8 @@ type Config struct {
 	OnChanged func()
 	// OnCommandHandedOut is called before the handout of a command is released.
 	OnCommandHandedOut func(now time.Duration)
+	// OnWitnessesAwaited is called when Set.AwaitsWitnesses becomes true.
+	OnWitnessesAwaited func(now time.Duration)
 	// IsInHistory is nil except in the simulator. It selects orders that every actuator has applied, so that
 	// simulated devices share one history, and store neither cursors nor results for it.
 	IsInHistory func(record.OrderID) bool
@@ -73,7 +75,9 @@ type Set struct {
 	isEvidenceChanged, isRescanPending bool
 	reviews                            queue
 	watchCount                         uint64
-	journal                            journalState
+	// witnessWaitCount counts the watches with awaitsWitnesses.
+	witnessWaitCount int
+	journal          journalState
 	// orderBuffer is the storage of the one evaluation that is in use.
 	orderBuffer []decision.Order
 }
@@ -154,6 +158,9 @@ func (s *Set) HandleAllSubjectsChanged() { s.isRescanPending = true }
 
 // HandleEvidenceChanged must follow every change of Device.GetEvidence other than the passing of time.
 func (s *Set) HandleEvidenceChanged() { s.isEvidenceChanged = true }
+
+// AwaitsWitnesses reports whether an actuator holds an order for the time, a fence or a confirmation.
+func (s *Set) AwaitsWitnesses() bool { return s.witnessWaitCount > 0 }
 
 // NextDeadline returns the time at which to call HandleTimer, or wire.Never.
 func (s *Set) NextDeadline() time.Duration {

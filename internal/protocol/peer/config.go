@@ -78,6 +78,8 @@ type Config struct {
 	DecodePayload       func(*record.BodyCommitment, [][]byte) ([]byte, error)
 	DecodeCompactShards func(shards [][]byte, size int) ([]byte, error)
 	Interceptor         Interceptor
+	// IsInHistory is that of actuator.Config.
+	IsInHistory func(record.OrderID) bool
 	// OnBan observes each ban and its proof.
 	OnBan func(*record.Certificate, error)
 	// OnHeaderVerified observes each header from the network whose signatures are valid.

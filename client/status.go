@@ -16,7 +16,7 @@ type Status struct {
 	Problems []Problem `json:"problems"`
 	// Recovering is true from a start on an empty or restored disk until the log holds the backlog.
 	Recovering bool `json:"recovering"`
-	// SnapshotOpen is true during the first part of that, while consumers get nothing.
+	// SnapshotOpen is true during the first part of that, while the fence waits for the witnesses.
 	SnapshotOpen bool `json:"snapshot_open"`
 	// Witnesses is empty if NeighborsAreWitnesses, which means that none is configured.
 	Witnesses             []Witness `json:"witnesses"`
@@ -88,8 +88,11 @@ type Witness struct {
 	Address string `json:"address"`
 	// Name is empty if the address has not answered since the start.
 	Name string `json:"name,omitempty"`
-	// Awaited is true if the recovery lacks its answer.
+	// Awaited is true if the registration or the fence of this start lacks its answer.
 	Awaited bool `json:"awaited"`
+	// Capped and Recovering are the reasons for which it has last refused a registration.
+	Capped     bool `json:"capped,omitempty"`
+	Recovering bool `json:"recovering,omitempty"`
 }
 
 // Problem is a condition that makes a peer unhealthy.

@@ -20,11 +20,23 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no neighbors, or none beyond its LAN."
       - alert: QuorumcastNeedsAttention
-        expr: quorumcast_problem{code=~"log_damaged|orders_unavailable|disk_cap_exceeded|pin_damaged|listen_failed|witness_conflict|unsealed_orders|revocations_omitted|pages_missing|cloned_identity|snapshot_open|recovery_stalled|successor_overdue|ranking_disputed"} == 1
+        expr: quorumcast_problem{code=~"log_damaged|orders_unavailable|disk_cap_exceeded|pin_damaged|listen_failed|witness_conflict|unsealed_orders|revocations_omitted|pages_missing|cloned_identity|successor_overdue|clock_wrong|witness_capped"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.code }}; 'quorumcast status' gives the next step."
+      - alert: QuorumcastLacksEvidence
+        expr: quorumcast_problem{code=~"time_unknown|fence_open|cursors_unconfirmed"} == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.code }}, so some orders cannot run; 'quorumcast status' names the missing witnesses."
+      - alert: QuorumcastOrderHeld
+        expr: quorumcast_consumer_held_orders > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Consumer {{ $labels.consumer }} on {{ $labels.instance }} has orders that are held ({{ $labels.reason }})."
       - alert: QuorumcastNotCurrent
         expr: quorumcast_checkpoint_age_seconds > 30
         for: 1m
@@ -49,7 +61,7 @@ groups:
         annotations:
           summary: "Consumer {{ $labels.consumer }} on {{ $labels.instance }} failed to apply an order."
       - alert: QuorumcastOrderNotApplied
-        expr: quorumcast_problem{code=~"consumer_dead|order_failed|command_skipped|order_reversed|order_suspect"} == 1
+        expr: quorumcast_problem{code=~"consumer_dead|order_failed|command_skipped|order_fenced|order_overtaken|order_unverified|result_missing"} == 1
         for: 1m
         labels: {severity: critical}
         annotations:

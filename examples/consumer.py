@@ -20,6 +20,10 @@ import time
 CONSUMER_PATH = "/v1/consumers/python-example"
 
 
+class ConsumerLostError(Exception):
+    """The daemon has returned with an empty or older store."""
+
+
 def call_api(data_directory, method, path, request=None):
     """Return the decoded response, or None if it is empty. Wait while the daemon is down."""
     while True:
@@ -35,15 +39,18 @@ def call_api(data_directory, method, path, request=None):
         if status < 300:
             return json.loads(body) if body else None
         if status != 503:
+            if json.loads(body).get("reopen"):
+                raise ConsumerLostError
             sys.exit(f"{method} {path}: {body.decode()}")
         print(f"waiting for the daemon: {body.decode()}", file=sys.stderr)
         time.sleep(1)
 
 
-def is_returning_setpoint(database: sqlite3.Connection, order: dict) -> bool:
-    """Report whether order may be a setpoint that is current again, as after a change of groups."""
-    last_row = database.execute("SELECT order_id FROM setpoint WHERE subject = ?", (order["subject"],)).fetchone()
-    return not order["one_shot"] and order["attempt"] > 1 and last_row != (order["id"],)
+def is_applied(database, order):
+    """A command runs once. A setpoint is due again after another setpoint of its subject, as after a change of groups."""
+    if order["one_shot"]:
+        return database.execute("SELECT 1 FROM applied WHERE order_id = ?", (order["id"],)).fetchone() is not None
+    return database.execute("SELECT order_id FROM setpoint WHERE subject = ?", (order["subject"],)).fetchone() == (order["id"],)
 
 
 def apply_order(database, order):
@@ -52,11 +59,10 @@ def apply_order(database, order):
     if not 0 <= percent <= 100:
         raise ValueError(f"opening is {percent}%, expected 0 to 100")
     with database:
-        is_new = database.execute("INSERT OR IGNORE INTO applied VALUES (?)", (order["id"],)).rowcount
-        if not is_new and not is_returning_setpoint(database, order):
+        if is_applied(database, order):
             return
-        if order["one_shot"]:  # A late command displaces a later setpoint, which may then return.
-            database.execute("DELETE FROM setpoint WHERE subject = ? AND issued_at > ?", (order["subject"], order["issued_at"]))
+        if order["one_shot"]:
+            database.execute("INSERT INTO applied VALUES (?)", (order["id"],))
         else:
             database.execute("INSERT OR REPLACE INTO setpoint VALUES (?, ?, ?)", (order["subject"], order["id"], order["issued_at"]))
         database.execute("INSERT OR REPLACE INTO opening VALUES (?, ?)", (order["subject"], percent))
@@ -68,7 +74,13 @@ def run_consumer(data_directory, database_path):
     database.execute("CREATE TABLE IF NOT EXISTS applied (order_id TEXT PRIMARY KEY)")
     database.execute("CREATE TABLE IF NOT EXISTS setpoint (subject TEXT PRIMARY KEY, order_id TEXT, issued_at TEXT)")
     database.execute("CREATE TABLE IF NOT EXISTS opening (subject TEXT PRIMARY KEY, percent INTEGER)")
-    # The table of applied IDs makes it safe to retry one-shot commands too.
+    while True:
+        with contextlib.suppress(ConsumerLostError):
+            consume_orders(data_directory, database)
+
+
+def consume_orders(data_directory, database):
+    # By default, a command is handed out only once. The table of applied IDs makes it safe to repeat one.
     epoch = call_api(data_directory, "PUT", CONSUMER_PATH, {"subjects": ["intake/*"], "one_shot_retry": "always"})["epoch"]
     while True:
         order = call_api(data_directory, "POST", f"{CONSUMER_PATH}/next?epoch={epoch}")

@@ -57,7 +57,8 @@ func newCurrentCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "current --data DIR [--json] [SUBJECT_PATTERN]...",
 		Short: "Print the current order of each subject",
-		Long:  "Print the latest order of each subject that targets this device. In a pattern, '*' matches any text.",
+		Long: "Print the latest order of each subject that targets this device. In a pattern, '*' matches any text.\n" +
+			"'quorumcast state' prints the orders in force at other devices.",
 		RunE: func(command *cobra.Command, subjectPatterns []string) error {
 			peer := client.New(dataDirectory)
 			err := writeOrders(command.OutOrStdout(), peer.ReadCurrentOrders(command.Context(), subjectPatterns...), isJSON)
@@ -126,9 +127,11 @@ func formatOrder(order client.Order) string {
 		isSet bool
 		label string
 	}{
-		{order.OneShot, "one-shot"}, {!order.Targeted, "for other groups"}, {order.Superseded, "superseded"},
+		{order.OneShot, "one-shot"}, {order.Tombstone, "tombstone"},
+		{order.Version > order.IssuedAt.UnixMilli(), fmt.Sprint("version ", order.Version)},
+		{!order.Targeted, "for other groups"}, {order.Superseded, "superseded"},
 		{order.Expired, "expired"}, {order.ExpiryUnknown, "expiry unknown"}, {order.Held != "", "held: " + order.Held},
-		{order.Recovered, "recovered"}, {order.Unavailable != "", "payload " + order.Unavailable},
+		{order.Recovered, "recovered"}, {order.Fenced, "fenced"}, {order.Unavailable != "", "payload " + order.Unavailable},
 	} {
 		if flag.isSet {
 			fmt.Fprintf(&line, " [%s]", flag.label)

@@ -10,9 +10,8 @@ func newRecoveryCommand() *cobra.Command {
 	command := newStatusReportCommand((*client.Client).CloseSnapshot)
 	command.Use = "close --data DIR [--json]"
 	command.Short = "Stop waiting for witnesses that are gone"
-	command.Long = "Close the recovery snapshot with the answers that have arrived, so that consumers get orders again.\n" +
-		"If only a missing witness knew what the lost disk held, a one-shot command can be offered again, or\n" +
-		"an actuator can go back to an older order. Check the equipment first. On a closed snapshot whose recovery\n" +
-		"has made no progress for 2 minutes, it stops the wait for the listed orders too."
+	command.Long = "End the fence with the orders that this device has, so that consumers get earlier setpoints again.\n" +
+		"If only a missing witness knows of a later order, an actuator can go back to an older one.\n" +
+		"Check the equipment first."
 	return newParentCommand("recovery", "Intervene in the recovery after a lost or restored disk", command)
 }

@@ -58,6 +58,12 @@ func writeStatus(output io.Writer, status *client.Status) error {
 	fmt.Fprintf(table, "Link:\t%s\n", status.Link.DescribeMeasurements())
 	fmt.Fprintf(table, "Deadline:\t%s\n", status.Link.DescribeCapacity())
 	fmt.Fprintf(table, "Witnesses:\t%s\n", describeWitnesses(status))
+	for _, reason := range status.Evidence.Awaited {
+		fmt.Fprintf(table, "Waiting for:\t%s\n", describeHold(reason))
+	}
+	if fenceTime := status.Evidence.FenceTime; !fenceTime.IsZero() {
+		fmt.Fprintf(table, "Last fence:\t%s; no command from before it runs here\n", fenceTime)
+	}
 	if status.UnconfirmedCount > 0 {
 		fmt.Fprintf(table, "Unconfirmed:\t%d published orders are not known to be on enough other disks\n", status.UnconfirmedCount)
 	}
@@ -110,6 +116,18 @@ func describeSynchronization(status *client.Status) string {
 	return description
 }
 
+var holdDescriptions = map[string]string{
+	client.HeldStart: "the witnesses' first answers after the start", client.HeldClock: "the time",
+	client.HeldIssueTime: "the issue time of a command", client.HeldRecovery: "the fence, which needs the witnesses' heads",
+	client.HeldConfirmation: "the witnesses' confirmation of this start", client.HeldUnsealed: "the seal of a rotation",
+	client.HeldRepair: "the body of an order", client.HeldBacklog: "a lower order of the subject",
+}
+
+// describeHold names what an order with a value of client.Order.Held waits for.
+func describeHold(reason string) string {
+	return cmp.Or(holdDescriptions[reason], display.Escape(reason))
+}
+
 func describeCheckpoint(checkpoint *client.CheckpointStatus) string {
 	if checkpoint == nil || checkpoint.Witness == "" {
 		return "cannot tell: no checkpoint of a witness since the start"
@@ -128,7 +146,12 @@ func describeWitnesses(status *client.Status) string {
 	descriptions := make([]string, len(status.Witnesses))
 	for index, witness := range status.Witnesses {
 		descriptions[index] = cmp.Or(display.Escape(witness.Name), witness.Address)
-		if witness.Awaited {
+		switch {
+		case witness.Capped:
+			descriptions[index] += " (has a disk cap)"
+		case witness.Recovering:
+			descriptions[index] += " (recovering)"
+		case witness.Awaited:
 			descriptions[index] += " (awaited)"
 		}
 	}

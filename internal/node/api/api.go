@@ -42,7 +42,7 @@ type Peer interface {
 	IsRecovering() bool
 	// FindGapUntil returns the value of client.GapUntilHeader, or the zero value.
 	FindGapUntil() client.Timestamp
-	CloseSnapshot() error
+	CloseRecovery() error
 	GetChain() *record.Chain
 	// PinChain returns once the pinned chain is on disk.
 	PinChain(context.Context, *record.Chain) error
@@ -145,7 +145,7 @@ func (s *server) serveStatus(writer http.ResponseWriter, _ *http.Request) error 
 }
 
 func (s *server) serveRecoveryClose(writer http.ResponseWriter, request *http.Request) error {
-	if err := s.peer.CloseSnapshot(); err != nil {
+	if err := s.peer.CloseRecovery(); err != nil {
 		return err
 	}
 	return s.serveStatus(writer, request)

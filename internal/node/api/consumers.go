@@ -113,6 +113,11 @@ func (s *server) serveConsumerAcknowledge(writer http.ResponseWriter, request *h
 	return nil
 }
 
+var heldReasons = []string{
+	client.HeldStart, client.HeldClock, client.HeldIssueTime, client.HeldRecovery, client.HeldConfirmation,
+	client.HeldUnsealed, client.HeldRepair, client.HeldBacklog,
+}
+
 func (p *metricsPage) addConsumers(consumers []client.ConsumerStatus) {
 	addGauge := func(name, help string, getValue func(client.ConsumerStatus) float64) {
 		p.startFamily(name, help)
@@ -124,10 +129,16 @@ func (p *metricsPage) addConsumers(consumers []client.ConsumerStatus) {
 		func(consumer client.ConsumerStatus) float64 { return float64(consumer.UnreadCount) })
 	addGauge("consumer_retrying_orders", "Orders that failed and await another attempt.",
 		func(consumer client.ConsumerStatus) float64 { return float64(consumer.RetryingCount) })
-	addGauge("consumer_unresolved_orders", "Failed orders and skipped one-shot commands that need attention.",
+	addGauge("consumer_unresolved_orders", "Failed, skipped, fenced, overtaken and unverified orders that need attention.",
 		func(consumer client.ConsumerStatus) float64 { return float64(len(consumer.Unresolved)) })
 	addGauge("consumer_dead", "1 if orders wait for the consumer and no process requests them.",
 		func(consumer client.ConsumerStatus) float64 { return convertBool(consumer.Dead) })
+	p.startFamily("consumer_held_orders", "Orders that wait for something other than the consumer.")
+	for _, consumer := range consumers {
+		for _, reason := range heldReasons {
+			p.addSample(float64(consumer.HeldCounts[reason]), "consumer", consumer.Name, "reason", reason)
+		}
+	}
 	p.startFamily("consumer_results_total", "Orders that the consumer applied, failed or skipped.")
 	for _, consumer := range consumers {
 		p.addSample(float64(consumer.AppliedCount), "consumer", consumer.Name, "result", string(client.ResultApplied))

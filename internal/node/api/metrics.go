@@ -20,8 +20,10 @@ var problemCodes = []client.ProblemCode{
 	client.ProblemDiskWriteFailed, client.ProblemLogDamaged, client.ProblemNoNeighbors, client.ProblemFork,
 	client.ProblemCertificateRefused, client.ProblemUnsealedOrders, client.ProblemPagesMissing,
 	client.ProblemRevocationsOmitted, client.ProblemNotCurrent, client.ProblemOrdersUnavailable,
-	client.ProblemConsumerDead, client.ProblemOrderFailed, client.ProblemCommandSkipped, client.ProblemOrderReversed, client.ProblemOrderSuspect,
-	client.ProblemClonedIdentity, client.ProblemSnapshotOpen, client.ProblemRecoveryStalled, client.ProblemSuccessorOverdue, client.ProblemRankingDisputed,
+	client.ProblemConsumerDead, client.ProblemOrderFailed, client.ProblemCommandSkipped,
+	client.ProblemOrderFenced, client.ProblemOrderOvertaken, client.ProblemOrderUnverified, client.ProblemResultMissing,
+	client.ProblemClonedIdentity, client.ProblemSuccessorOverdue, client.ProblemWitnessCapped,
+	client.ProblemTimeUnknown, client.ProblemClockWrong, client.ProblemFenceOpen, client.ProblemCursorsUnconfirmed,
 }
 
 // NewMetricsHandler serves the status in the Prometheus text format, version 0.0.4.
@@ -30,6 +32,7 @@ func NewMetricsHandler(peer Peer, consumers *delivery.Consumers) http.Handler {
 		var page metricsPage
 		status := peer.GetStatus()
 		page.addHealth(&status)
+		page.addEvidence(&status.Evidence)
 		page.addCheckpoint(status.Checkpoint)
 		page.addCounters(&status.Counters)
 		page.addConsumers(consumers.List())
@@ -63,6 +66,14 @@ func (p *metricsPage) addHealth(status *client.Status) {
 	p.addMetric("log_bytes", "Disk space of the log.", float64(status.Storage.DiskBytes))
 	p.addMetric("missing_orders", "Estimated orders that catch-up has yet to fetch.", float64(status.CatchUp.MissingCount))
 	p.addMetric("catch_up_remaining_seconds", "Estimated time until catch-up completes.", status.CatchUp.RemainingSeconds)
+}
+
+func (p *metricsPage) addEvidence(evidence *client.EvidenceStatus) {
+	p.startFamily("awaits_evidence", "1 while the device lacks this evidence, so that some orders would wait.")
+	for _, reason := range []string{client.HeldStart, client.HeldClock, client.HeldRecovery, client.HeldConfirmation} {
+		p.addSample(convertBool(slices.Contains(evidence.Awaited, reason)), "reason", reason)
+	}
+	p.addMetric("fence_timestamp_seconds", "Unix time of the device's latest fence, or 0.", convertTimestamp(evidence.FenceTime))
 }
 
 func (p *metricsPage) addCheckpoint(checkpoint *client.CheckpointStatus) {

@@ -50,6 +50,8 @@ type Options struct {
 	NewCore func(now time.Duration, config peer.Config) (*peer.Peer, error)
 	// Now is the wall clock. Timers never depend on it.
 	Now func() time.Time
+	// IsClockSynchronized reports whether a time service vouches for Now. The default asks the kernel, unless Now is set.
+	IsClockSynchronized func() bool
 	// DiskStallTimeout replaces diskStallTimeout.
 	DiskStallTimeout time.Duration
 	// DisableAPI omits the Unix socket.
@@ -96,6 +98,9 @@ func Start(options Options) (*Daemon, error) {
 	}
 	if options.FileSystem == nil {
 		options.FileSystem = store.OSFileSystem{}
+	}
+	if options.Now == nil && options.IsClockSynchronized == nil {
+		options.IsClockSynchronized = isClockSynchronized
 	}
 	if options.Now == nil {
 		options.Now = time.Now
@@ -210,7 +215,8 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
 		ContactEntries: d.listContactEntries(nil), WitnessPins: d.options.Config.WitnessFingerprints,
 		Published: listPublishedOrders(d.store), LogEpoch: d.store.GetEpoch(), IsNeverRun: d.store.IsNeverRun(), Clocks: d.getClocks(),
-		Index: buildIndex(d.store), State: states, Journal: d.store.ReadJournal(), FindResult: d.findResult, HasConsumers: true, Version: version.Get(),
+		Index: buildIndex(d.store), State: states, Journal: d.store.ReadJournal(), FindResult: d.findResult, Version: version.Get(),
+		HasDiskCap:      d.options.Config.Storage.MaxMiB > 0,
 		FindDiskFailure: d.findDiskFailure, IsBranchUnknown: d.branchError != nil,
 		PublicKeyCost: measurePublicKeyCost(d.identity.DeviceKey), Logger: d.options.Logger,
 	}

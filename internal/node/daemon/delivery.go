@@ -12,7 +12,7 @@ import (
 // openDelivery takes the consumers' files out of states.
 func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
 	d.log = delivery.NewLog(delivery.Config{
-		Storage: d.store, LogEpoch: d.store.GetEpoch(), Targets: d.identity.Certificate.ListTargets(), Assess: d.assessOrder, OnHandout: d.recordHandout,
+		Storage: d.store, LogEpoch: d.store.GetEpoch(), Targets: d.identity.Certificate.ListTargets(), Assess: d.assessOrder,
 		TrustedClock: getTrustedClock(d.options.Config, d.options.Now), EstimateWallTime: d.estimateWallTime,
 		HasLostState: d.store.GetEpoch() != 0 && !d.store.IsNeverRun(), ListIncompleteOrders: d.listIncompleteOrders, IsCaughtUp: d.isCaughtUp,
 		GetBaseRunID: d.getBaseRunID, IsCertainlyBefore: d.isCertainlyBefore, RenewClocks: d.renewClocks,

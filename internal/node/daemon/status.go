@@ -12,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/version"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // GetStatus returns the peer's state and health.
@@ -40,7 +41,8 @@ func (d *Daemon) GetStatus() client.Status {
 		},
 		Neighbors: make([]client.Neighbor, len(core.Neighbors)),
 	}
-	describeWitnesses(&status, &core)
+	describeWitnesses(&status, &core.Witnesses, len(d.consumers.List()) > 0)
+	describeOverdueOrders(&status, core.OverdueOrders)
 	status.DeviceFingerprint = certificate.ComputeFingerprint().String()
 	status.Checkpoint = &client.CheckpointStatus{
 		Current: core.Checkpoint.IsCurrent, Witness: core.Checkpoint.WitnessName, AgeSeconds: core.Checkpoint.Age.Round(time.Millisecond).Seconds(),
@@ -131,11 +133,26 @@ func (d *Daemon) listStartProblems() (problems []client.Problem) {
 	return problems
 }
 
-func listProblems(core *peer.Status, storage store.Status) []client.Problem {
-	problems := []client.Problem{}
-	add := func(code client.ProblemCode, format string, arguments ...any) {
-		problems = append(problems, client.Problem{Code: code, Message: fmt.Sprintf(format, arguments...)})
+func describeOverdueOrders(status *client.Status, ids []record.OrderID) {
+	for _, id := range ids {
+		status.OverdueOrders = append(status.OverdueOrders, id.String())
 	}
+	if count := len(ids); count > 0 {
+		(*problemList)(&status.Problems).add(client.ProblemSuccessorOverdue,
+			"%d orders for this device, such as %s, have a verified header but are not in the log, and consumers skip their predecessors; "+
+				"wait for the transfer, adopt them if they missed a seal, or publish a new order of each subject", count, ids[count-1])
+	}
+}
+
+type problemList []client.Problem
+
+func (p *problemList) add(code client.ProblemCode, format string, arguments ...any) {
+	*p = append(*p, client.Problem{Code: code, Message: fmt.Sprintf(format, arguments...)})
+}
+
+func listProblems(core *peer.Status, storage store.Status) []client.Problem {
+	problems := problemList{}
+	add := problems.add
 	if core.WriteFailure != nil {
 		add(client.ProblemDiskWriteFailed, "%v (%d orders wait for the disk)", core.WriteFailure, core.UnwrittenCount)
 	}

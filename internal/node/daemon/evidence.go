@@ -1,0 +1,164 @@
+package daemon
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/knowntime"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
+)
+
+// recoverySaveTimeout bounds the wait of CloseRecovery for the disk.
+const recoverySaveTimeout = 20 * time.Second
+
+// IsRecovering reports whether the log was lost or restored, and has not held the backlog since.
+func (d *Daemon) IsRecovering() (isRecovering bool) {
+	d.Call(func(_ time.Duration, core *peer.Peer) { isRecovering = core.IsRecovering() })
+	return isRecovering
+}
+
+// FindGapUntil returns the issue time before which the log may lack the current order of a subject, or the zero value.
+func (d *Daemon) FindGapUntil() client.Timestamp { return d.GetStatus().CatchUp.GapUntil }
+
+// CloseRecovery makes the fence stop waiting for the witnesses that have not answered. It returns once that is on disk.
+func (d *Daemon) CloseRecovery() (err error) {
+	saved := make(chan error, 1)
+	d.Call(func(now time.Duration, core *peer.Peer) {
+		err = core.CloseRecovery(now, func(err error) { saved <- err })
+	})
+	if err != nil {
+		return client.NewError(client.CodeInvalidRequest, "%v", err)
+	}
+	d.options.Logger.Warn("an operator closed the recovery")
+	select {
+	case err = <-saved:
+	case <-d.ctx.Done():
+		err = errShuttingDown
+	case <-time.After(recoverySaveTimeout):
+		err = fmt.Errorf("the write has not finished after %v", recoverySaveTimeout)
+	}
+	if err != nil {
+		return client.NewError(client.CodeUnavailable, "the recovery is closed, but a restart may open it again: %v", err)
+	}
+	return nil
+}
+
+func (d *Daemon) getClocks() witness.Clocks {
+	return witness.Clocks{
+		WallClock:          func(time.Duration) int64 { return d.options.Now().UnixMilli() },
+		IsWallClockTrusted: d.options.Config.Clock.Trusted, IsWallClockSynchronized: d.options.IsClockSynchronized,
+	}
+}
+
+// describeWitnesses adds the witnesses, the evidence and their problems to status.
+func describeWitnesses(status *client.Status, state *witness.Status, hasConsumer bool) {
+	status.Recovering, status.SnapshotOpen, status.UnconfirmedCount = state.IsRecovering, state.Evidence.IsFenceOpen, state.UnconfirmedCount
+	status.Witnesses, status.NeighborsAreWitnesses = make([]client.Witness, len(state.Witnesses)), state.UsesNeighbors
+	status.NeedsWitnessFingerprints, status.Evidence = state.NeedsPins, describeEvidence(&state.Evidence)
+	for index, w := range state.Witnesses {
+		status.Witnesses[index] = client.Witness{
+			Address: w.Address.String(), Name: w.Name, Awaited: w.IsAwaited, Capped: w.HasDiskCap, Recovering: w.IsRecovering,
+		}
+	}
+	problems := (*problemList)(&status.Problems)
+	problems.addWitnessProblems(state)
+	problems.addEvidenceProblems(state, hasConsumer)
+}
+
+func describeEvidence(evidence *decision.Evidence) client.EvidenceStatus {
+	status := client.EvidenceStatus{Awaited: []string{}}
+	addAwaited := func(isAwaited bool, reason string) {
+		if isAwaited {
+			status.Awaited = append(status.Awaited, reason)
+		}
+	}
+	addAwaited(evidence.IsStartAwaited, client.HeldStart)
+	addAwaited(!evidence.Time.IsKnown, client.HeldClock)
+	addAwaited(evidence.IsFenceOpen, client.HeldRecovery)
+	addAwaited(!evidence.IsConfirmed, client.HeldConfirmation)
+	if evidence.Time.IsKnown {
+		status.EarliestTime, status.LatestTime = client.NewTimestamp(evidence.Time.Earliest), client.NewTimestamp(evidence.Time.Latest)
+	}
+	if evidence.Fence.Time != decision.Undated {
+		status.FenceTime = client.NewTimestamp(evidence.Fence.Time)
+	}
+	return status
+}
+
+func (p *problemList) addWitnessProblems(state *witness.Status) {
+	for _, conflict := range state.Conflicts {
+		nextStep := "revoke a replaced witness, or name the right ones in witness_fingerprints"
+		if conflict.IsPinned {
+			nextStep = "if it is that witness's spare, replace the fingerprint in witness_fingerprints and restart"
+		}
+		p.add(client.ProblemWitnessConflict, "%q answers at %s, where this peer remembers the witness %q; %s",
+			conflict.OtherName, conflict.Address, conflict.RememberedName, nextStep)
+	}
+	for _, w := range state.Witnesses {
+		if w.HasDiskCap {
+			p.add(client.ProblemWitnessCapped, "the witness %q at %s has a disk cap, so it confirms no start and supplies no heads; "+
+				"remove storage.max_mib there, or name another witness", w.Name, w.Address)
+		}
+	}
+	if state.RefusedStation != "" {
+		p.add(client.ProblemWitnessCapped, "%q uses this peer as a witness, which its disk cap rules out; "+
+			"remove storage.max_mib, or give that device other witnesses", state.RefusedStation)
+	}
+}
+
+// addEvidenceProblems omits the time and the confirmation during the bounded wait of a start, which normally supplies both.
+func (p *problemList) addEvidenceProblems(state *witness.Status, hasConsumer bool) {
+	evidence, missing := &state.Evidence, describeAwaitedWitnesses(state)
+	const closeAdvice = "restore the connection, or run 'quorumcast recovery close' if they are gone for good"
+	if evidence.IsFenceOpen {
+		p.add(client.ProblemFenceOpen, "the log is new or restored, and orders from before this start wait for %s; %s", missing, closeAdvice)
+	} else if state.IsStalled {
+		p.add(client.ProblemFenceOpen, "the log is new or restored, and still lacks orders of %s; %s", missing, closeAdvice)
+	}
+	if !evidence.Time.IsKnown && !evidence.IsStartAwaited {
+		p.add(client.ProblemTimeUnknown, "the time is unknown, so commands and orders with an expiry wait; "+
+			"restore the connection to the witnesses, or run a time service on this device")
+	}
+	if !evidence.IsConfirmed && !evidence.IsStartAwaited && !evidence.IsFenceOpen && hasConsumer {
+		p.add(client.ProblemCursorsUnconfirmed, "commands from before this start wait until it is confirmed by %s; "+
+			"restore the connection, and upgrade the witnesses if they run an earlier release", missing)
+	}
+	for _, clock := range state.WrongClocks {
+		p.add(client.ProblemClockWrong, "%s; correct the wrong clock", describeWrongClock(clock, evidence.Time.IsKnown))
+	}
+}
+
+func describeAwaitedWitnesses(state *witness.Status) string {
+	if state.UsesNeighbors {
+		return "the neighbors, since no witness is configured"
+	} else if len(state.Witnesses) == 0 {
+		return "witnesses whose host names do not resolve"
+	}
+	var awaited []string
+	for _, w := range state.Witnesses {
+		if w.IsAwaited && w.IsRecovering {
+			awaited = append(awaited, w.Address.String()+" (which is recovering itself)")
+		} else if w.IsAwaited {
+			awaited = append(awaited, w.Address.String())
+		}
+	}
+	return strings.TrimSpace("the witnesses " + strings.Join(awaited, ", "))
+}
+
+func describeWrongClock(clock knowntime.WrongClock, isTimeKnown bool) string {
+	owner, direction, reference := "this device", "ahead of", "the known time"
+	if clock.Name != "" {
+		owner = fmt.Sprintf("the witness %q", clock.Name)
+	}
+	if clock.Offset < 0 {
+		direction = "behind"
+	}
+	if !isTimeKnown {
+		reference = "this device's"
+	}
+	return fmt.Sprintf("the clock of %s is %v %s %s", owner, clock.Offset.Abs().Round(time.Second), direction, reference)
+}

@@ -18,7 +18,10 @@ import (
 var publishExitStatuses = []struct {
 	status     client.PublishStatus
 	exitStatus int
-}{{client.StatusLocal, 3}, {client.StatusUnwitnessed, 4}, {client.StatusSuperseded, 5}, {client.StatusExpired, 6}, {client.StatusPossiblySuperseded, 7}}
+}{
+	{client.StatusLocal, 3}, {client.StatusUnwitnessed, 4}, {client.StatusUnavailable, 8}, {client.StatusSuperseded, 5},
+	{client.StatusOutranked, 5}, {client.StatusExpired, 6}, {client.StatusPossiblySuperseded, 7},
+}
 
 var errFirstRelease = errors.New("nothing is published, because this peer runs the first release; publish with that release's program, " +
 	"after 'quorumcast merge --split --out DIR FILE...' for a batch or for signed copies")
@@ -45,8 +48,9 @@ func newPublishCommand() *cobra.Command {
 			"if neither it nor this peer knows a third. A refused record does not stop the others.\n" +
 			"Publishing a record again is harmless, and never gives exit status 5 to 7.\n\n" +
 			"Exit status: 1 refused or failed. With 3 to 7 the record is stored and spreads, but is: 3 confirmed by\n" +
-			"no other peer (local), 4 not confirmed by a witness and a second peer (unwitnessed), 5 superseded, 6 expired,\n" +
-			"7 superseded at those of its devices that a later order addresses too (possibly_superseded).",
+			"no other peer (local), 4 not confirmed by a witness and a second peer (unwitnessed), 5 superseded, or outranked\n" +
+			"by a command, 6 expired, 7 superseded at those of its devices that a higher order addresses too\n" +
+			"(possibly_superseded). With 8, stations cannot get the order from this peer (unavailable).",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			peer := client.New(dataDirectory)
@@ -127,26 +131,31 @@ func assessPublications(command *cobra.Command, peer *client.Client, publication
 		return p.file.Header() == nil || !isLocal && p.confirmation != client.StatusConfirmed
 	})
 	ids, overlapCount := listPublicationIDs(orders), 0
+	var notes []error
 	effects, err := peer.GetEffects(command.Context(), ids)
 	for index, published := range orders {
 		defaultStatus := cmp.Or(published.confirmation, client.StatusLocal)
 		if err == nil {
 			published.ApplyEffect(defaultStatus, effects[index])
 		}
-		// A batch often has one subject for several groups, or an exception for one device.
-		if published.Status == client.StatusPossiblySuperseded && slices.Contains(ids, published.SupersededBy) {
+		// A batch often has one subject for several groups, an exception for one device, or a command after its setpoint.
+		isPartial := published.Status == client.StatusPossiblySuperseded || published.Status == client.StatusOutranked
+		if isPartial && slices.Contains(ids, published.SupersededBy) {
 			published.Status = defaultStatus
 			overlapCount++
 		}
 		published.problem = describeIneffectiveOrder(&published.PublishResult)
-		if published.PossiblyExpired {
-			fmt.Fprintf(command.ErrOrStderr(), "Warning: another order was issued after the expiry of order %s, which is valid by the clocks. "+
-				"Stations that know fewer than three clocks skip it; 'quorumcast coverage' shows which. Correct the drafting clock.\n", published.ID)
+		// Repeating a publication must be harmless.
+		if published.problem != nil && published.Duplicate && published.Status != client.StatusUnavailable {
+			notes, published.problem = append(notes, published.problem), nil
 		}
 	}
 	if overlapCount > 0 {
-		fmt.Fprintf(command.ErrOrStderr(), "Note: %d of these orders share their subject with a later one of them that has other targets. "+
-			"A device that both address acts on the later one.\n", overlapCount)
+		fmt.Fprintf(command.ErrOrStderr(), "Note: %d of these orders share their subject with a higher one of them. "+
+			"A device that both address ends at the higher one.\n", overlapCount)
+	}
+	for _, note := range notes[:min(len(notes), maxListedItemCount)] {
+		fmt.Fprintf(command.ErrOrStderr(), "Note: %s\n", display.EscapeMessage(note.Error()))
 	}
 	if err != nil && !client.HasCode(err, client.CodeNotFound) { // A peer of an earlier release states the effect only when it stores an order.
 		return fmt.Errorf("%d orders are published, but may have been superseded meanwhile: %w", len(ids), err)
@@ -154,20 +163,29 @@ func assessPublications(command *cobra.Command, peer *client.Client, publication
 	return nil
 }
 
-// describeIneffectiveOrder returns nil for a duplicate, since repeating a publication must be harmless.
+// describeIneffectiveOrder returns nil unless something keeps stations from acting on the order.
 func describeIneffectiveOrder(result *client.PublishResult) error {
-	const consequence = "so it spreads but no default consumer acts on it; draft and sign a new order if it should take effect"
-	switch {
-	case result.Duplicate:
-	case result.Status == client.StatusSuperseded:
-		return fmt.Errorf("order %s is already superseded by %s, which has a later issue time, %s", result.ID, result.SupersededBy, consequence)
-	case result.Status == client.StatusPossiblySuperseded:
-		return fmt.Errorf("order %s may be superseded at some or all of its devices by %s, which has the same subject, other targets and a later issue time; "+
-			"a device that both address skips it, and the others act on it; 'quorumcast coverage' shows which", result.ID, result.SupersededBy)
-	case result.Status == client.StatusExpired:
-		return fmt.Errorf("order %s has already expired, %s", result.ID, consequence)
+	nextStep := "if it should take effect, draft it again with 'quorumcast order create --data DIR'"
+	if result.VersionToExceed != 0 {
+		nextStep += fmt.Sprintf(", which gives it a version above %d", result.VersionToExceed)
 	}
-	return nil
+	switch result.Status {
+	case client.StatusSuperseded:
+		return fmt.Errorf("order %s is already superseded by %s, which has a higher rank, so it spreads but no station will act on it; %s",
+			result.ID, result.SupersededBy, nextStep)
+	case client.StatusOutranked:
+		return fmt.Errorf("order %s is outranked by the command %s, so a station that both address skips it or runs it before that command; %s",
+			result.ID, result.SupersededBy, nextStep)
+	case client.StatusPossiblySuperseded:
+		return fmt.Errorf("order %s may be superseded at some or all of its devices by %s, which has the same subject, other targets and a higher rank; "+
+			"a device that both address skips it, and the others act on it; 'quorumcast coverage' shows which", result.ID, result.SupersededBy)
+	case client.StatusExpired:
+		return fmt.Errorf("order %s has already expired, so no station will act on it; %s", result.ID, nextStep)
+	case client.StatusUnavailable:
+		return fmt.Errorf("stations that lack order %s cannot get it from this peer: %s; %s", result.ID, result.Reason, nextStep)
+	default:
+		return nil
+	}
 }
 
 // confirmPublications waits for those of publications that it has not waited for.

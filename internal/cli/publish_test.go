@@ -2,6 +2,8 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -35,20 +37,34 @@ func startStubPeer(t *testing.T, response any) (dataDirectory string) {
 	return dataDirectory
 }
 
-func TestPublishWarnsOfAPossiblyExpiredOrder(t *testing.T) {
+func TestPublishNamesWhatKeepsAnOrderFromTakingEffect(t *testing.T) {
 	order := credentials.New(1).NewOrder("siren", credentials.Epoch, nil)
-	for _, isPossiblyExpired := range []bool{true, false} {
-		peer := client.New(startStubPeer(t, client.EffectResponse{Effects: []client.Effect{{PossiblyExpired: isPossiblyExpired}}}))
-		published := &publication{PublishResult: client.PublishResult{ID: order.ID.String()}, file: order.File, confirmation: client.StatusConfirmed}
+	for _, testCase := range []struct {
+		status             client.PublishStatus
+		isDuplicate        bool
+		expectedExitStatus int
+		expectedText       string
+	}{
+		{client.StatusSuperseded, false, 5, "superseded by other"},
+		{client.StatusOutranked, false, 5, "outranked by the command other"},
+		{client.StatusOutranked, true, 0, "'quorumcast order create --data DIR', which gives it a version above 7"},
+		{client.StatusSuperseded, true, 0, "superseded by other"},
+		{client.StatusUnavailable, true, 8, "cannot get it from this peer: pruned"},
+	} {
+		effect := client.Effect{Status: testCase.status, SupersededBy: "other", VersionToExceed: 7, Reason: "pruned"}
+		peer := client.New(startStubPeer(t, client.EffectResponse{Effects: []client.Effect{effect}}))
+		publications := []*publication{{
+			PublishResult: client.PublishResult{ID: order.ID.String(), Duplicate: testCase.isDuplicate},
+			file:          order.File, confirmation: client.StatusConfirmed,
+		}}
 		var stderr strings.Builder
 		var command cobra.Command
 		command.SetContext(t.Context())
 		command.SetErr(&stderr)
-		if err := assessPublications(&command, peer, []*publication{published}, false); err != nil || published.problem != nil {
-			t.Fatalf("error %v and problem %v, expected neither", err, published.problem)
-		}
-		if hasWarning := strings.Contains(stderr.String(), "Warning: another order was issued after the expiry of order "+published.ID); hasWarning != isPossiblyExpired {
-			t.Errorf("stderr %q with possibly_expired %t, expected the warning if and only if it is true", &stderr, isPossiblyExpired)
+		err := summarizePublications(publications, assessPublications(&command, peer, publications, false))
+		failure, _ := errors.AsType[exitStatusError](err)
+		if text := fmt.Sprint(&stderr, err); failure.exitStatus != testCase.expectedExitStatus || !strings.Contains(text, testCase.expectedText) {
+			t.Errorf("%+v: exit status %d and text %q", testCase, failure.exitStatus, text)
 		}
 	}
 }

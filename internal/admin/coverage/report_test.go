@@ -90,20 +90,20 @@ func TestBatchReportAssignsEachResultToItsOrder(t *testing.T) {
 }
 
 func TestSupersededOrderIsJudgedByItsSuccessorInTheReport(t *testing.T) {
-	earlier := client.Order{Sequence: 1, ID: "a", Subject: "gate", Generation: 1}
+	earlier := client.Order{Sequence: 1, ID: "a", Subject: "gate", Rank: "1"}
 	for name, test := range map[string]struct {
 		other      client.Order
 		otherState client.ReceiptState
 		expected   State
 	}{
-		"applied successor": {client.Order{Subject: "gate", Generation: 2}, client.ReceiptApplied, StateApplied},
-		"failed successor":  {client.Order{Subject: "gate", Generation: 2}, client.ReceiptFailed, StateFailed},
-		"missing successor": {client.Order{Subject: "gate", Generation: 2}, client.ReceiptMissing, StateUnconfirmed},
-		"skipped successor": {client.Order{Subject: "gate", Generation: 2}, client.ReceiptSkipped, StateSkipped},
+		"applied successor": {client.Order{Subject: "gate", Rank: "2"}, client.ReceiptApplied, StateApplied},
+		"failed successor":  {client.Order{Subject: "gate", Rank: "2"}, client.ReceiptFailed, StateFailed},
+		"missing successor": {client.Order{Subject: "gate", Rank: "2"}, client.ReceiptMissing, StateUnconfirmed},
+		"skipped successor": {client.Order{Subject: "gate", Rank: "2"}, client.ReceiptSkipped, StateSkipped},
 		"predecessor":       {client.Order{Subject: "gate"}, client.ReceiptApplied, StateSkipped},
-		"other subject":     {client.Order{Subject: "pump", Generation: 2}, client.ReceiptApplied, StateSkipped},
-		"one-shot command":  {client.Order{Subject: "gate", Generation: 2, OneShot: true}, client.ReceiptApplied, StateSkipped},
-		"other target":      {client.Order{Subject: "gate", Generation: 2, TargetGroups: []string{"group-2"}}, client.ReceiptUntargeted, StateSkipped},
+		"other subject":     {client.Order{Subject: "pump", Rank: "2"}, client.ReceiptApplied, StateSkipped},
+		"one-shot command":  {client.Order{Subject: "gate", Rank: "2", OneShot: true}, client.ReceiptApplied, StateSkipped},
+		"other target":      {client.Order{Subject: "gate", Rank: "2", TargetGroups: []string{"group-2"}}, client.ReceiptUntargeted, StateSkipped},
 	} {
 		test.other.Sequence, test.other.ID = 2, "b"
 		s := newSurvey(newTestRoster(t, 1), []client.Order{earlier, test.other}, client.Status{}, Options{})
@@ -112,6 +112,16 @@ func TestSupersededOrderIsJudgedByItsSuccessorInTheReport(t *testing.T) {
 		}}}})
 		if report := s.BuildReport(); report.Stations[0].State != test.expected || (report.CheckGoal(true) == nil) != (test.expected == StateApplied) {
 			t.Errorf("%s: state %s, error %v, expected %s", name, report.Stations[0].State, report.CheckGoal(true), test.expected)
+		}
+	}
+}
+
+func TestCorrectionIsTheSuccessorOfAPostdatedOrder(t *testing.T) {
+	for _, isOneShot := range []bool{false, true} {
+		postdated := &client.Order{Subject: "intake", IssuedAt: client.NewTimestamp(9000), Rank: "1", OneShot: isOneShot}
+		correction := &client.Order{Subject: "intake", IssuedAt: client.NewTimestamp(2000), Rank: "2"}
+		if !isSuccessor(correction, postdated) || isSuccessor(postdated, correction) {
+			t.Errorf("one-shot %t: the postdated order ranks above its correction", isOneShot)
 		}
 	}
 }

@@ -110,9 +110,7 @@ func (s *Survey) hasSuccessor(index int, states []orderState) bool {
 
 // isSuccessor reports whether later supersedes earlier at a station that both target.
 func isSuccessor(later, earlier *client.Order) bool {
-	return later.Subject == earlier.Subject && later.Subject != "" && !later.OneShot && !earlier.OneShot &&
-		cmp.Or(cmp.Compare(later.Generation, earlier.Generation), later.GetEffectiveTime().Compare(earlier.GetEffectiveTime()),
-			later.IssuedAt.Compare(earlier.IssuedAt.Time), strings.Compare(later.ID, earlier.ID)) > 0
+	return later.Subject == earlier.Subject && later.Subject != "" && !later.OneShot && later.Rank > earlier.Rank
 }
 
 // interpretResult counts a station as targeted if either the roster or the station says so. Only the station can rule out targetingPossible.

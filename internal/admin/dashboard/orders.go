@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -44,8 +43,8 @@ type orderView struct {
 	// Counts is from the order's latest survey, or nil.
 	Counts *coverage.Counts `json:"counts"`
 
-	generation   uint32
-	effectiveAt  time.Time
+	rank         string
+	isTombstone  bool
 	sequence     uint64
 	demand       demand
 	targetGroups []string
@@ -60,8 +59,8 @@ type orderView struct {
 func newOrderView(order client.Order) *orderView {
 	view := &orderView{
 		ID: order.ID, Subject: order.Subject, PayloadSize: len(order.Payload), Unavailable: order.Unavailable,
-		IssuedAt: order.IssuedAt, ExpiresAt: order.ExpiresAt, OneShot: order.OneShot, generation: order.Generation, sequence: order.Sequence,
-		targetGroups: order.TargetGroups, effectiveAt: order.GetEffectiveTime(), isAbandoned: order.Abandoned,
+		IssuedAt: order.IssuedAt, ExpiresAt: order.ExpiresAt, OneShot: order.OneShot, rank: order.Rank, sequence: order.Sequence,
+		targetGroups: order.TargetGroups, isTombstone: order.Tombstone, isAbandoned: order.Abandoned,
 	}
 	if utf8.Valid(order.Payload) {
 		view.Text = strings.ToValidUTF8(string(order.Payload[:min(len(order.Payload), maxTextSize)]), "")
@@ -73,10 +72,8 @@ func newOrderView(order client.Order) *orderView {
 	return view
 }
 
-// compareNewestFirst is the reverse of the order in which stations supersede.
-func compareNewestFirst(a, b *orderView) int {
-	return cmp.Or(cmp.Compare(b.generation, a.generation), b.effectiveAt.Compare(a.effectiveAt), b.IssuedAt.Compare(a.IssuedAt.Time), strings.Compare(b.ID, a.ID))
-}
+// compareNewestFirst sorts by descending rank.
+func compareNewestFirst(a, b *orderView) int { return strings.Compare(b.rank, a.rank) }
 
 // orderList holds the newest orders of the peer's log.
 type orderList struct {
@@ -96,13 +93,7 @@ func (l *orderList) addOrder(order client.Order, initialDemand demand) {
 	view.demand = initialDemand
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if index := slices.IndexFunc(l.orders, func(listed *orderView) bool { return listed.ID == view.ID }); index >= 0 {
-		if listed := l.orders[index]; !listed.effectiveAt.Equal(view.effectiveAt) {
-			listed.effectiveAt = view.effectiveAt
-			slices.SortFunc(l.orders, compareNewestFirst)
-		}
-	} else {
-		index, _ = slices.BinarySearchFunc(l.orders, view, compareNewestFirst)
+	if index, isListed := slices.BinarySearchFunc(l.orders, view, compareNewestFirst); !isListed {
 		if l.orders = slices.Insert(l.orders, index, view); len(l.orders) > maxOrderCount {
 			l.removeOldOrder()
 		}
@@ -138,30 +129,6 @@ func (l *orderList) readLog(ctx context.Context, peer *client.Client) error {
 	return nil
 }
 
-// refreshDiscounts reads the listed setpoints of next's subject again if one of them or next is postdated,
-// since the peer changes their discounts together.
-func (l *orderList) refreshDiscounts(ctx context.Context, getOrder func(context.Context, string) (client.Order, error), next client.Order) {
-	var ids []string
-	hasPostdatedOrder := next.DiscountMilliseconds > 0
-	l.mutex.Lock()
-	for _, listed := range l.orders {
-		if listed.Subject == next.Subject && !listed.OneShot {
-			ids = append(ids, listed.ID)
-			hasPostdatedOrder = hasPostdatedOrder || listed.IssuedAt.After(listed.effectiveAt) ||
-				listed.IssuedAt.After(next.IssuedAt.Time) && listed.IssuedAt.After(time.Now())
-		}
-	}
-	l.mutex.Unlock()
-	if !hasPostdatedOrder {
-		return
-	}
-	for _, id := range ids {
-		if order, err := getOrder(ctx, id); err == nil {
-			l.addOrder(order, demandNone)
-		}
-	}
-}
-
 // refreshAbandoned reads the listed orders again if chainHead is new, since a pin may have abandoned some.
 func (l *orderList) refreshAbandoned(ctx context.Context, getOrder func(context.Context, string) (client.Order, error), chainHead string) {
 	l.mutex.Lock()
@@ -190,7 +157,6 @@ func (l *orderList) followLog(ctx context.Context, peer *client.Client) {
 	for cursor := l.cursor; ; cursor = "" {
 		for order, err := range peer.FollowOrders(ctx, cursor) {
 			if err == nil {
-				l.refreshDiscounts(ctx, peer.GetOrder, order)
 				l.addOrder(order, demandAutomatic)
 			}
 		}

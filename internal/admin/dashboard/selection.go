@@ -30,8 +30,8 @@ func (s *surveySelection) addBatches(batches [][]orderView, maxAddedCount int, i
 	}
 }
 
-// findSuccessors returns the IDs of the orders that may supersede a selected setpoint, or that a selected command may have undone.
-// Of those with the same kind and targets, the newest suffices.
+// findSuccessors returns the IDs of the setpoints and tombstones that may supersede a selected order.
+// Of those with the same targets, the highest suffices.
 func (s *surveySelection) findSuccessors(orders []orderView) map[string]bool {
 	isSuccessor, laterOrders := map[string]bool{}, map[string][]*orderView{}
 	for index := range orders {
@@ -39,14 +39,10 @@ func (s *surveySelection) findSuccessors(orders []orderView) map[string]bool {
 		later := laterOrders[order.Subject]
 		if s.isSelected[order.ID] {
 			for _, successor := range later {
-				if order.OneShot || !successor.OneShot {
-					isSuccessor[successor.ID] = true
-				}
+				isSuccessor[successor.ID] = true
 			}
 		}
-		if !slices.ContainsFunc(later, func(other *orderView) bool {
-			return other.OneShot == order.OneShot && slices.Equal(other.targetGroups, order.targetGroups)
-		}) {
+		if !order.OneShot && !slices.ContainsFunc(later, func(other *orderView) bool { return slices.Equal(other.targetGroups, order.targetGroups) }) {
 			laterOrders[order.Subject] = append(later, order)
 		}
 	}

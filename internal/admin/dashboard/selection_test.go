@@ -7,27 +7,25 @@ import (
 	"marrowbasin.example/quorumcast/client"
 )
 
-func TestSurveyOfALateCommandIncludesTheOrdersThatItMayUndo(t *testing.T) {
-	for _, isUndoneOneShot := range []bool{false, true} {
-		var list orderList
-		list.addOrder(client.Order{ID: "earlier", Sequence: 1, Subject: "gate", IssuedAt: client.NewTimestamp(1000)}, demandNone)
-		list.addOrder(client.Order{ID: "undone", Sequence: 2, Subject: "gate", IssuedAt: client.NewTimestamp(3000), OneShot: isUndoneOneShot}, demandNone)
-		list.addOrder(client.Order{ID: "unrelated", Sequence: 3, Subject: "pump", IssuedAt: client.NewTimestamp(4000)}, demandNone)
-		list.addOrder(client.Order{ID: "late", Sequence: 4, Subject: "gate", IssuedAt: client.NewTimestamp(2000), OneShot: true}, demandAutomatic)
-		orders, _ := list.listOrders()
-		if ids := selectSurveyedIDs(orders, nil); !slices.Contains(ids, "undone") || slices.Contains(ids, "earlier") {
-			t.Errorf("with a later order whose OneShot is %t, the survey has %q, expected that order and no earlier one", isUndoneOneShot, ids)
-		}
+func TestSurveyOfACommandIncludesTheSetpointThatSupersedesIt(t *testing.T) {
+	var list orderList
+	list.addOrder(client.Order{ID: "earlier", Sequence: 1, Subject: "gate", IssuedAt: client.NewTimestamp(1000), Rank: "1000"}, demandNone)
+	list.addOrder(client.Order{ID: "successor", Sequence: 2, Subject: "gate", IssuedAt: client.NewTimestamp(3000), Rank: "3000"}, demandNone)
+	list.addOrder(client.Order{ID: "unrelated", Sequence: 3, Subject: "pump", IssuedAt: client.NewTimestamp(4000), Rank: "4000"}, demandNone)
+	list.addOrder(client.Order{ID: "late", Sequence: 4, Subject: "gate", IssuedAt: client.NewTimestamp(2000), Rank: "2000", OneShot: true}, demandAutomatic)
+	orders, _ := list.listOrders()
+	if ids := selectSurveyedIDs(orders, nil); !slices.Contains(ids, "successor") || slices.Contains(ids, "earlier") {
+		t.Errorf("the survey has %q, expected the successor and no earlier order", ids)
 	}
 }
 
 func TestSurveyIncludesTheSuccessorsOfEveryOrderInIt(t *testing.T) {
 	var list orderList
-	list.addOrder(client.Order{ID: "gate-1", Sequence: 1, Subject: "gate", IssuedAt: client.NewTimestamp(1000)}, demandRequested)
-	list.addOrder(client.Order{ID: "gate-2", Sequence: 2, Subject: "gate", IssuedAt: client.NewTimestamp(2000)}, demandNone)
-	list.addOrder(client.Order{ID: "pump-1", Sequence: 3, Subject: "pump", IssuedAt: client.NewTimestamp(2001)}, demandNone)
-	list.addOrder(client.Order{ID: "pump-2", Sequence: 4, Subject: "pump", IssuedAt: client.NewTimestamp(3000)}, demandNone)
-	list.addOrder(client.Order{ID: "siren", Sequence: 5, Subject: "siren", IssuedAt: client.NewTimestamp(4000)}, demandNone)
+	list.addOrder(client.Order{ID: "gate-1", Sequence: 1, Subject: "gate", IssuedAt: client.NewTimestamp(1000), Rank: "1000"}, demandRequested)
+	list.addOrder(client.Order{ID: "gate-2", Sequence: 2, Subject: "gate", IssuedAt: client.NewTimestamp(2000), Rank: "2000"}, demandNone)
+	list.addOrder(client.Order{ID: "pump-1", Sequence: 3, Subject: "pump", IssuedAt: client.NewTimestamp(2001), Rank: "2001"}, demandNone)
+	list.addOrder(client.Order{ID: "pump-2", Sequence: 4, Subject: "pump", IssuedAt: client.NewTimestamp(3000), Rank: "3000"}, demandNone)
+	list.addOrder(client.Order{ID: "siren", Sequence: 5, Subject: "siren", IssuedAt: client.NewTimestamp(4000), Rank: "4000"}, demandNone)
 	orders, _ := list.listOrders()
 	expected := []string{"gate-1", "gate-2", "pump-1", "pump-2"}
 	if ids := slices.Sorted(slices.Values(selectSurveyedIDs(orders, nil))); !slices.Equal(ids, expected) {

@@ -15,7 +15,7 @@ const (
 	recentExpiryPeriod = 24 * time.Hour
 )
 
-// laterTargets holds what the later orders of one subject target.
+// laterTargets holds what the higher setpoints and tombstones of one subject target.
 type laterTargets struct {
 	hasEveryDevice bool
 	isNamed        map[string]bool
@@ -85,15 +85,20 @@ func setStates(orders []orderView, fleet *roster.Roster, unsealedIDs []string) {
 		order := &orders[index]
 		if order.State, order.isInForce = "in force", true; order.isAbandoned {
 			order.State, order.isInForce = "abandoned", false
-		} else if order.OneShot {
-			order.State = "one-shot"
 		} else {
+			if order.OneShot {
+				order.State = "one-shot"
+			} else if order.isTombstone {
+				order.State = "tombstone"
+			}
 			if later := bySubject[order.Subject]; later != nil {
 				later.markSuperseded(order, fleet)
-			} else {
+			} else if !order.OneShot {
 				bySubject[order.Subject] = &laterTargets{isNamed: map[string]bool{}}
 			}
-			bySubject[order.Subject].addTargets(order.targetGroups)
+			if !order.OneShot {
+				bySubject[order.Subject].addTargets(order.targetGroups)
+			}
 		}
 		if slices.Contains(unsealedIDs, order.ID) {
 			order.State = "missed the seal"

@@ -29,4 +29,4 @@ func (s *Synchronizer) ListAmendments() (amendments []*record.SignedAmendment) {
 }
 
 // IsBackdated reports whether the order precedes the seal of its generation, and arrived after that rotation.
-func (s *Synchronizer) IsBackdated(id record.OrderID) bool { return s.backdated.Contains(id) }
+func (s *Synchronizer) IsBackdated(id record.OrderID) bool { return s.upgrade.backdated.Contains(id) }

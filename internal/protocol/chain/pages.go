@@ -14,6 +14,9 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
+// oldSealTimeout is how long the pages of a seal from before the retention window are sought for an order.
+const oldSealTimeout = 10 * time.Minute
+
 // pageSet holds the pages of one record.PagedSet of one rotation.
 type pageSet struct {
 	generation  uint32 // that the rotation starts
@@ -25,6 +28,8 @@ type pageSet struct {
 	keys        []uint64      // of the pages, once a request has needed them
 	// hasUnsavedPage means that a needed page has arrived since the last write.
 	hasUnsavedPage bool
+	// Until neededUntil, a seal stays in use for an order that is being fetched, however old that is.
+	neededUntil time.Duration
 }
 
 func (p *pageSet) getStateName() string {
@@ -118,17 +123,15 @@ func (s *Synchronizer) addSet(generation *record.Generation, index int) *pageSet
 	descriptors := generation.Rotation.ListSets()[index]
 	set := &pageSet{
 		generation: generation.Number, hash: generation.Hash, index: index, descriptors: descriptors,
-		pages: make([]record.Page, len(descriptors)), isNeeded: make([]bool, len(descriptors)),
+		pages: make([]record.Page, len(descriptors)), isNeeded: make([]bool, len(descriptors)), neededUntil: wire.Past,
 	}
 	s.sets = append(s.sets, set)
 	return set
 }
 
-func (s *Synchronizer) getWindowStart() int64 {
-	return orderset.ComputeWindowStart(s.config.Index.FindNewestIssuedAt())
-}
+func (s *Synchronizer) getWindowStart() int64 { return s.config.Index.FindWindowStart() }
 
-// HandleWindowChanged takes up the seals again that a discount has brought back into the retention window.
+// HandleWindowChanged takes up the seals again that are back in the retention window.
 func (s *Synchronizer) HandleWindowChanged(now time.Duration) {
 	s.now = now
 	s.createSets(nil)
@@ -260,13 +263,14 @@ func (s *Synchronizer) dropExpiredSets() {
 		windowStart = s.getWindowStart()
 	}
 	s.sets = slices.DeleteFunc(s.sets, func(set *pageSet) bool {
+		if set.index == record.SetSeal && getLastPosition(set.descriptors) < windowStart && s.now >= set.neededUntil {
+			clear(set.isNeeded)
+		}
 		isExpired := !s.chain.Contains(set.generation, set.hash) && !s.getTip().Contains(set.generation, set.hash) ||
-			set.index == record.SetSeal && !s.isSealInUse(set.descriptors, windowStart) ||
+			set.index == record.SetSeal && !s.isSealInUse(set.descriptors, windowStart) && s.now >= set.neededUntil ||
 			set.index == record.SetRevokedDevices && set.generation < s.chain.Generation()
 		if isExpired {
 			s.removeState(set.getStateName())
-		} else if set.index == record.SetSeal && getLastPosition(set.descriptors) < windowStart {
-			clear(set.isNeeded)
 		}
 		return isExpired
 	})

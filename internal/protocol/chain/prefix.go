@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
@@ -37,4 +38,12 @@ func (s *Synchronizer) isPrefixAdopted(prefix uint64) bool {
 	}
 	return slices.ContainsFunc(s.amendments.current, func(held heldAmendment) bool { return containsPrefix(held.AdoptedOrders) }) ||
 		slices.ContainsFunc(s.chain.ListGenerations()[1:], func(g *record.Generation) bool { return containsPrefix(g.Rotation.AdoptedOrders) })
+}
+
+// HandleClocksAgreed has no effect.
+func (s *Synchronizer) HandleClocksAgreed(time.Duration) {}
+
+// IsSealAwaited reports whether a verified rotation that is not in use yet ends the generation of entry.
+func (s *Synchronizer) IsSealAwaited(entry *orderset.Entry) bool {
+	return entry.Generation == s.chain.Generation() && entry.Generation < s.getTip().Generation()
 }

@@ -218,10 +218,11 @@ func (s *Synchronizer) acceptReport(body []byte) error {
 	return nil
 }
 
-// isObsolete reports whether the order is too old or has been adopted, or the reporter's certificate is invalid.
+// isObsolete reports whether the order is old and displaced, or has been adopted, or the reporter's certificate is invalid.
 func (s *Synchronizer) isObsolete(report Report, windowStart int64) bool {
-	order := newEntry(report.Envelope)
-	return order.IssuedAt < windowStart || s.IsSealed(order) || s.isReporterInvalid(report.Reporter)
+	order := orderset.DescribeHeader(report.Envelope.ID(), report.Envelope.Header())
+	return order.IssuedAt < windowStart && !s.config.Index.IsHead(&order, orderset.AllTargets, orderset.AnyTime, s.GetValidity) ||
+		s.IsSealed(order) || s.isReporterInvalid(report.Reporter)
 }
 
 func (s *Synchronizer) isReporterInvalid(reporter *record.Certificate) bool {
@@ -278,7 +279,7 @@ func (s *Synchronizer) ReportedCommands(yield func(orderset.Entry, *record.Envel
 func (s *Synchronizer) listReports() (reports []Report) {
 	windowStart := s.getWindowStart()
 	for _, held := range s.reports.held {
-		if !held.isOwn() && !s.isObsolete(held.Report, windowStart) && s.isUnsealed(new(newEntry(held.Envelope))) {
+		if !held.isOwn() && !s.isObsolete(held.Report, windowStart) && s.IsUnlisted(new(newEntry(held.Envelope))) {
 			reports = append(reports, held.Report)
 		}
 	}

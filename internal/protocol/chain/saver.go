@@ -15,9 +15,8 @@ const (
 	amendmentStateName = "amendments"
 	roundTripStateName = "round-trip"
 	backdatedStateName = "backdated"
-	// provisionalStateName holds the generation of backdatingCheckedChain.
-	provisionalStateName = "backdated-provisional"
-	pageStatePrefix      = "pages-"
+	upgradeStateName   = "upgrade-generation"
+	pageStatePrefix    = "pages-"
 
 	abandonedAmendmentsStateName = "abandoned-amendments"
 )

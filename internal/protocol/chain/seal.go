@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"iter"
 	"math"
+	"slices"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
@@ -34,29 +34,48 @@ func newEntry(envelope *record.Envelope) orderset.Entry {
 }
 
 // IsSealed reports whether the order is of the current generation, or a held seal page or a supplement lists it.
-// Before the retention window, where no page is fetched, it suffices that its generation's seal may list it.
 // Unlike CheckSealed, it requests no page.
 func (s *Synchronizer) IsSealed(entry orderset.Entry) bool {
-	result := s.searchSeals(&entry, s.searchSeal)
-	if result == entryPending && entry.IssuedAt < s.getPageWindowStart() {
-		sealer, sealEntry := s.chain.At(entry.Generation+1), record.NewSealEntry(entry.ID, entry.IssuedAt)
-		return sealer.Rotation.Seal.FindPage(sealEntry) >= 0 && s.searchSeal(sealer, sealEntry) == entryPending
-	}
-	return result == entryPresent
+	return s.searchSeals(&entry, s.searchSeal) == entryPresent
 }
 
-// IsOmittedFromSeal reports whether removed keys may have signed a held order after their rotation: the seal of its
-// generation covers its issue time or it is backdated, and it is not known to be sealed. No consumer may get such an order.
-func (s *Synchronizer) IsOmittedFromSeal(entry *orderset.Entry) bool {
-	if s.IsSealed(*entry) {
-		return false
-	} else if s.backdated.Contains(entry.ID) {
-		return true
-	} else if rotation := s.chain.At(entry.Generation + 1).Rotation; len(rotation.Seal) == 0 {
-		// An empty seal covers the window at its rotation's time, or the present one if that states no time.
-		return entry.IssuedAt >= orderset.ComputeWindowStart(cmp.Or(rotation.IssuedAt, s.config.Index.FindNewestIssuedAt()))
+// GetValidity is an orderset.ValidityTest for an order whose signatures are valid. It requests no page.
+func (s *Synchronizer) GetValidity(entry *orderset.Entry) orderset.Validity {
+	switch result := s.searchSeals(entry, s.searchSeal); {
+	case entry.Generation == s.chain.Generation() && entry.Generation < s.getTip().Generation():
+		return orderset.SealAwaited // A verified rotation is not in use yet.
+	case result == entryPresent || s.wasValidAtUpgrade(entry, result):
+		return orderset.Valid
+	case result == entryPending:
+		return orderset.SealAwaited
 	}
-	return entry.IssuedAt >= max(s.computeSealWindowStart(entry.Generation+1), orderset.ComputeLatestSealStart(s.chain.At(entry.Generation+1).Rotation))
+	return orderset.Invalid
+}
+
+// IsOmittedFromSeal reports whether GetValidity returns anything but orderset.Valid for an order of an earlier generation.
+func (s *Synchronizer) IsOmittedFromSeal(entry *orderset.Entry) bool {
+	return entry.Generation < s.chain.Generation() && s.GetValidity(entry) != orderset.Valid
+}
+
+// IsUnlisted reports whether no seal or supplement lists the order, so that every peer which lacks it refuses it.
+func (s *Synchronizer) IsUnlisted(entry *orderset.Entry) bool {
+	return s.searchSeals(entry, s.searchSeal) == entryAbsent
+}
+
+// RequireSeal requests the missing pages that may list the order.
+func (s *Synchronizer) RequireSeal(entry *orderset.Entry) { s.searchSeals(entry, s.lookUpSeal) }
+
+// MayPrecedeSeal reports whether an order is older than the retention window that its generation's seal covers. That seal
+// then omits it if a higher order had displaced it.
+func (s *Synchronizer) MayPrecedeSeal(entry *orderset.Entry) bool {
+	sealer := s.chain.At(entry.Generation + 1)
+	if sealer == nil {
+		return false
+	} else if len(sealer.Rotation.Seal) == 0 {
+		// An empty seal covers the window at its rotation's time, or the present one if that states no time.
+		return entry.IssuedAt < orderset.ComputeWindowStart(cmp.Or(sealer.Rotation.IssuedAt, s.config.Index.FindNewestIssuedAt()))
+	}
+	return entry.IssuedAt < max(s.computeSealWindowStart(sealer.Number), orderset.ComputeLatestSealStart(sealer.Rotation))
 }
 
 // computeSealWindowStart returns the start of the retention window at the rotation to generation. Its seal lists no older order.
@@ -80,11 +99,6 @@ func (s *Synchronizer) isSealInUse(seal record.PagedSet, windowStart int64) bool
 
 func getSealRange(seal record.PagedSet) orderset.Range {
 	return orderset.Range{From: orderset.Key{IssuedAt: seal[0].FirstPosition}, To: orderset.Key{IssuedAt: getLastPosition(seal) + 1}}
-}
-
-// isUnsealed reports whether the order is one that every peer on the current chain refuses.
-func (s *Synchronizer) isUnsealed(order *orderset.Entry) bool {
-	return s.searchSeals(order, s.searchSeal) == entryAbsent
 }
 
 // searchSeals searches the supplements, and the seal of every later generation: a rotation seals the adopted
@@ -116,11 +130,16 @@ func (s *Synchronizer) lookUpSeal(sealer *record.Generation, entry record.SetEnt
 		set = s.addSet(sealer, record.SetSeal)
 		s.fillSet(set, nil, math.MaxInt64)
 	}
+	set.neededUntil = s.now + oldSealTimeout
 	return s.lookUp(set, entry)
 }
 
 // isExpectedInSeal predicts whether the rotation to generation seals a held order, so that its page can be rebuilt.
 func (s *Synchronizer) isExpectedInSeal(order *orderset.Entry, generation uint32) bool {
+	windowStart := orderset.ComputeSealedWindowStart(s.chain.At(generation).Rotation)
+	if order.IssuedAt < windowStart && !s.config.Index.IsHead(order, orderset.AllTargets, windowStart, nil) {
+		return false
+	}
 	if order.Generation >= generation-1 {
 		return order.Generation == generation-1 && !s.isAdopted(order.ID)
 	}
@@ -139,16 +158,20 @@ func (s *Synchronizer) IsSealPendingAt(issuedAt int64) bool {
 	return false
 }
 
-// iterateRetainedOrders yields the held orders inside the retention window, newest first.
-func (s *Synchronizer) iterateRetainedOrders() iter.Seq[*orderset.Entry] {
-	return s.config.Index.Descending(orderset.Range{From: orderset.Key{IssuedAt: s.getWindowStart()}, To: orderset.MaxKey})
+// ListRetainedOrders returns the held orders that a seal must list, newest first: those inside the retention window, and the
+// heads among the older ones.
+func (s *Synchronizer) ListRetainedOrders() []*orderset.Entry {
+	index, windowStart := s.config.Index, s.getWindowStart()
+	heads := index.ListHeads(orderset.AllTargets, windowStart, s.GetValidity)
+	slices.SortFunc(heads, func(a, b *orderset.Entry) int { return b.Key().Compare(a.Key()) })
+	return append(slices.Collect(index.Descending(orderset.Range{From: orderset.Key{IssuedAt: windowStart}, To: orderset.MaxKey})), heads...)
 }
 
 // ListStrandedOrders returns the held orders, newest first, that peers accept now and would refuse after
 // the rotation in file, which must follow the chain's head.
 func (s *Synchronizer) ListStrandedOrders(file *record.File) (ids []record.OrderID) {
 	rotation, pages := file.Rotation(), file.Pages()[record.SetSeal]
-	for order := range s.iterateRetainedOrders() {
+	for _, order := range s.ListRetainedOrders() {
 		if order.Generation < s.chain.Generation() && (!s.amendments.adopts(order.ID) || s.chain.IsAdopted(order.ID)) {
 			continue // the rotation does not change whether it is accepted
 		}

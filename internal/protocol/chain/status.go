@@ -104,14 +104,14 @@ func (s *Synchronizer) listNewestUnsealedOrders(maxCount int) []record.OrderID {
 }
 
 // ListUnsealedOrders returns the held orders that missed their seal, newest first: those in the retention window, and
-// older ones that are still the latest of their subject at this device. The caller must not modify them.
+// older ones that would be heads at this device. The caller must not modify them.
 func (s *Synchronizer) ListUnsealedOrders() []record.OrderID {
 	if s.chain.Generation() > 1 && !s.unsealed.isValid {
 		s.unsealed = s.findUnsealedOrders()
 	}
 	ids := slices.Clip(s.unsealed.ids)
 	for _, entry := range s.unsealed.expired {
-		if !s.config.Index.IsSuperseded(&entry, s.config.Certificate.ListTargets()) {
+		if s.config.Index.IsHead(&entry, orderset.Scope{Targets: s.config.Certificate.ListTargets()}, orderset.AnyTime, s.GetValidity) {
 			ids = append(ids, entry.ID)
 		}
 	}
@@ -120,11 +120,13 @@ func (s *Synchronizer) ListUnsealedOrders() []record.OrderID {
 
 func (s *Synchronizer) findUnsealedOrders() unsealedCache {
 	cache, windowStart := unsealedCache{isValid: true}, s.getWindowStart()
-	for entry := range s.config.Index.Descending(orderset.Range{To: orderset.MaxKey}) {
-		switch {
-		case entry.IssuedAt >= windowStart && s.isUnsealed(entry):
+	for entry := range s.config.Index.Descending(orderset.Range{From: orderset.Key{IssuedAt: windowStart}, To: orderset.MaxKey}) {
+		if s.IsUnlisted(entry) {
 			cache.ids = append(cache.ids, entry.ID)
-		case entry.IssuedAt < windowStart && !entry.OneShot && s.IsOmittedFromSeal(entry):
+		}
+	}
+	for _, entry := range slices.Backward(s.config.Index.ListHeads(orderset.Scope{Targets: s.config.Certificate.ListTargets()}, orderset.AnyTime, nil)) {
+		if entry.IssuedAt < windowStart && s.GetValidity(entry) == orderset.Invalid {
 			cache.expired = append(cache.expired, *entry)
 		}
 	}

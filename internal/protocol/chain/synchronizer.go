@@ -152,9 +152,7 @@ type Synchronizer struct {
 	abandoned                 []abandonedBranch
 	abandonedAmendments       []abandonedAmendments
 	unexaminedOrders          []record.OrderID // of the branch that is being left
-	backdated                 record.Page      // IDs; see recordBackdatedOrders
-	backdatingCheckedChain    *record.Chain    // nil unless later rotations await HandleClocksAgreed
-	provisionalGeneration     uint32           // as in provisionalStateName, or 0
+	upgrade                   upgradeState
 	amendments                amendmentSet
 	sets                      []*pageSet
 	pageFetch, amendmentFetch outstandingFetch
@@ -225,7 +223,7 @@ func New(now time.Duration, config Config) *Synchronizer {
 	}
 	s := &Synchronizer{config: config, now: now, pagesScheduledUntil: now, unknownPeers: newUnknownIssuerLimit(), saver: saver{retryAt: wire.Never}}
 	s.relayedPageBudget = wire.NewBudget(1/relayedPageInterval.Seconds(), relayedPageBurst)
-	s.pagesOverdueAt, s.resumedAt, s.backdated = wire.Never, wire.Past, config.State[backdatedStateName]
+	s.pagesOverdueAt, s.resumedAt = wire.Never, wire.Past
 	s.loadChain()
 	s.loadForkState()
 	s.loadAbandonedBranches()
@@ -233,7 +231,7 @@ func New(now time.Duration, config Config) *Synchronizer {
 	s.loadAbandonedAmendments()
 	s.restoreAmendments()
 	s.loadWitnessRoundTrip()
-	s.loadProvisionalGeneration()
+	s.loadUpgradeState()
 	s.loadSets()
 	s.inferRevocationGenerations()
 	s.reports.refreshAt, s.reportPacer = wire.Never, newReportPacer(0)

@@ -5,7 +5,7 @@ import "slices"
 // buildWrapper returns the bytes that precede the body of message, or nil.
 func (l *Link) buildWrapper(message *Message) []byte {
 	if build := l.endpoint.config.BuildWrapper; build != nil && message.OrderPrefix != 0 {
-		if wrapper := build(l, message.OrderPrefix); wrapper != nil {
+		if wrapper := build(l, message.Kind, message.OrderPrefix); wrapper != nil {
 			return append(wrapper, byte(message.Kind))
 		}
 	}

@@ -22,7 +22,7 @@ func (x *Index) omitDamaged() *Index {
 		return x
 	}
 	held := NewIndex(slices.DeleteFunc(slices.Concat(x.base.entries, x.recent.entries), isDamaged))
-	held.discounts = x.discounts
+	held.time = x.time
 	return held
 }
 
@@ -82,29 +82,38 @@ func (l *OrderSet) MarkPruned(ids []record.OrderID) {
 	l.heldIndex = nil
 }
 
-func (l *OrderSet) markDamaged(ids []record.OrderID) {
+func (l *OrderSet) markDamaged(ids []record.OrderID) { l.setCondition(ids, false, true) }
+
+func (l *OrderSet) setCondition(ids []record.OrderID, isPruned, isDamaged bool) {
 	if len(ids) > 0 {
-		l.index.setCondition(ids, false, true)
+		l.index.setCondition(ids, isPruned, isDamaged)
 		l.heldIndex = nil
 		l.dropCount += len(ids)
 	}
 }
 
-// SetDamaged takes all orders that must be fetched again, and returns those that no longer must. A pruned one stays pruned meanwhile.
+// SetDamaged takes all orders whose records cannot be read, and returns those that no longer must be fetched again.
+// It does not change a pruned order.
 func (l *OrderSet) SetDamaged(isDamaged map[record.OrderID]bool) (releasedIDs []record.OrderID) {
-	type condition struct{ isPruned, isDamaged bool }
-	changedIDs := map[condition][]record.OrderID{}
+	var damagedIDs []record.OrderID
 	for entry := range l.index.Descending(Range{To: MaxKey}) {
-		if entry.Damaged != isDamaged[entry.ID] && l.IsDurable(entry.ID) {
-			next := condition{entry.Pruned, !entry.Damaged}
-			if changedIDs[next] = append(changedIDs[next], entry.ID); entry.Damaged {
-				releasedIDs = append(releasedIDs, entry.ID)
-			}
+		switch {
+		case entry.Pruned || entry.Damaged == isDamaged[entry.ID] || !l.IsDurable(entry.ID):
+		case entry.Damaged:
+			releasedIDs = append(releasedIDs, entry.ID)
+		default:
+			damagedIDs = append(damagedIDs, entry.ID)
 		}
 	}
-	for next, ids := range changedIDs {
-		l.index.setCondition(ids, next.isPruned, next.isDamaged)
-		l.heldIndex, l.dropCount = nil, l.dropCount+len(ids)
-	}
+	l.setCondition(damagedIDs, false, true)
+	l.setCondition(releasedIDs, false, false)
 	return releasedIDs
+}
+
+// RefetchPruned stops holding the pruned orders among ids, so that they are fetched and stored again.
+func (l *OrderSet) RefetchPruned(ids []record.OrderID) {
+	l.setCondition(slices.DeleteFunc(slices.Clone(ids), func(id record.OrderID) bool {
+		entry, _ := l.index.Find(id)
+		return !entry.Pruned || entry.Damaged || !l.IsDurable(id)
+	}), true, true)
 }

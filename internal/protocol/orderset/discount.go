@@ -71,21 +71,8 @@ func (x *Index) GetDiscounts() Discounts { return x.discounts }
 // SetDiscounts retains discounts, which must not change afterward.
 func (x *Index) SetDiscounts(discounts Discounts) { x.discounts = discounts }
 
-// findNewestEffectiveTime returns the highest effective time of a selected entry, or 0.
-func (x *Index) findNewestEffectiveTime(isSelected func(record.OrderID) bool) (newest int64) {
-	for entry := range x.Descending(Range{To: MaxKey}) {
-		if entry.IssuedAt <= newest {
-			break
-		} else if isSelected(entry.ID) {
-			newest = max(newest, x.discounts.GetEffectiveTime(entry))
-		}
-	}
-	return newest
-}
-
 // SetDiscounts is Index.SetDiscounts, and moves the window accordingly.
 func (l *OrderSet) SetDiscounts(discounts Discounts) {
 	l.index.SetDiscounts(discounts)
 	l.heldIndex = nil
-	l.recomputeWindow()
 }

@@ -61,10 +61,26 @@ func (t TargetSet) Matches(targets []string) bool {
 	return false
 }
 
+// Subject is a comparable, interned form of record.Header.Subject.
+type Subject struct{ text unique.Handle[string] }
+
+// NewSubject returns the subject with text.
+func NewSubject(text string) Subject { return Subject{unique.Make(text)} }
+
+// String returns the text, which is empty for the zero value.
+func (s Subject) String() string {
+	if s == (Subject{}) {
+		return ""
+	}
+	return s.text.Value()
+}
+
 // Entry describes one order.
 type Entry struct {
 	ID                  record.OrderID
 	IssuedAt, ExpiresAt int64 // Unix milliseconds, as signed
+	Version             int64 // record.Header.GetVersion
+	Subject             Subject
 	SubjectHash         uint64
 	Targets             TargetSet
 	// ArrivedAt is in milliseconds: on the core's monotonic clock if IsAcceptedSinceStart, and otherwise
@@ -73,8 +89,9 @@ type Entry struct {
 	Generation  uint32
 	PayloadSize uint32
 	OneShot     bool
+	Tombstone   bool
 	Pruned      bool // the order was delivered, and its body is gone
-	// Damaged means that the order was delivered, and its record cannot be read until it is repaired. With Pruned, it is being fetched for a consumer.
+	// Damaged means that the order was delivered, and its record cannot be read until it is repaired. With Pruned, it is a head that is being fetched again.
 	Damaged bool
 	// Origin is valid if IsAcceptedSinceStart.
 	Origin               Origin
@@ -84,14 +101,25 @@ type Entry struct {
 }
 
 // NewEntry returns the entry of order.
-func NewEntry(order *record.VerifiedOrder) Entry {
-	header := order.Header()
+func NewEntry(order *record.VerifiedOrder) Entry { return DescribeHeader(order.ID(), order.Header()) }
+
+// DescribeHeader returns the entry of the order id.
+func DescribeHeader(id record.OrderID, header *record.Header) Entry {
 	return Entry{
-		ID: order.ID(), IssuedAt: header.IssuedAt, ExpiresAt: header.ExpiresAt,
-		SubjectHash: HashSubject(header.Subject), Targets: NewTargetSet(header.TargetGroups),
-		Generation: header.Generation, PayloadSize: uint32(header.PayloadSize), OneShot: header.OneShot,
+		ID: id, IssuedAt: header.IssuedAt, ExpiresAt: header.ExpiresAt, Version: header.GetVersion(),
+		SubjectHash: HashSubject(header.Subject),
+		Subject:     NewSubject(header.Subject), Targets: NewTargetSet(header.TargetGroups),
+		Generation: header.Generation, PayloadSize: uint32(header.PayloadSize), OneShot: header.OneShot, Tombstone: header.Tombstone,
 	}
 }
+
+// Rank returns the position of e among the orders of its subject.
+func (e *Entry) Rank() record.Rank {
+	return record.Rank{Generation: e.Generation, Version: max(e.Version, e.IssuedAt), ID: e.ID}
+}
+
+// CompareRanks is record.Rank.Compare for two entries.
+func CompareRanks(a, b *Entry) int { return a.Rank().Compare(b.Rank()) }
 
 // HashSubject returns Entry.SubjectHash. Only administrators choose subjects, so 64 bits suffice.
 func HashSubject(subject string) uint64 {

@@ -20,6 +20,7 @@ type Index struct {
 	recent       run
 	payloadBytes int64
 	discounts    Discounts
+	time         windowTime
 }
 
 // NewIndex returns an index of entries, which must have distinct IDs and may be in any order. It copies them.
@@ -33,7 +34,7 @@ func NewIndex(entries []Entry) *Index {
 
 // Clone returns an independent copy that shares the base of x.
 func (x *Index) Clone() *Index {
-	return &Index{base: x.base, recent: x.recent.clone(), payloadBytes: x.payloadBytes, discounts: x.discounts}
+	return &Index{base: x.base, recent: x.recent.clone(), payloadBytes: x.payloadBytes, discounts: x.discounts, time: x.time}
 }
 
 // Count returns the number of entries.
@@ -91,7 +92,7 @@ func (x *Index) Insert(entry Entry) {
 	x.recent.insert(entry)
 	x.payloadBytes += entry.getStoredSize()
 	if len(x.recent.entries) >= maxRecentEntries {
-		x.base, x.recent = freezeRun(mergeRuns(&x.base.run, &x.recent)), run{}
+		x.base, x.recent = mergeRuns(x.base, &x.recent), run{}
 	}
 }
 
@@ -121,7 +122,7 @@ func (x *Index) setCondition(ids []record.OrderID, isPruned, isDamaged bool) {
 		entry := x.recent.find(&ids[i])
 		if entry == nil {
 			if !isBaseCopied {
-				x.base = &frozenRun{run{slices.Clone(x.base.entries), x.base.byID}, x.base.checkpoints, x.base.bySubject}
+				x.base = &frozenRun{run{slices.Clone(x.base.entries), x.base.byID}, x.base.checkpoints, x.base.bySubject, x.base.series}
 				isBaseCopied = true
 			}
 			entry = x.base.find(&ids[i])
@@ -130,11 +131,6 @@ func (x *Index) setCondition(ids []record.OrderID, isPruned, isDamaged bool) {
 		entry.Pruned, entry.Damaged = isPruned, isDamaged
 		x.payloadBytes += entry.getStoredSize()
 	}
-}
-
-// FindNewestIssuedAt returns the highest effective time, or 0 if the index is empty.
-func (x *Index) FindNewestIssuedAt() int64 {
-	return x.findNewestEffectiveTime(func(record.OrderID) bool { return true })
 }
 
 // FindSplitKey returns the key of an entry such that between count and 2*count-1 entries lie from it up to,

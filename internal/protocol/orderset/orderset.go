@@ -1,5 +1,5 @@
 // Package orderset tracks the orders that a peer holds and decides which new ones it admits. It is the only
-// path to a write: an order is accepted once, inside the retention window and under the rotation seals,
+// path to a write: an order is accepted once, inside the retention window or as a head, under the rotation seals,
 // and is queued until the driver reports that it is on disk.
 //
 // An order is known while it is in the index, which neither pruning nor damage ends. It is held unless it is damaged,
@@ -27,7 +27,7 @@ const maxRememberedHeaders = 256
 var (
 	// ErrDuplicate means that the order is already held.
 	ErrDuplicate = errors.New("order is already held")
-	// ErrTooOld means that the order was issued before the start of the retention window.
+	// ErrTooOld means that the order was issued before the start of the retention window, and is no head that the peer keeps.
 	ErrTooOld = errors.New("order is older than the retention window")
 	// ErrNotSealed matches every refusal by Authority.CheckSealed.
 	ErrNotSealed = errors.New("order of a superseded generation is not sealed")
@@ -63,6 +63,11 @@ type Config struct {
 	VerifySignature record.SignatureVerifier // nil is the standard verifier
 	Intern          func([]byte) []byte      // returns an immutable copy; nil is bytes.Clone
 
+	// GetTime, if set, returns the arguments of Index.SetTime.
+	GetTime func() (unixMilliseconds int64, isKnown bool)
+	// GetKeptScope, if set, returns the scope of the heads that the peer keeps. Otherwise it keeps those for all devices.
+	GetKeptScope func() Scope
+	GetValidity  ValidityTest
 	// IsPinned, if set, reports whether the peer may ever have changed branch. Read then verifies each order.
 	IsPinned func() bool
 	// IsResuming, if set, reports that the process has just been suspended, so the packets that arrive may be old.
@@ -95,8 +100,9 @@ type OrderSet struct {
 	// abandoned holds the entries that DropAbandoned has removed, whose records stay on disk.
 	abandoned map[record.OrderID]Entry
 
-	newestIssuedAt        int64
-	newestDurableIssuedAt int64
+	// These are the results of UpdateWindow.
+	newestIssuedAt, windowStart int64
+	isWindowLimited             bool
 }
 
 // New returns an order set that holds the orders of config.Index.
@@ -110,10 +116,9 @@ func New(config Config) *OrderSet {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	newest := config.Index.FindNewestIssuedAt()
 	return &OrderSet{
 		config: config, index: config.Index, writes: writeQueue{retryAt: wire.Never},
-		newestIssuedAt: newest, newestDurableIssuedAt: newest,
+		newestIssuedAt: config.Index.FindNewestIssuedAt(), windowStart: config.Index.FindWindowStart(),
 	}
 }
 
@@ -161,8 +166,15 @@ func (l *OrderSet) Verify(encodedEnvelope []byte) (*record.VerifiedOrder, record
 		return nil, record.OrderID{}, markMisbehavior(err)
 	}
 	id := envelope.ID()
-	if err := l.checkAdmissible(envelope, OriginLive); err != nil {
+	if err := l.checkUnknown(envelope, OriginLive); err != nil {
 		return nil, id, err
+	}
+	// The page of an old seal is fetched only for an order whose signatures are valid.
+	isOld := envelope.Header().IssuedAt < l.windowStart
+	if !isOld {
+		if err := l.checkSealed(envelope); err != nil {
+			return nil, id, err
+		}
 	}
 	if envelope.Header().Generation > chain.Generation() {
 		return nil, id, record.ErrUnknownGeneration // without formatting, since a flood of these causes no ban
@@ -177,6 +189,9 @@ func (l *OrderSet) Verify(encodedEnvelope []byte) (*record.VerifiedOrder, record
 		return nil, id, err
 	}
 	order, err := l.verifySignatures(envelope)
+	if err == nil && isOld {
+		err = l.checkSealed(envelope)
+	}
 	if err != nil {
 		return nil, id, err
 	}
@@ -237,17 +252,20 @@ func (l *OrderSet) findRemembered(id record.OrderID) int {
 	return slices.IndexFunc(l.remembered, func(order *record.VerifiedOrder) bool { return order.ID() == id })
 }
 
-// checkAdmissible applies the rules that depend on this peer's state rather than on the order's validity.
-// A damaged order of any age is admitted, and a pruned one in the window if it is published again.
-func (l *OrderSet) checkAdmissible(envelope *record.Envelope, origin Origin) error {
+// checkUnknown refuses an order that this peer holds or does not keep. A damaged order of any age is admitted,
+// and a pruned one if it is published again.
+func (l *OrderSet) checkUnknown(envelope *record.Envelope, origin Origin) error {
 	entry, isKnown := l.index.Find(envelope.ID())
 	if isKnown && entry.IsReadable() || entry.Pruned && !entry.Damaged && origin != OriginPublish {
 		return ErrDuplicate
 	}
-	if issuedAt := envelope.Header().IssuedAt; issuedAt < l.WindowStart() && !entry.Damaged {
-		return fmt.Errorf("%w: issued_at %s is more than %d days before the newest order (%s); create and sign a new order",
-			ErrTooOld, formatTime(issuedAt), Retention/(24*time.Hour), formatTime(l.newestIssuedAt))
+	if entry.Damaged || envelope.Header().IssuedAt >= l.windowStart {
+		return nil
 	}
+	return l.checkAge(new(DescribeHeader(envelope.ID(), envelope.Header())), origin)
+}
+
+func (l *OrderSet) checkSealed(envelope *record.Envelope) error {
 	if err := l.config.Authority.CheckSealed(envelope); err != nil {
 		return classifiedError{err, ErrNotSealed}
 	}
@@ -262,7 +280,10 @@ func formatTime(unixMilliseconds int64) string {
 // at once, and its write is queued. For an inline order, write.Payload may be nil.
 // A payload that does not match the header yields an error that wraps wire.ErrMisbehavior.
 func (l *OrderSet) Accept(now time.Duration, write Write) error {
-	if err := l.checkAdmissible(write.Order.Envelope(), write.Origin); err != nil {
+	if err := l.checkUnknown(write.Order.Envelope(), write.Origin); err != nil {
+		return err
+	}
+	if err := l.checkSealed(write.Order.Envelope()); err != nil {
 		return err
 	}
 	if !l.Chain().ContainsSigners(write.Order) {
@@ -291,7 +312,7 @@ func (l *OrderSet) Accept(now time.Duration, write Write) error {
 	if len(l.writes.awaitingSeal) == 0 {
 		l.writes.sealExpiresAt = now + sealTimeout
 	}
-	l.newestIssuedAt = max(l.newestIssuedAt, l.index.discounts.GetEffectiveTime(&entry))
+	l.UpdateWindow()
 	for _, onAccepted := range l.subscribers {
 		onAccepted(now, write)
 	}
@@ -342,6 +363,6 @@ func (l *OrderSet) DropAbandoned(ids []record.OrderID) {
 		}
 	}
 	if l.dropCount != previousDropCount {
-		l.recomputeWindow()
+		l.UpdateWindow()
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"marrowbasin.example/quorumcast/record"
 )
@@ -106,7 +107,7 @@ func newRun(entries []Entry) run {
 }
 
 // mergeRuns returns the union of two disjoint runs, in linear time.
-func mergeRuns(large, small *run) run {
+func mergeRuns(large *frozenRun, small *run) *frozenRun {
 	count := len(large.entries) + len(small.entries)
 	merged := run{make([]Entry, 0, count), make([]slot, 0, count)}
 	largeIndexes, smallIndexes := make([]uint32, len(large.entries)), make([]uint32, len(small.entries))
@@ -130,7 +131,12 @@ func mergeRuns(large, small *run) run {
 		merged.byID = append(merged.byID, slot{added.leadingBytes, smallIndexes[added.index]})
 	}
 	copyLargeUntil(len(large.byID))
-	return merged
+	frozen := freezeRun(merged)
+	if table := large.series.Load(); table != nil {
+		smallTable := buildSeriesTable(small.entries, selectAll)
+		frozen.series.Store(new(mergeSeriesTables(merged.entries, *table, smallTable, largeIndexes, smallIndexes)))
+	}
+	return frozen
 }
 
 // frozenRun is a run that is never modified, with prefix sums for constant-time range sums.
@@ -138,6 +144,7 @@ type frozenRun struct {
 	run
 	checkpoints []idSum // checkpoints[i] is the sum of the first i*checkpointInterval IDs
 	bySubject   *subjectIndex
+	series      *atomic.Pointer[seriesTable] // nil until its first use
 }
 
 func freezeRun(source run) *frozenRun {
@@ -149,7 +156,7 @@ func freezeRun(source run) *frozenRun {
 			checkpoints = append(checkpoints, sum)
 		}
 	}
-	return &frozenRun{source, checkpoints, new(subjectIndex)}
+	return &frozenRun{source, checkpoints, new(subjectIndex), new(atomic.Pointer[seriesTable])}
 }
 
 // sumPrefix returns the sum of the first count IDs.

@@ -1,15 +1,16 @@
 package orderset
 
 import (
+	"fmt"
 	"time"
 
 	"marrowbasin.example/quorumcast/record"
 )
 
 const (
-	// Retention is how far behind the newest verified issue time an order is still accepted and served.
+	// Retention is how far behind the newest verified issue time every order is still accepted and served.
 	Retention = 30 * 24 * time.Hour
-	// MaxIssueLead is how far an issue time may be ahead of the clocks without a discount.
+	// MaxIssueLead is how far an issue time may be ahead of the known time before the order counts as postdated.
 	MaxIssueLead = time.Hour
 	// windowStep is the granularity of the window's start. Peers whose newest orders differ by minutes
 	// then usually name the same range in their digests.
@@ -36,20 +37,96 @@ func ComputeSealedWindowStart(rotation *record.Rotation) int64 {
 	return ComputeWindowStart(newestIssuedAt)
 }
 
-// NewestIssuedAt returns the end of the window: the highest effective time of an accepted order, or 0.
-// The end that orders on disk have established moves back only by DropAbandoned and SetDiscounts.
+// windowTime is the time that limits the retention window of an Index. The zero value is no limit.
+type windowTime struct {
+	unixMilliseconds int64
+	isSet, isKnown   bool
+}
+
+// SetTime limits the end of the retention window to a time in Unix milliseconds. If isKnown is false, that is only
+// the device's clock, and no order counts as postdated.
+func (x *Index) SetTime(unixMilliseconds int64, isKnown bool) {
+	x.time = windowTime{unixMilliseconds, true, isKnown}
+}
+
+// FindHighestIssuedAt returns the highest issue time, or 0 if the index is empty.
+func (x *Index) FindHighestIssuedAt() int64 {
+	key, _ := x.FindSplitKey(MaxKey, 1)
+	return key.IssuedAt
+}
+
+// FindNewestIssuedAt is FindHighestIssuedAt without the postdated orders.
+func (x *Index) FindNewestIssuedAt() int64 {
+	if !x.time.isKnown {
+		return x.FindHighestIssuedAt()
+	}
+	key, _ := x.FindSplitKey(Key{IssuedAt: x.time.unixMilliseconds + MaxIssueLead.Milliseconds() + 1}, 1)
+	return key.IssuedAt
+}
+
+// FindWindowStart returns the issue time before which only heads are kept.
+func (x *Index) FindWindowStart() int64 {
+	if x.time.isSet {
+		return ComputeWindowStart(min(x.FindNewestIssuedAt(), x.time.unixMilliseconds))
+	}
+	return ComputeWindowStart(x.FindNewestIssuedAt())
+}
+
+// NewestIssuedAt is Index.FindNewestIssuedAt.
 func (l *OrderSet) NewestIssuedAt() int64 { return l.newestIssuedAt }
 
-// FindHighestIssuedAt returns the highest signed issue time. It exceeds NewestIssuedAt only by a discount.
-func (l *OrderSet) FindHighestIssuedAt() int64 {
-	key, _ := l.index.FindSplitKey(MaxKey, 1)
-	return max(l.newestIssuedAt, key.IssuedAt)
+// FindHighestIssuedAt is Index.FindHighestIssuedAt.
+func (l *OrderSet) FindHighestIssuedAt() int64 { return l.index.FindHighestIssuedAt() }
+
+// WindowStart is Index.FindWindowStart.
+func (l *OrderSet) WindowStart() int64 { return l.windowStart }
+
+// UpdateWindow derives the window from the known orders and Config.GetTime. It reports whether its start has moved back.
+func (l *OrderSet) UpdateWindow() (hasMovedBack bool) {
+	if l.config.GetTime != nil {
+		l.index.SetTime(l.config.GetTime())
+	}
+	previousStart := l.windowStart
+	l.newestIssuedAt, l.windowStart = l.index.FindNewestIssuedAt(), l.index.FindWindowStart()
+	l.isWindowLimited = l.index.time.isSet && l.index.time.unixMilliseconds < l.index.FindHighestIssuedAt()
+	return l.windowStart < previousStart
 }
 
-// recomputeWindow derives the end of the window from the held orders.
-func (l *OrderSet) recomputeWindow() {
-	l.newestIssuedAt, l.newestDurableIssuedAt = l.index.FindNewestIssuedAt(), l.index.findNewestEffectiveTime(l.IsDurable)
+// IsWindowLimited reports whether the passing of time changes the result of UpdateWindow.
+func (l *OrderSet) IsWindowLimited() bool { return l.isWindowLimited }
+
+// GetKeptScope returns the scope of the heads that this peer keeps.
+func (l *OrderSet) GetKeptScope() Scope {
+	if l.config.GetKeptScope == nil {
+		return Scope{}
+	}
+	return l.config.GetKeptScope()
 }
 
-// WindowStart returns the oldest issue time that the order set accepts.
-func (l *OrderSet) WindowStart() int64 { return ComputeWindowStart(l.newestIssuedAt) }
+// GetValidity is Config.GetValidity.
+func (l *OrderSet) GetValidity(entry *Entry) Validity { return l.config.GetValidity.apply(entry) }
+
+// IsKept reports whether entry is a head that this peer keeps. One from before the window stays until the order that has
+// displaced it has left the window too, since a fence needs the heads as they were at its time.
+func (l *OrderSet) IsKept(entry *Entry) bool {
+	issuedBefore := int64(AnyTime)
+	if entry.IssuedAt < l.windowStart {
+		issuedBefore = l.windowStart
+	}
+	return l.index.IsHead(entry, l.GetKeptScope(), issuedBefore, l.config.GetValidity)
+}
+
+// checkAge returns an error that wraps ErrTooOld for an order from before the window that this peer does not keep.
+func (l *OrderSet) checkAge(entry *Entry, origin Origin) error {
+	scope := l.GetKeptScope()
+	if scope.IsAll = scope.IsAll || origin == OriginPublish; entry.IssuedAt >= l.windowStart {
+		return nil
+	} else if !scope.Includes(entry) {
+		return ErrTooOld
+	}
+	if higher := l.index.FindDisplacing(entry, scope, l.windowStart, l.config.GetValidity); higher != nil {
+		return fmt.Errorf("%w: issued_at %s is more than %d days before the newest order (%s), and order %s outranks it; create and sign a new order",
+			ErrTooOld, formatTime(entry.IssuedAt), Retention/(24*time.Hour), formatTime(l.newestIssuedAt), higher.ID)
+	}
+	return nil
+}

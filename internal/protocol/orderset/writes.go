@@ -1,7 +1,6 @@
 package orderset
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -125,70 +124,26 @@ func (l *OrderSet) TakeWrites() []Write {
 		}
 		writes = append(writes, write)
 	}
-	l.sortCommandSubjects(writes)
+	sortSubjects(writes)
 	return writes
 }
 
-// sortCommandSubjects reorders the writes of the subjects that have a one-shot command, within the indexes that they occupy.
-// The driver may deliver writes in parts, and a consumer waits for no unwritten order. As at a consumer, a write
-// follows the earlier issued ones of its subject, and a command also the earlier issued commands that arrived before it.
-func (l *OrderSet) sortCommandSubjects(writes []Write) {
+// sortSubjects sorts the writes of each subject by rank, within the indexes that they occupy. The driver may deliver
+// writes in parts, and a command would otherwise wait for a lower order in a later part.
+func sortSubjects(writes []Write) {
 	if len(writes) < 2 {
 		return
 	}
-	hasCommand := map[string]bool{}
-	for _, write := range writes {
-		if header := write.Order.Header(); header.OneShot {
-			hasCommand[header.Subject] = true
-		}
+	getRank := func(write Write) record.Rank { return write.Order.Header().GetRank(write.Order.ID()) }
+	bySubject := map[string][]Write{}
+	for _, write := range slices.SortedFunc(slices.Values(writes), func(a, b Write) int { return getRank(a).Compare(getRank(b)) }) {
+		subject := write.Order.Header().Subject
+		bySubject[subject] = append(bySubject[subject], write)
 	}
-	var indexes, pendingCommands []int
 	for index, write := range writes {
-		if header := write.Order.Header(); hasCommand[header.Subject] {
-			if indexes = append(indexes, index); header.OneShot {
-				pendingCommands = append(pendingCommands, index)
-			}
-		}
+		subject := write.Order.Header().Subject
+		writes[index], bySubject[subject] = bySubject[subject][0], bySubject[subject][1:]
 	}
-	// ranks is 0 for a write that has been placed. The sort is stable, since consumers break a tie by the log's sequence.
-	arrived, ranks, pendingBySubject := slices.Clone(writes), make([]int, len(writes)), map[string][]int{}
-	for rank, index := range slices.SortedStableFunc(slices.Values(indexes), func(a, b int) int { return l.compareWrites(arrived[a], arrived[b]) }) {
-		subject := arrived[index].Order.Header().Subject
-		ranks[index], pendingBySubject[subject] = rank+1, append(pendingBySubject[subject], index)
-	}
-	freeIndexes := indexes
-	var placeWrite func(index int)
-	placeWrite = func(index int) {
-		header := arrived[index].Order.Header()
-		for pendingBySubject[header.Subject][0] != index {
-			placeWrite(pendingBySubject[header.Subject][0])
-		}
-		for _, command := range pendingCommands {
-			if !header.OneShot || command >= index {
-				break
-			} else if ranks[command] != 0 && ranks[command] < ranks[index] {
-				placeWrite(command)
-			}
-		}
-		writes[freeIndexes[0]], freeIndexes = arrived[index], freeIndexes[1:]
-		ranks[index], pendingBySubject[header.Subject] = 0, pendingBySubject[header.Subject][1:]
-		for len(pendingCommands) > 0 && ranks[pendingCommands[0]] == 0 {
-			pendingCommands = pendingCommands[1:]
-		}
-	}
-	for _, index := range indexes {
-		if ranks[index] != 0 {
-			placeWrite(index)
-		}
-	}
-}
-
-// compareWrites compares by generation, effective time and signed issue time.
-func (l *OrderSet) compareWrites(a, b Write) int {
-	headerA, headerB := a.Order.Header(), b.Order.Header()
-	return cmp.Or(cmp.Compare(headerA.Generation, headerB.Generation),
-		cmp.Compare(headerA.IssuedAt-l.index.discounts[a.Order.ID()], headerB.IssuedAt-l.index.discounts[b.Order.ID()]),
-		cmp.Compare(headerA.IssuedAt, headerB.IssuedAt))
 }
 
 // HandleSealChanged makes TakeWrites check the orders that wait for a seal page again.
@@ -202,7 +157,7 @@ func (l *OrderSet) revoke(write Write, cause error) {
 	if l.writes.remove(write); len(l.writes.unwritten) == 0 {
 		l.endWriteFailure() // No retry remains that could.
 	}
-	l.newestIssuedAt = max(l.newestDurableIssuedAt, l.index.FindNewestIssuedAt())
+	l.UpdateWindow()
 	if l.config.OnRevoked != nil {
 		l.config.OnRevoked(write.Order.ID(), cause)
 	}
@@ -223,7 +178,6 @@ func (l *OrderSet) HandleWritten(now time.Duration, ids []record.OrderID, err er
 			queue.queued = append(queue.queued, id)
 		default:
 			queue.remove(write)
-			l.newestDurableIssuedAt = max(l.newestDurableIssuedAt, write.Order.Header().IssuedAt-l.index.discounts[id])
 		}
 	}
 	queue.failure = err

@@ -1,0 +1,216 @@
+package orderset
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"strings"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Validity says whether the administrator chain still authorizes a verified order.
+type Validity uint8
+
+// The values of Validity.
+const (
+	Valid Validity = iota
+	// SealAwaited means that the order's generation has ended, and that the seal may or may not list it.
+	SealAwaited
+	// Invalid means that no seal or supplement lists the order. It supersedes nothing, and is no head.
+	Invalid
+)
+
+// ValidityTest returns the validity of an order. nil makes every order valid.
+type ValidityTest func(*Entry) Validity
+
+func (test ValidityTest) apply(entry *Entry) Validity {
+	if test == nil {
+		return Valid
+	}
+	return test(entry)
+}
+
+// Scope selects the orders for a device with Targets, or with IsAll those for every device.
+type Scope struct {
+	Targets []string
+	IsAll   bool
+}
+
+// AllTargets is the scope of a witness and of an operator's peer.
+var AllTargets = Scope{IsAll: true}
+
+// Includes reports whether entry is in s.
+func (s Scope) Includes(entry *Entry) bool { return s.IsAll || entry.Targets.Matches(s.Targets) }
+
+// AnyTime is the argument issuedBefore that excludes no order.
+const AnyTime = math.MaxInt64
+
+// headSearch collects heads. An order whose seal is awaited is collected, and displaces no other.
+type headSearch struct {
+	view         seriesView
+	getValidity  ValidityTest
+	issuedBefore int64
+	// needsLower, if it is not nil, continues the search below a valid command.
+	needsLower func(command *Entry) bool
+	entries    []*Entry
+}
+
+// searchFloors are the ranks of the highest valid setpoint or tombstone, and of the highest order that displaces commands.
+type searchFloors struct{ setpoint, command record.Rank }
+
+// searchTarget collects the heads of one subject and target above floors, and returns their own floors.
+func (s *headSearch) searchTarget(subject Subject, target string, floors searchFloors) searchFloors {
+	if floors.setpoint = s.searchSeries(target, seriesKey{subject, false}, floors.setpoint); floors.setpoint.IsAbove(floors.command) {
+		floors.command = floors.setpoint
+	}
+	if floor := s.searchSeries(target, seriesKey{subject, true}, floors.command); s.needsLower == nil {
+		floors.command = floor
+	}
+	return floors
+}
+
+// searchSeries returns the rank of the order that has ended the search, or floor.
+func (s *headSearch) searchSeries(target string, key seriesKey, floor record.Rank) record.Rank {
+	for entry := range s.view.iterateSeries(target, key) {
+		if !entry.Rank().IsAbove(floor) {
+			break
+		}
+		if entry.IssuedAt >= s.issuedBefore {
+			continue
+		}
+		validity := s.getValidity.apply(entry)
+		if validity != Invalid {
+			s.entries = append(s.entries, entry)
+		}
+		if validity == Valid && (!key.isCommand || s.needsLower == nil || !s.needsLower(entry)) {
+			return entry.Rank()
+		}
+	}
+	return floor
+}
+
+// searchSubject searches the universal target and targets.
+func (s *headSearch) searchSubject(subject Subject, targets []string) []*Entry {
+	floors := s.searchTarget(subject, universalTarget, searchFloors{})
+	for _, target := range targets {
+		s.searchTarget(subject, target, floors)
+	}
+	return s.finish()
+}
+
+func (s *headSearch) finish() []*Entry {
+	slices.SortFunc(s.entries, CompareRanks)
+	return slices.Compact(s.entries)
+}
+
+func (x *Index) newSubjectView(subject Subject, scope Scope) seriesView {
+	return x.newSeriesView(func(entry *Entry) bool { return entry.Subject == subject && scope.Includes(entry) })
+}
+
+// ListHeads returns by ascending rank the heads among the orders in scope that were issued before issuedBefore: for each subject
+// and target, the highest order and the highest setpoint or tombstone. The result is valid until x changes.
+func (x *Index) ListHeads(scope Scope, issuedBefore int64, getValidity ValidityTest) []*Entry {
+	search := headSearch{view: x.newSeriesView(scope.Includes), getValidity: getValidity, issuedBefore: issuedBefore}
+	universalFloors := map[Subject]searchFloors{}
+	for _, subject := range search.view.appendSubjects(nil, universalTarget) {
+		universalFloors[subject] = search.searchTarget(subject, universalTarget, searchFloors{})
+	}
+	var subjects []Subject
+	for _, target := range search.view.listTargets(scope) {
+		subjects = search.view.appendSubjects(subjects[:0], target)
+		for _, subject := range subjects {
+			search.searchTarget(subject, target, universalFloors[subject])
+		}
+	}
+	return search.finish()
+}
+
+// IsHead reports whether ListHeads would return entry if x had it and it were valid.
+func (x *Index) IsHead(entry *Entry, scope Scope, issuedBefore int64, getValidity ValidityTest) bool {
+	return entry.IssuedAt < issuedBefore && scope.Includes(entry) && x.FindDisplacing(entry, scope, issuedBefore, getValidity) == nil
+}
+
+// FindDisplacing returns an order from before issuedBefore that keeps entry from being a head, or nil if there is
+// a target of entry in scope at which none does.
+func (x *Index) FindDisplacing(entry *Entry, scope Scope, issuedBefore int64, getValidity ValidityTest) (displacing *Entry) {
+	targets := slices.DeleteFunc(entry.Targets.List(), func(target string) bool { return !scope.IsAll && !slices.Contains(scope.Targets, target) })
+	view := x.newSubjectView(entry.Subject, Scope{Targets: targets})
+	findAt := func(target string) *Entry {
+		for higher := range view.iterateAbove(target, entry) {
+			if higher.IssuedAt < issuedBefore && getValidity.apply(higher) == Valid {
+				return higher
+			}
+		}
+		return nil
+	}
+	if displacing = findAt(universalTarget); displacing != nil {
+		return displacing
+	}
+	for _, target := range targets {
+		if displacing = findAt(target); displacing == nil {
+			break
+		}
+	}
+	return displacing
+}
+
+// iterateAbove yields the higher setpoints and tombstones of the subject of lower, and for a command then the higher commands.
+func (v *seriesView) iterateAbove(target string, lower *Entry) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for _, isCommand := range slices.Compact([]bool{false, lower.OneShot}) {
+			for entry := range v.iterateSeries(target, seriesKey{lower.Subject, isCommand}) {
+				if CompareRanks(entry, lower) <= 0 {
+					break
+				}
+				if !yield(entry) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ListCurrent returns by ascending rank the orders of a subject that are not invalid, and that are not superseded for a reader
+// of some subset of targets. Its search of the commands ends with the first pruned one from before windowStart.
+// The result is valid until x changes.
+func (x *Index) ListCurrent(subject Subject, targets []string, windowStart int64, getValidity ValidityTest) []*Entry {
+	search := headSearch{
+		view: x.newSubjectView(subject, Scope{Targets: targets}), getValidity: getValidity, issuedBefore: AnyTime,
+		needsLower: func(command *Entry) bool { return !command.Pruned || command.Version >= windowStart },
+	}
+	return search.searchSubject(subject, targets)
+}
+
+// ListSubjectHeads is ListHeads for one subject and a device with targets.
+func (x *Index) ListSubjectHeads(subject Subject, targets []string, getValidity ValidityTest) []*Entry {
+	search := headSearch{view: x.newSubjectView(subject, Scope{Targets: targets}), getValidity: getValidity, issuedBefore: AnyTime}
+	return search.searchSubject(subject, targets)
+}
+
+// ListHigher returns by descending rank the orders of any targets that outrank lower and have its subject, valid or not.
+func (x *Index) ListHigher(lower *Entry) []*Entry {
+	view, command := x.newSubjectView(lower.Subject, AllTargets), *lower
+	command.OneShot = true
+	return slices.SortedFunc(view.iterateAbove(anyTarget, &command), func(a, b *Entry) int { return CompareRanks(b, a) })
+}
+
+// ListSubjects returns the subjects of the orders in scope, sorted.
+func (x *Index) ListSubjects(scope Scope) []Subject {
+	view := x.newSeriesView(scope.Includes)
+	targets := []string{anyTarget}
+	if !scope.IsAll {
+		targets = append([]string{universalTarget}, scope.Targets...)
+	}
+	var subjects []Subject
+	for _, target := range targets {
+		subjects = view.appendSubjects(subjects, target)
+	}
+	return SortSubjects(subjects)
+}
+
+// SortSubjects sorts subjects in place, and removes the duplicates.
+func SortSubjects(subjects []Subject) []Subject {
+	slices.SortFunc(subjects, func(a, b Subject) int { return strings.Compare(a.String(), b.String()) })
+	return slices.Compact(subjects)
+}

@@ -69,7 +69,7 @@ type Config struct {
 	IsWithheld func(l *Link, kind wire.Kind) bool
 	// BuildWrapper, if not nil, sees each message that has an OrderPrefix. Unless it returns nil, the message is sent
 	// with the kind wire.KindSuccessor, after the result and its own kind. Cancel still knows it by its own kind.
-	BuildWrapper func(l *Link, orderPrefix uint64) []byte
+	BuildWrapper func(l *Link, kind wire.Kind, orderPrefix uint64) []byte
 	// OnSend, if not nil, observes each message that is queued. Unlike FilterOutgoing, it costs no allocation.
 	OnSend func(kind wire.Kind, body, tail []byte)
 }

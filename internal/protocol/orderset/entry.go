@@ -161,3 +161,13 @@ var MaxPrecedence = Precedence{record.MaxGeneration + 1, MaxKey}
 func (p Precedence) Compare(other Precedence) int {
 	return cmp.Or(cmp.Compare(p.Generation, other.Generation), p.Key.Compare(other.Key))
 }
+
+// CanSupersede reports whether e supersedes lower at the devices that both address, if it is valid.
+func (e *Entry) CanSupersede(lower *Entry) bool {
+	return e.Subject == lower.Subject && !e.OneShot && CompareRanks(e, lower) > 0
+}
+
+// Covers reports whether e can supersede lower, and certainly addresses every reader that lower does.
+func (e *Entry) Covers(lower *Entry) bool {
+	return (e.Targets.isUniversal() || e.Targets == lower.Targets) && e.CanSupersede(lower)
+}

@@ -51,6 +51,8 @@ type headSearch struct {
 	view         seriesView
 	getValidity  ValidityTest
 	issuedBefore int64
+	// ceiling is above every collected order.
+	ceiling record.Rank
 	// needsLower, if it is not nil, continues the search below a valid command.
 	needsLower func(command *Entry) bool
 	entries    []*Entry
@@ -72,7 +74,7 @@ func (s *headSearch) searchTarget(subject Subject, target string, floors searchF
 
 // searchSeries returns the rank of the order that has ended the search, or floor.
 func (s *headSearch) searchSeries(target string, key seriesKey, floor record.Rank) record.Rank {
-	for entry := range s.view.iterateSeries(target, key) {
+	for entry := range s.view.iterateSeries(target, key, s.ceiling) {
 		if !entry.Rank().IsAbove(floor) {
 			break
 		}
@@ -111,7 +113,7 @@ func (x *Index) newSubjectView(subject Subject, scope Scope) seriesView {
 // ListHeads returns by ascending rank the heads among the orders in scope that were issued before issuedBefore: for each subject
 // and target, the highest order and the highest setpoint or tombstone. The result is valid until x changes.
 func (x *Index) ListHeads(scope Scope, issuedBefore int64, getValidity ValidityTest) []*Entry {
-	search := headSearch{view: x.newSeriesView(scope.Includes), getValidity: getValidity, issuedBefore: issuedBefore}
+	search := headSearch{view: x.newSeriesView(scope.Includes), getValidity: getValidity, issuedBefore: issuedBefore, ceiling: record.MaxRank}
 	universalFloors := map[Subject]searchFloors{}
 	for _, subject := range search.view.appendSubjects(nil, universalTarget) {
 		universalFloors[subject] = search.searchTarget(subject, universalTarget, searchFloors{})
@@ -159,7 +161,7 @@ func (x *Index) FindDisplacing(entry *Entry, scope Scope, issuedBefore int64, ge
 func (v *seriesView) iterateAbove(target string, lower *Entry) iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
 		for _, isCommand := range slices.Compact([]bool{false, lower.OneShot}) {
-			for entry := range v.iterateSeries(target, seriesKey{lower.Subject, isCommand}) {
+			for entry := range v.iterateSeries(target, seriesKey{lower.Subject, isCommand}, record.MaxRank) {
 				if CompareRanks(entry, lower) <= 0 {
 					break
 				}
@@ -171,21 +173,37 @@ func (v *seriesView) iterateAbove(target string, lower *Entry) iter.Seq[*Entry] 
 	}
 }
 
+func (x *Index) newSubjectSearch(subject Subject, targets []string, getValidity ValidityTest) headSearch {
+	view := x.newSubjectView(subject, Scope{Targets: targets})
+	return headSearch{view: view, getValidity: getValidity, issuedBefore: AnyTime, ceiling: record.MaxRank}
+}
+
 // ListCurrent returns by ascending rank the orders of a subject that are not invalid, and that are not superseded for a reader
-// of some subset of targets. Its search of the commands ends with the first pruned one from before windowStart.
-// The result is valid until x changes.
-func (x *Index) ListCurrent(subject Subject, targets []string, windowStart int64, getValidity ValidityTest) []*Entry {
-	search := headSearch{
-		view: x.newSubjectView(subject, Scope{Targets: targets}), getValidity: getValidity, issuedBefore: AnyTime,
-		needsLower: func(command *Entry) bool { return !command.Pruned || command.Version >= windowStart },
+// of some subset of targets. The commands of each target end with the first that is not above floor, or that is pruned and
+// from before the window. The result is valid until x changes.
+func (x *Index) ListCurrent(subject Subject, targets []string, floor record.Rank, getValidity ValidityTest) []*Entry {
+	search := x.newSubjectSearch(subject, targets, getValidity)
+	search.needsLower = func(command *Entry) bool {
+		return command.Rank().IsAbove(floor) && (!command.Pruned || command.IssuedAt >= x.FindWindowStart())
 	}
 	return search.searchSubject(subject, targets)
 }
 
-// ListSubjectHeads is ListHeads for one subject and a device with targets.
-func (x *Index) ListSubjectHeads(subject Subject, targets []string, getValidity ValidityTest) []*Entry {
-	search := headSearch{view: x.newSubjectView(subject, Scope{Targets: targets}), getValidity: getValidity, issuedBefore: AnyTime}
-	return search.searchSubject(subject, targets)
+// ListLower is ListCurrent for the orders below command, with about commandCount commands at most.
+func (x *Index) ListLower(command *Entry, targets []string, commandCount int, getValidity ValidityTest) []*Entry {
+	search := x.newSubjectSearch(command.Subject, targets, getValidity)
+	search.ceiling, search.needsLower = command.Rank(), func(*Entry) bool { return len(search.entries) < commandCount }
+	return search.searchSubject(command.Subject, targets)
+}
+
+// ListSuccessors returns by ascending rank, for each of targets, the highest setpoint or tombstone that supersedes lower.
+func (x *Index) ListSuccessors(lower *Entry, targets []string, getValidity ValidityTest) []*Entry {
+	search, key := x.newSubjectSearch(lower.Subject, targets, getValidity), seriesKey{subject: lower.Subject}
+	floor := search.searchSeries(universalTarget, key, lower.Rank())
+	for _, target := range targets {
+		search.searchSeries(target, key, floor)
+	}
+	return search.finish()
 }
 
 // ListHigher returns by descending rank the orders of any targets that outrank lower and have its subject, valid or not.

@@ -11,7 +11,6 @@ package orderset
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"time"

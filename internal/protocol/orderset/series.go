@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 	"strings"
+
+	"marrowbasin.example/quorumcast/record"
 )
 
 // The targets of a seriesTable that are no element of a TargetSet.
@@ -114,13 +116,17 @@ func (x *Index) newSeriesView(isNeeded func(*Entry) bool) seriesView {
 	return seriesView{{x.base.entries, x.base.getSeriesTable()}, {x.recent.entries, buildSeriesTable(x.recent.entries, isNeeded)}}
 }
 
-// iterateSeries yields one series by descending rank.
-func (v *seriesView) iterateSeries(target string, key seriesKey) iter.Seq[*Entry] {
+// iterateSeries yields the part of one series below ceiling, by descending rank.
+func (v *seriesView) iterateSeries(target string, key seriesKey, ceiling record.Rank) iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
 		var remaining [len(v)][]uint32
 		for run := range v {
 			entries, indexes := v[run].entries, v[run].table[target]
-			remaining[run] = indexes[sort.Search(len(indexes), func(i int) bool { return entries[indexes[i]].compareSeries(key) >= 0 }):]
+			remaining[run] = indexes[sort.Search(len(indexes), func(i int) bool {
+				entry := &entries[indexes[i]]
+				position := entry.compareSeries(key)
+				return position > 0 || position == 0 && ceiling.IsAbove(entry.Rank())
+			}):]
 		}
 		for {
 			var highest *Entry

@@ -112,7 +112,7 @@ func (t *Tracker) handleHeaderRequest(now time.Duration, l *link.Link, body []by
 	return nil
 }
 
-// handleHeader accepts an unsealed header too: a neighbor or a lost disk may have acted on that order.
+// handleHeader accepts an unsealed header too. It supersedes nothing, but proves that its sender has not invented it.
 func (t *Tracker) handleHeader(l *link.Link, envelope []byte) error {
 	state := t.links.Get(l)
 	if state == nil || state.answerCredit == 0 {

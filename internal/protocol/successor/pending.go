@@ -2,50 +2,43 @@ package successor
 
 import (
 	"encoding/binary"
+	"iter"
 	"maps"
 	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
 const (
-	// maxPendingCount limits the verified headers whose orders are not held, apart from those that evictHeaders keeps.
+	// maxPendingCount limits the verified headers whose orders are not held, apart from this device's heads.
 	maxPendingCount = 16384
 	// overdueDelay after its header, an order should be in the log.
 	overdueDelay = 30 * time.Second
-	// savedBytesPerSecond limits the rewriting of a long list during a catch-up.
-	savedBytesPerSecond = 64 << 10
-	saveRetryInterval   = time.Second
-	stateVersion        = 1
 )
 
-// pendingHeader is a verified header whose order is not held.
+// pendingHeader is a verified header whose order is not held, or targets this device and is not on disk yet.
 type pendingHeader struct {
 	orderset.Entry
 	// generationTag is the start of its generation's hash, which tells whether the peer has left that branch.
 	generationTag uint64
 	verifiedAt    time.Duration
-	// revision is the first revision of the saved state that covers it.
-	revision uint64
-	// subject is not saved.
-	subject string
-	// hasQueuedPredecessor means that an earlier order was accepted after this header, and so precedes its order in the write queue.
+	// isOwn means that it targets this device, and that no order in the log has made it redundant. Only such a header is saved.
+	isOwn bool
+	// isWritten means that the journal may have it, and isSaved that it certainly has.
+	isWritten, isSaved bool
+	// hasQueuedPredecessor means that a lower order was accepted after this header, and so precedes its order in the write queue.
 	hasQueuedPredecessor bool
 }
 
 type pendingHeaders struct {
-	byPrefix map[uint64]*pendingHeader
-	// latest has, for each subject, the last header of each target set that addresses this device, until its order
-	// is in the log. Only these are saved.
-	latest map[uint64][]*pendingHeader
-	// sentRevision is the last revision given to Config.SaveState, and savedRevision the last one on disk.
-	sentRevision, savedRevision uint64
+	byPrefix  map[uint64]*pendingHeader
+	bySubject map[orderset.Subject][]*pendingHeader
+	// unwritten holds the own headers for which no write is in progress or has succeeded.
+	unwritten []*pendingHeader
 	// keptCount is the number of headers that the last evictHeaders exempted.
 	keptCount int
-	isSaving  bool
 	saveAt    time.Duration
 }
 
@@ -56,258 +49,199 @@ func (t *Tracker) computeGenerationTag(number uint32) uint64 {
 	return 0
 }
 
+func (t *Tracker) getOwnScope() orderset.Scope {
+	return orderset.Scope{Targets: t.config.Certificate.ListTargets()}
+}
+
 // HandleVerified records a header whose signatures are valid.
 func (t *Tracker) HandleVerified(now time.Duration, order *record.VerifiedOrder) {
 	if !t.IsHeaderKnown(order.ID().Prefix()) {
-		t.addHeader(now, order)
+		t.addHeader(now, orderset.NewEntry(order))
 	}
 }
 
-func (t *Tracker) addHeader(now time.Duration, order *record.VerifiedOrder) {
-	if header := order.Header(); !header.OneShot {
-		t.addPending(&pendingHeader{orderset.NewEntry(order), t.computeGenerationTag(header.Generation), now, t.pending.sentRevision + 1, header.Subject, false})
-		t.hasNewHeader = true
-		t.wakeAt(now)
-	}
+func (t *Tracker) addHeader(now time.Duration, entry orderset.Entry) {
+	header := &pendingHeader{Entry: entry, generationTag: t.computeGenerationTag(entry.Generation), verifiedAt: now}
+	t.insertHeader(header)
+	t.hasNewHeader = true
+	t.wakeAt(now)
+	t.config.OnSubjectChanged(&header.Entry)
 }
 
-func (t *Tracker) addPending(header *pendingHeader) {
+func (t *Tracker) insertHeader(header *pendingHeader) {
 	p := &t.pending
-	if p.byPrefix == nil {
-		p.byPrefix, p.latest = map[uint64]*pendingHeader{}, map[uint64][]*pendingHeader{}
-	}
 	if len(p.byPrefix) >= maxPendingCount+p.keptCount {
 		t.evictHeaders()
 	}
-	p.byPrefix[header.ID.Prefix()] = header
-	if !header.Targets.Matches(t.config.Certificate.ListTargets()) {
-		return
+	if p.byPrefix == nil {
+		p.byPrefix, p.bySubject = map[uint64]*pendingHeader{}, map[orderset.Subject][]*pendingHeader{}
 	}
-	headers := p.latest[header.SubjectHash]
-	if index := slices.IndexFunc(headers, func(other *pendingHeader) bool { return other.Targets == header.Targets }); index < 0 {
-		p.latest[header.SubjectHash] = append(headers, header)
-	} else if comparePrecedence(header, headers[index]) > 0 {
-		headers[index] = header
+	p.byPrefix[header.ID.Prefix()], p.bySubject[header.Subject] = header, append(p.bySubject[header.Subject], header)
+	if header.isOwn = t.getOwnScope().Includes(&header.Entry); header.isOwn && !header.isWritten {
+		p.unwritten = append(p.unwritten, header)
 	}
 }
 
-// evictHeaders forgets the headers of lowest precedence. Of each subject with a held order, it keeps the last header for
-// each target of this device, without which a consumer would get that order. The sender of any other order names its successors again.
+func (t *Tracker) removeHeader(header *pendingHeader) {
+	p := &t.pending
+	t.releaseHeader(header)
+	delete(p.byPrefix, header.ID.Prefix())
+	others := slices.DeleteFunc(p.bySubject[header.Subject], func(other *pendingHeader) bool { return other == header })
+	if p.bySubject[header.Subject] = others; len(others) == 0 {
+		delete(p.bySubject, header.Subject)
+	}
+	if len(p.byPrefix) == 0 {
+		p.byPrefix, p.bySubject = nil, nil
+	}
+}
+
+// listHeaders returns the selected headers by ascending rank.
+func (t *Tracker) listHeaders(isSelected func(*pendingHeader) bool) (headers []*pendingHeader) {
+	for header := range maps.Values(t.pending.byPrefix) {
+		if isSelected(header) {
+			headers = append(headers, header)
+		}
+	}
+	slices.SortFunc(headers, func(a, b *pendingHeader) int { return orderset.CompareRanks(&a.Entry, &b.Entry) })
+	return headers
+}
+
+// evictHeaders forgets the lower half of the headers, apart from this device's heads. The sender of any other order names
+// its successors again.
 func (t *Tracker) evictHeaders() {
-	p, targets, isKept := &t.pending, t.config.Certificate.ListTargets(), map[*pendingHeader]bool{}
-	for subjectHash, headers := range p.latest {
-		if !t.hasOrderOfSubject(subjectHash) {
-			continue
-		}
-		for _, target := range append([]string{""}, targets...) { // Only an order for all devices matches "".
-			isOtherTarget := func(header *pendingHeader) bool { return !header.Targets.Matches([]string{target}) }
-			if matching := slices.DeleteFunc(slices.Clone(headers), isOtherTarget); len(matching) > 0 {
-				isKept[slices.MaxFunc(matching, comparePrecedence)] = true
-			}
+	type series struct {
+		subject   orderset.Subject
+		targets   orderset.TargetSet
+		isCommand bool
+	}
+	headers, isSeriesKept := t.listHeaders(func(*pendingHeader) bool { return true }), map[series]bool{}
+	for index, header := range slices.Backward(headers) {
+		key := series{header.Subject, header.Targets, header.OneShot}
+		switch {
+		case header.isOwn && !isSeriesKept[key] && t.isValid(&header.Entry):
+			isSeriesKept[key] = true
+		case index < len(headers)-maxPendingCount/2:
+			t.removeHeader(header)
+			t.config.OnSubjectChanged(&header.Entry)
 		}
 	}
-	lowest := slices.SortedFunc(maps.Values(p.byPrefix), comparePrecedence)[len(p.byPrefix)-maxPendingCount/2]
-	t.removePending(func(header *pendingHeader) bool { return comparePrecedence(header, lowest) < 0 && !isKept[header] })
-	p.keptCount = len(isKept)
+	t.pending.keptCount = len(isSeriesKept)
 }
 
-func comparePrecedence(a, b *pendingHeader) int { return a.Precedence().Compare(b.Precedence()) }
-
-func (t *Tracker) removePending(isSelected func(*pendingHeader) bool) {
-	maps.DeleteFunc(t.pending.byPrefix, func(_ uint64, header *pendingHeader) bool { return isSelected(header) })
-	for subjectHash := range t.pending.latest {
-		t.removeLatest(subjectHash, isSelected)
-	}
+func (t *Tracker) isValid(entry *orderset.Entry) bool {
+	return t.config.OrderSet.GetValidity(entry) != orderset.Invalid
 }
 
-func (t *Tracker) removeLatest(subjectHash uint64, isSelected func(*pendingHeader) bool) {
-	if headers := slices.DeleteFunc(t.pending.latest[subjectHash], isSelected); len(headers) > 0 {
-		t.pending.latest[subjectHash] = headers
-	} else {
-		delete(t.pending.latest, subjectHash)
+// handleAccepted keeps an own header until its order is on disk, since a rotation can still keep that from the log.
+func (t *Tracker) handleAccepted(now time.Duration, write orderset.Write) {
+	entry := orderset.NewEntry(write.Order)
+	header, isOwn := t.pending.byPrefix[entry.ID.Prefix()], t.getOwnScope().Includes(&entry)
+	if header == nil && isOwn { // A publication does not pass HandleVerified.
+		t.addHeader(now, entry)
+	} else if header != nil && !isOwn {
+		t.removeHeader(header)
 	}
+	for _, higher := range t.pending.bySubject[entry.Subject] {
+		// A power cut could tear an append of both orders.
+		if isOwn && higher.isOwn && higher.CanSupersede(&entry) && !t.config.OrderSet.Contains(higher.ID) {
+			higher.hasQueuedPredecessor = true
+		}
+	}
+	t.wakeForDeferred()
+	t.rewrapMessages(&entry)
 }
 
 // HandleWritten forgets the headers that an order in the log makes redundant.
 func (t *Tracker) HandleWritten(id record.OrderID) {
-	if entry, isHeld := t.config.OrderSet.Index().Find(id); isHeld && !entry.OneShot {
-		t.removeLatest(entry.SubjectHash, func(header *pendingHeader) bool {
-			return header.Targets == entry.Targets && !t.config.OrderSet.Index().GetDiscounts().Supersedes(&header.Entry, &entry, entry.Targets.List())
-		})
+	if header := t.pending.byPrefix[id.Prefix()]; header != nil {
+		t.removeHeader(header)
+	}
+	if entry, isKnown := t.config.OrderSet.Index().Find(id); isKnown {
+		for _, header := range t.pending.bySubject[entry.Subject] {
+			if entry.Covers(&header.Entry) {
+				t.releaseHeader(header)
+			}
+		}
 	}
 }
 
 // HandleChainChanged forgets the headers of a branch that the peer has left, and saves those of orders that
 // a rotation has kept from the log.
-func (t *Tracker) HandleChainChanged() {
-	t.wakeAt(wire.Past)
-	t.removePending(func(header *pendingHeader) bool {
+func (t *Tracker) HandleChainChanged(now time.Duration) {
+	t.wakeAt(now)
+	isAbandoned := func(header *pendingHeader) bool {
 		return header.generationTag != t.computeGenerationTag(header.Generation)
-	})
+	}
+	for _, header := range t.listHeaders(isAbandoned) {
+		t.removeHeader(header)
+	}
 }
 
-func (t *Tracker) findHeader(prefix uint64) (orderset.Entry, bool) {
-	if header := t.pending.byPrefix[prefix]; header != nil {
+// FindHeader returns the order with the given ID prefix, if it is known to the order set or has a verified header.
+func (t *Tracker) FindHeader(prefix uint64) (orderset.Entry, bool) {
+	entry, isKnown := t.config.OrderSet.Index().FindEntryByPrefix(prefix)
+	if header := t.pending.byPrefix[prefix]; !isKnown && header != nil {
 		return header.Entry, true
 	}
-	return t.config.OrderSet.Index().FindEntryByPrefix(prefix)
+	return entry, isKnown
 }
 
-// IsHeaderKnown reports whether the order with the given ID prefix is held, or has a verified header that can supersede.
+// IsHeaderKnown reports whether FindHeader finds the order.
 func (t *Tracker) IsHeaderKnown(prefix uint64) bool {
-	_, isKnown := t.findHeader(prefix)
+	_, isKnown := t.FindHeader(prefix)
 	return isKnown
 }
 
-// FindPendingSuccessor returns a verified order that supersedes entry for a reader that obeys targets, and is not
-// in the log. id is zero if there is none.
-func (t *Tracker) FindPendingSuccessor(now time.Duration, entry *orderset.Entry, targets []string) (id record.OrderID, isOverdue bool) {
-	for _, header := range t.pending.latest[entry.SubjectHash] {
-		if t.predictDiscounts(now, header).Supersedes(&header.Entry, entry, targets) {
-			return header.ID, t.isOverdue(now, header)
+// IsHeaderDurable reports whether the header of an order is known, and survives a crash if this device needs it.
+func (t *Tracker) IsHeaderDurable(prefix uint64) bool {
+	if header := t.pending.byPrefix[prefix]; header != nil {
+		return !header.isOwn || header.isSaved
+	}
+	return t.IsHeaderKnown(prefix)
+}
+
+// isHeaderOnly reports whether header is not invalid, and its order is unknown to the order set.
+func (t *Tracker) isHeaderOnly(header *pendingHeader) bool {
+	_, isKnown := t.config.OrderSet.Index().Find(header.ID)
+	return !isKnown && t.isValid(&header.Entry)
+}
+
+// IterateSubject yields the orders of a subject that are not invalid, and of which only the header is known.
+func (t *Tracker) IterateSubject(subject orderset.Subject) iter.Seq[*orderset.Entry] {
+	return func(yield func(*orderset.Entry) bool) {
+		for _, header := range t.pending.bySubject[subject] {
+			if t.isHeaderOnly(header) && !yield(&header.Entry) {
+				return
+			}
 		}
 	}
-	return record.OrderID{}, false
 }
 
-// predictDiscounts returns the discounts that would apply if the order of header were held.
-func (t *Tracker) predictDiscounts(now time.Duration, header *pendingHeader) orderset.Discounts {
-	discounts, entry := t.config.OrderSet.Index().GetDiscounts(), header.Entry
-	entry.ArrivedAt, entry.Origin, entry.IsAcceptedSinceStart = header.verifiedAt.Milliseconds(), orderset.OriginCatchUp, true
-	if changes := t.config.ComputeDiscountChanges(now, &entry); len(changes) > 0 {
-		return discounts.Merge(changes)
+// ListHeaderOnly is IterateSubject for all subjects and the orders in scope, by ascending rank.
+func (t *Tracker) ListHeaderOnly(scope orderset.Scope) (entries []*orderset.Entry) {
+	for _, header := range t.listHeaders(func(header *pendingHeader) bool { return scope.Includes(&header.Entry) && t.isHeaderOnly(header) }) {
+		entries = append(entries, &header.Entry)
 	}
-	return discounts
+	return entries
 }
 
-// isOverdue excludes an order that the device does not need, because the log has a later one.
-func (t *Tracker) isOverdue(now time.Duration, header *pendingHeader) bool {
-	if now < header.verifiedAt+overdueDelay {
-		return false
-	}
-	index := *t.config.OrderSet.Index()
-	index.SetDiscounts(t.predictDiscounts(now, header))
-	_, isCovered := index.ListCoveringSuccessors(&header.Entry, t.config.Certificate.ListTargets(), func(*orderset.Entry) bool { return true })
-	return !isCovered
+// IsOverdue reports whether the header of one of this device's heads was verified a while ago, and its order is not on disk.
+func (t *Tracker) IsOverdue(now time.Duration, id record.OrderID) bool {
+	header, orders := t.pending.byPrefix[id.Prefix()], t.config.OrderSet
+	return header != nil && header.isOwn && now >= header.verifiedAt+overdueDelay && t.isValid(&header.Entry) &&
+		orders.Index().IsHead(&header.Entry, t.getOwnScope(), orderset.AnyTime, orders.GetValidity) && !t.hasCoveringHeader(&header.Entry)
 }
 
-// ListOverdue returns the orders in force at this device whose headers were verified a while ago, and that are not in the log.
-// One from before the retention window counts as long as it supersedes an order in the log.
+// ListOverdue returns the orders for which IsOverdue is true.
 func (t *Tracker) ListOverdue(now time.Duration) (ids []record.OrderID) {
-	for _, header := range t.listLatest() {
-		if t.isOverdue(now, header) && (header.IssuedAt >= t.config.OrderSet.WindowStart() || t.hasOrderOfSubject(header.SubjectHash)) {
-			ids = append(ids, header.ID)
-		}
+	for _, header := range t.listHeaders(func(header *pendingHeader) bool { return t.IsOverdue(now, header.ID) }) {
+		ids = append(ids, header.ID)
 	}
 	return ids
 }
 
-// hasOrderOfSubject reports whether a held order of the subject, other than a one-shot command, targets this device.
-func (t *Tracker) hasOrderOfSubject(subjectHash uint64) bool {
-	for range t.config.OrderSet.Index().Successors(&orderset.Entry{SubjectHash: subjectHash}, t.config.Certificate.ListTargets()) {
-		return true
-	}
-	return false
-}
-
-func (t *Tracker) listLatest() []*pendingHeader {
-	headers := slices.Concat(slices.Collect(maps.Values(t.pending.latest))...)
-	slices.SortFunc(headers, comparePrecedence)
-	return headers
-}
-
-// IsWriteHeld reports whether order must not reach the log yet, because a crash would forget its successor.
-// A successor that was accepted before order is written no later than it.
-func (t *Tracker) IsWriteHeld(order *record.VerifiedOrder) bool {
-	entry := orderset.NewEntry(order)
-	return slices.ContainsFunc(t.pending.latest[entry.SubjectHash], func(header *pendingHeader) bool {
-		return t.isUnsaved(header) && header.Supersedes(&entry, t.config.Certificate.ListTargets())
+func (t *Tracker) hasCoveringHeader(lower *orderset.Entry) bool {
+	return slices.ContainsFunc(t.pending.bySubject[lower.Subject], func(header *pendingHeader) bool {
+		return header.Covers(lower) && t.isValid(&header.Entry)
 	})
-}
-
-// markSuccessors sets hasQueuedPredecessor for an accepted order. A power cut could tear an append of both orders.
-func (t *Tracker) markSuccessors(order *record.VerifiedOrder) {
-	entry := orderset.NewEntry(order)
-	for _, header := range t.pending.latest[entry.SubjectHash] {
-		if !t.config.OrderSet.Contains(header.ID) && header.Supersedes(&entry, t.config.Certificate.ListTargets()) {
-			header.hasQueuedPredecessor = true
-		}
-	}
-}
-
-func (t *Tracker) isUnsaved(header *pendingHeader) bool {
-	return header.revision > t.pending.savedRevision && (header.hasQueuedPredecessor || t.config.OrderSet.AreWritesDelayed() || !t.config.OrderSet.Contains(header.ID))
-}
-
-func (t *Tracker) hasUnsavedHeader() bool {
-	for _, headers := range t.pending.latest {
-		if slices.ContainsFunc(headers, t.isUnsaved) {
-			return true
-		}
-	}
-	return false
-}
-
-func (t *Tracker) savePending(now time.Duration) {
-	p := &t.pending
-	if p.isSaving || !t.hasUnsavedHeader() {
-		return
-	}
-	if now < p.saveAt {
-		t.wakeAt(p.saveAt)
-		return
-	}
-	t.startSave(now)
-}
-
-// HandleShutdown saves the unsaved headers at once, even while another write is in progress. No order may be written afterwards.
-func (t *Tracker) HandleShutdown(now time.Duration) {
-	if t.hasUnsavedHeader() {
-		t.startSave(now)
-	}
-}
-
-func (t *Tracker) startSave(now time.Duration) {
-	p, encoded := &t.pending, []byte{stateVersion}
-	for _, header := range t.listLatest() {
-		encoded = binary.AppendUvarint(append(encoded, header.ID[:]...), uint64(header.Generation))
-		for _, field := range []uint64{header.generationTag, uint64(header.IssuedAt), header.SubjectHash} {
-			encoded = binary.BigEndian.AppendUint64(encoded, field)
-		}
-		encoded = wire.AppendLengthPrefixed(encoded, []byte(header.Targets.Encode()))
-	}
-	p.sentRevision++
-	p.isSaving, p.saveAt = true, now+time.Duration(len(encoded))*time.Second/savedBytesPerSecond
-	t.config.SaveState(encoded)
-}
-
-// HandleSaved takes the result of Config.SaveState.
-func (t *Tracker) HandleSaved(now time.Duration, err error) {
-	p := &t.pending
-	p.isSaving = false
-	if err == nil {
-		p.savedRevision = p.sentRevision
-	} else {
-		p.saveAt = now + saveRetryInterval
-	}
-	t.wakeAt(now)
-}
-
-func (t *Tracker) restorePending(now time.Duration, encoded []byte) {
-	t.pending.saveAt = now
-	reader := wire.NewReader(encoded)
-	if reader.Byte() != stateVersion {
-		return
-	}
-	for reader.Len() > 0 {
-		header := &pendingHeader{verifiedAt: now}
-		copy(header.ID[:], reader.Bytes(len(header.ID)))
-		header.Generation = uint32(reader.Count(record.MaxGeneration))
-		header.generationTag, header.IssuedAt, header.SubjectHash = reader.Uint64(), int64(reader.Uint64()), reader.Uint64()
-		header.Targets = orderset.DecodeTargetSet(string(reader.LengthPrefixed()))
-		if reader.Err() == nil && !t.config.OrderSet.Contains(header.ID) {
-			t.addPending(header)
-		}
-	}
-	t.HandleChainChanged()
 }

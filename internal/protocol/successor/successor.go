@@ -1,8 +1,11 @@
-// Package successor keeps an actuator from going back to an order whose successor is already known.
+// Package successor tells an actuator about the orders of a subject that it does not hold yet.
 //
 // A peer that sends data of a superseded order names the successors that it holds. The receiver processes that
 // data only after it has verified their headers, so a false claim withholds nothing but the sender's own copy.
-// A verified header supersedes earlier orders at once, and is saved until its order is in the log.
+// A verified header is a known order at once, and is saved until its order is in the log.
+//
+// The sender of a command also names the lower orders that the receiver would run first. The receiver stores and relays
+// the command at once, and only its actuators wait for those orders, for a bounded time.
 //
 // The package does no I/O and is not safe for concurrent use. docs/protocol.md describes the protocol.
 package successor
@@ -18,7 +21,7 @@ import (
 
 // The kinds of messages.
 const (
-	// KindSuperseded carries a count and the ID prefixes of successors, then the kind and body of another message.
+	// KindSuperseded carries counts and the ID prefixes of successors and of lower orders, then the kind and body of another message.
 	KindSuperseded = wire.KindSuccessor + iota
 	// KindHeaderRequest carries an ID prefix.
 	KindHeaderRequest
@@ -31,12 +34,22 @@ type Config struct {
 	Endpoint    *link.Endpoint
 	OrderSet    *orderset.OrderSet
 	Certificate *record.Certificate
-	// SavedState is the last argument of SaveState that was written, or nil.
-	SavedState []byte
-	// SaveState must be followed by Tracker.HandleSaved.
-	SaveState func(encoded []byte)
-	// ComputeDiscountChanges returns the argument of orderset.Discounts.Merge for an order that is not held.
-	ComputeDiscountChanges func(now time.Duration, entry *orderset.Entry) orderset.Discounts
+	// Journal and ReleasedState, the state ReleasedStateName, are as they were at the start.
+	Journal       map[string][]byte
+	ReleasedState []byte
+	WriteJournal  wire.JournalWriter
+	// RemoveReleasedState is called once the journal has the headers of ReleasedState.
+	RemoveReleasedState func()
+	// OnSaved reports that IsHeaderDurable may have changed.
+	OnSaved func(now time.Duration)
+	// OnSubjectChanged reports that the header of entry has become known or unknown.
+	OnSubjectChanged func(entry *orderset.Entry)
+	// GetKnownTime returns the Unix milliseconds that have certainly passed.
+	GetKnownTime func(now time.Duration) (unixMilliseconds int64, isKnown bool)
+	// SupportsRanks reports whether the remote peer of a link accepts tombstones and the names of lower orders.
+	SupportsRanks func(*link.Link) bool
+	// FetchLowerOrders fetches the orders that a link has named with a command.
+	FetchLowerOrders func(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64)
 	// Dispatch processes the message inside one of KindSuperseded.
 	Dispatch func(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error
 	// PushPublication sends the envelope of an order that only this peer holds, and reports whether it is such an order.
@@ -54,7 +67,10 @@ type Tracker struct {
 	deferredBytes int
 	deadline      time.Duration
 	// hasNewHeader says that a header has been verified since the last HandleTimer.
-	hasNewHeader bool
+	hasNewHeader     bool
+	hasReleasedState bool
+	// lowerOrders is indexed by the ID prefix of a command.
+	lowerOrders map[uint64][]lowerOrder
 }
 
 // linkState exists only for links that have used the protocol.
@@ -69,22 +85,17 @@ type linkState struct {
 	requestCredit int
 	// namedPrefixes holds the successor of each of the last namedHistorySize credits that wrappers have added.
 	namedPrefixes []uint64
+	// lowerCount is the number of its names in Tracker.lowerOrders.
+	lowerCount   int
+	hasFalseName bool
 }
 
 // New returns a Tracker, and subscribes it to config.OrderSet.
 func New(now time.Duration, config Config) *Tracker {
 	t := &Tracker{config: config, deadline: wire.Never}
-	t.config.SavedState = nil
-	t.restorePending(now, config.SavedState)
-	config.OrderSet.Subscribe(func(now time.Duration, write orderset.Write) {
-		if t.pending.byPrefix[write.Order.ID().Prefix()] == nil { // A publication does not pass HandleVerified.
-			t.addHeader(now, write.Order)
-		}
-		delete(t.pending.byPrefix, write.Order.ID().Prefix())
-		t.markSuccessors(write.Order)
-		t.wakeForDeferred()
-		t.rewrapPredecessors(write.Order)
-	})
+	t.config.Journal, t.config.ReleasedState = nil, nil
+	t.restoreHeaders(now, config.Journal, config.ReleasedState)
+	config.OrderSet.Subscribe(t.handleAccepted)
 	return t
 }
 
@@ -115,7 +126,7 @@ func (t *Tracker) NextDeadline() time.Duration { return t.deadline }
 func (t *Tracker) wakeAt(deadline time.Duration) { t.deadline = min(t.deadline, deadline) }
 
 func (t *Tracker) wakeForDeferred() {
-	if t.deferredBytes > 0 {
+	if t.deferredBytes > 0 || len(t.pending.unwritten) > 0 {
 		t.wakeAt(wire.Past)
 	}
 }
@@ -131,5 +142,6 @@ func (t *Tracker) HandleTimer(now time.Duration) {
 			t.releaseSuperseded(now, l, state)
 		}
 	}
-	t.savePending(now)
+	t.expireLowerOrders(now)
+	t.saveHeaders(now)
 }

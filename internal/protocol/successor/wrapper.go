@@ -9,12 +9,13 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/record"
 )
 
 const (
 	// maxSuccessorCount is above the number of targets of any device.
 	maxSuccessorCount = 32
+	// lowerCountUnit is what each lower order adds to the first varint of a wrapper, which also counts the successors.
+	lowerCountUnit = maxSuccessorCount + 1
 	// Messages beyond these limits, or whose header does not come, are dropped. Their protocol repairs that like a loss.
 	maxDeferredLinkBytes  = 512 << 10
 	maxDeferredTotalBytes = 4 << 20
@@ -26,47 +27,70 @@ const (
 
 // deferredMessage waits for the headers of successors.
 type deferredMessage struct {
-	successors []uint64
-	kind       wire.Kind
-	body       []byte
+	successors, lowerOrders []uint64
+	kind                    wire.Kind
+	body                    []byte
 }
 
-// BuildWrapper returns the start of a message of KindSuperseded, or nil if this peer knows no successor of the order
-// that concerns the remote end of l. It names a pruned or damaged successor too, unless readable ones cover the order.
-// The remote end then takes the order only once another peer has proved that header.
-func (t *Tracker) BuildWrapper(l *link.Link, orderPrefix uint64) []byte {
-	index := t.config.OrderSet.Index()
-	entry, isKnown := t.findHeader(orderPrefix)
-	if !isKnown {
-		return nil
-	}
+// BuildWrapper returns the start of a message of KindSuperseded, or nil if this peer knows no other order of the subject that
+// concerns the remote end of l. namesLowerOrders is set for an envelope.
+func (t *Tracker) BuildWrapper(now time.Duration, l *link.Link, orderPrefix uint64, namesLowerOrders bool) []byte {
+	entry, isKnown := t.FindHeader(orderPrefix)
 	targets := l.Certificate().ListTargets()
-	successors, isCovered := index.ListCoveringSuccessors(&entry, targets, (*orderset.Entry).IsReadable)
-	if !isCovered {
-		successors, _ = index.ListCoveringSuccessors(&entry, targets, func(*orderset.Entry) bool { return true })
-	}
-	if len(successors) == 0 {
+	if !isKnown || !entry.Targets.Matches(targets) {
 		return nil
 	}
-	wrapper := []byte{byte(len(successors))}
+	supportsRanks := t.config.SupportsRanks(l)
+	successors, isCovered := t.listSuccessors(&entry, targets, func(other *orderset.Entry) bool {
+		return other.IsReadable() && (supportsRanks || !other.Tombstone)
+	})
+	if !isCovered { // The remote end takes the order only once another peer has proved the header of a pruned successor.
+		successors, isCovered = t.listSuccessors(&entry, targets, func(other *orderset.Entry) bool { return supportsRanks || !other.Tombstone })
+	}
+	var lowerOrders []*orderset.Entry
+	if entry.OneShot && namesLowerOrders && supportsRanks && !isCovered {
+		lowerOrders = t.listLowerOrders(now, &entry, targets)
+	}
+	if len(successors)+len(lowerOrders) == 0 {
+		return nil
+	}
+	wrapper := binary.AppendUvarint(nil, uint64(len(successors)+lowerCountUnit*len(lowerOrders)))
 	for _, successor := range successors {
-		wrapper = binary.BigEndian.AppendUint64(wrapper, successor.ID.Prefix())
 		t.recordNamedSuccessor(l, successor.ID.Prefix())
+	}
+	for _, named := range append(successors, lowerOrders...) {
+		wrapper = binary.BigEndian.AppendUint64(wrapper, named.ID.Prefix())
 	}
 	return wrapper
 }
 
-// rewrapPredecessors makes the pending messages of the orders that a new one supersedes name it.
-func (t *Tracker) rewrapPredecessors(order *record.VerifiedOrder) {
-	if order.Header().OneShot {
-		return
+// listSuccessors returns a few of the selected orders in the order set, such that every actuator of a device with targets
+// for which one of them supersedes lower has a successor among the result. isCovered means that every actuator has.
+func (t *Tracker) listSuccessors(
+	lower *orderset.Entry, targets []string, isSelected func(*orderset.Entry) bool,
+) (successors []*orderset.Entry, isCovered bool) {
+	successors = t.config.OrderSet.Index().ListSuccessors(lower, targets, func(entry *orderset.Entry) orderset.Validity {
+		if isSelected(entry) && t.isValid(entry) {
+			return orderset.Valid
+		}
+		return orderset.Invalid
+	})
+	for _, successor := range slices.Backward(successors) {
+		if successor.Covers(lower) {
+			return []*orderset.Entry{successor}, true
+		}
 	}
-	subjectHash, verdicts := orderset.HashSubject(order.Header().Subject), map[uint64]bool{order.ID().Prefix(): false}
+	return successors, false
+}
+
+// rewrapMessages makes the pending messages of the other orders of a subject name a new one.
+func (t *Tracker) rewrapMessages(added *orderset.Entry) {
+	verdicts := map[uint64]bool{added.ID.Prefix(): false}
 	t.config.Endpoint.RewrapMessages(func(prefix uint64) bool {
 		hasSubject, isDecided := verdicts[prefix]
 		if !isDecided {
-			entry, _ := t.findHeader(prefix)
-			hasSubject = entry.SubjectHash == subjectHash
+			entry, _ := t.FindHeader(prefix)
+			hasSubject = entry.Subject == added.Subject
 			verdicts[prefix] = hasSubject
 		}
 		return hasSubject
@@ -75,17 +99,21 @@ func (t *Tracker) rewrapPredecessors(order *record.VerifiedOrder) {
 
 func (t *Tracker) handleSuperseded(now time.Duration, l *link.Link, body []byte) error {
 	reader, message := wire.NewReader(body), deferredMessage{}
-	for range reader.Count(maxSuccessorCount) {
+	counts := reader.Count(maxSuccessorCount + lowerCountUnit*maxLowerCount)
+	for range counts % lowerCountUnit {
 		if prefix := reader.Uint64(); !t.IsHeaderKnown(prefix) {
 			message.successors = append(message.successors, prefix)
 		}
+	}
+	for range counts / lowerCountUnit {
+		message.lowerOrders = append(message.lowerOrders, reader.Uint64())
 	}
 	message.kind, message.body = wire.Kind(reader.Byte()), reader.Rest()
 	if reader.Err() != nil || message.kind < wire.KindOverlay || message.kind == KindSuperseded {
 		return wire.ErrMalformed
 	}
 	if len(message.successors) == 0 || t.isAlreadySuperseded(message) {
-		return t.config.Dispatch(now, l, message.kind, message.body)
+		return t.dispatchMessage(now, l, message)
 	}
 	// The scheduler fetches the headers. Only one that it refuses, such as an unsealed one, needs a request here.
 	requestAt := now + t.config.OnDeferred(now, l, message.kind, message.body, message.successors)
@@ -94,19 +122,23 @@ func (t *Tracker) handleSuperseded(now time.Duration, l *link.Link, body []byte)
 	return nil
 }
 
-// isAlreadySuperseded reports whether no consumer of this device can get the order of message anyway. So of many
+func (t *Tracker) dispatchMessage(now time.Duration, l *link.Link, message deferredMessage) error {
+	err := t.config.Dispatch(now, l, message.kind, message.body)
+	if err == nil && len(message.lowerOrders) > 0 {
+		t.addLowerOrders(now, l, wire.NewReader(message.body).Uint64(), message.lowerOrders)
+	}
+	return err
+}
+
+// isAlreadySuperseded reports whether no actuator of this device can get the order of message anyway. So of many
 // orders with one subject, only the newest has to wait.
 func (t *Tracker) isAlreadySuperseded(message deferredMessage) bool {
-	entry, isKnown := t.findHeader(wire.NewReader(message.body).Uint64())
+	entry, isKnown := t.FindHeader(wire.NewReader(message.body).Uint64())
 	if !isKnown {
 		return false
 	}
-	targets := t.config.Certificate.ListTargets()
-	isCovering := func(header *pendingHeader) bool {
-		return header.Targets == entry.Targets && header.Supersedes(&entry, targets)
-	}
-	held, isCovered := t.config.OrderSet.Index().ListCoveringSuccessors(&entry, targets, func(*orderset.Entry) bool { return true })
-	return isCovered && len(held) > 0 || slices.ContainsFunc(t.pending.latest[entry.SubjectHash], isCovering)
+	_, isCovered := t.listSuccessors(&entry, t.getOwnScope().Targets, func(*orderset.Entry) bool { return true })
+	return isCovered || t.hasCoveringHeader(&entry)
 }
 
 // deferMessage makes message wait for the header of its first successor, or drops it.
@@ -166,7 +198,7 @@ func (t *Tracker) releaseBytes(state *linkState, message deferredMessage) {
 }
 
 func (t *Tracker) dispatchDeferred(now time.Duration, l *link.Link, message deferredMessage) {
-	if l.IsOpen() && t.config.Dispatch(now, l, message.kind, message.body) != nil {
+	if l.IsOpen() && t.dispatchMessage(now, l, message) != nil {
 		l.Close(link.ReasonMalformed) // unless a ban has closed it
 	}
 }

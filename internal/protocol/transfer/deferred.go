@@ -109,3 +109,23 @@ func (t *Transfer) promoteItem(now time.Duration, it, waiting *item) {
 		t.requeueItem(it)
 	}
 }
+
+// FetchLowerOrders fetches the orders that l has named with a verified command, which waits for them.
+func (t *Transfer) FetchLowerOrders(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64) {
+	n, command := t.byLink.Get(l), t.missing.byPrefix[commandPrefix]
+	if n == nil {
+		return
+	}
+	isLive := command != nil && command.isLive || command == nil && t.recent.getAge(now, commandPrefix) < liveDeadline
+	for _, prefix := range prefixes {
+		it := t.missing.byPrefix[prefix]
+		wasListed := it != nil && !it.isNew
+		if it = t.addOffer(now, n, Offer{Prefix: prefix, Age: MaxAge}); it == nil {
+			continue
+		}
+		it.isUrgent, it.isNew = true, it.isNew && isLive && !wasListed
+		if t.requeueItem(it); isLive {
+			t.applyAge(now, it, assumedAge)
+		}
+	}
+}

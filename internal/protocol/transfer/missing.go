@@ -49,6 +49,7 @@ type item struct {
 	isDisputed           bool // unproven data for it was false, so only provable forms are requested
 	isAmbiguous          bool // a held order has the same prefix
 	isAwaited            bool // data of an older order waits for its header
+	isUrgent bool // it is a head, or a command waits for it, so it precedes the other old orders
 	isCharged            bool // it counts as a false offer of its creator
 	isVerifiedEarly      bool // a deferred copy of its envelope has been verified
 	wasDeferred          bool // its envelope has once waited for a successor
@@ -200,6 +201,8 @@ func (t *Transfer) computeRank(it *item) int64 {
 		return int64(min(rank, maxRank+(rank-maxRank)/1024))
 	case it.stage == stageStalledBody:
 		return int64(it.retriedAt)
+	case it.isUrgent && (it.stage == stageOldBody || it.stage == stageOldHeader && !it.isDemoted()):
+		return math.MinInt64 + int64(it.addedAt-t.startedAt)
 	case it.stage == stageOldBody:
 		header := it.order.Header()
 		return int64(bits.Len(uint(header.PayloadSize-1)))<<issueTimeBits - header.IssuedAt

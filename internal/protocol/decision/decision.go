@@ -39,7 +39,7 @@ func DecideSubject(subject Subject, evidence Evidence) Decision {
 		if index >= currentIndex {
 			status = e.assessOrder(index)
 		}
-		if status == StatusPending && isLowerOrderHeld && e.awaitsLowerOrder(order) {
+		if status == StatusPending && (isLowerOrderHeld || order.IsLowerOrderMissing) && e.awaitsLowerOrder(order) {
 			status = StatusAwaitsLowerOrder
 		}
 		result.Statuses[index], isLowerOrderHeld = status, isLowerOrderHeld || status.IsHeld()

@@ -31,6 +31,8 @@ type Order struct {
 	IsComplete bool
 	// IsSealAwaited means that the order's generation has ended, and that the seal may or may not list it.
 	IsSealAwaited bool
+	// IsLowerOrderMissing means that a source of this command has named a lower order whose header is unknown.
+	IsLowerOrderMissing bool
 }
 
 // Undated is the Time of a fence that waits for the known time.

@@ -65,6 +65,7 @@ func (l *OrderSet) insertEntry(entry Entry) {
 
 // removeEntry undoes insertEntry.
 func (l *OrderSet) removeEntry(id record.OrderID) {
+	l.reportChanges(id)
 	if earlier, isReplaced := l.writes.replaced[id]; isReplaced {
 		l.index.setCondition([]record.OrderID{id}, earlier.Pruned, earlier.Damaged)
 	} else {
@@ -80,6 +81,7 @@ func (l *OrderSet) removeEntry(id record.OrderID) {
 func (l *OrderSet) MarkPruned(ids []record.OrderID) {
 	l.index.MarkPruned(slices.DeleteFunc(slices.Clone(ids), l.IsRewritePending))
 	l.heldIndex = nil
+	l.reportChanges(ids...)
 }
 
 func (l *OrderSet) markDamaged(ids []record.OrderID) { l.setCondition(ids, false, true) }
@@ -89,6 +91,7 @@ func (l *OrderSet) setCondition(ids []record.OrderID, isPruned, isDamaged bool) 
 		l.index.setCondition(ids, isPruned, isDamaged)
 		l.heldIndex = nil
 		l.dropCount += len(ids)
+		l.reportChanges(ids...)
 	}
 }
 
@@ -116,4 +119,12 @@ func (l *OrderSet) RefetchPruned(ids []record.OrderID) {
 		entry, _ := l.index.Find(id)
 		return !entry.Pruned || entry.Damaged || !l.IsDurable(id)
 	}), true, true)
+}
+
+func (l *OrderSet) reportChanges(ids ...record.OrderID) {
+	for _, id := range ids {
+		if entry, isKnown := l.index.Find(id); isKnown && l.config.OnChanged != nil {
+			l.config.OnChanged(&entry)
+		}
+	}
 }

@@ -79,6 +79,8 @@ type Config struct {
 	HasDiskFailed func() bool
 	// OnVerified, if set, is called whenever the signatures of a header from the network have been checked.
 	OnVerified func(*record.VerifiedOrder)
+	// OnChanged, if set, is called when a known order has been written, pruned, damaged, repaired or dropped. It must only take note.
+	OnChanged func(*Entry)
 	// OnAccepted, if set, is called once for each accepted order.
 	OnAccepted func(now time.Duration, write Write)
 	// OnRevoked, if set, is called when an accepted order is dropped before its write, because a rotation

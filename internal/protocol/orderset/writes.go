@@ -178,6 +178,7 @@ func (l *OrderSet) HandleWritten(now time.Duration, ids []record.OrderID, err er
 			queue.queued = append(queue.queued, id)
 		default:
 			queue.remove(write)
+			l.reportChanges(id)
 		}
 	}
 	queue.failure = err

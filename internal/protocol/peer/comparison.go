@@ -16,5 +16,6 @@ func (p *Peer) getWitnessContact(since time.Duration) chain.WitnessContact {
 func (p *Peer) reportWitnessLink(now time.Duration, l *link.Link) {
 	if slices.Contains(p.witnesses.GetWitnessContact(now).Links, l) {
 		p.chain.HandleWitnessLinkUp(now, l)
+		p.heads.HandleWitnessContact(now)
 	}
 }

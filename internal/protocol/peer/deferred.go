@@ -71,7 +71,10 @@ func (p *Peer) handleChainChanged(now time.Duration) {
 	}
 	p.orderSet.DropAbandoned(p.chain.ListAbandonedOrders())
 	p.orderSet.HandleSealChanged()
-	p.successors.HandleChainChanged()
+	p.successors.HandleChainChanged(now)
+	p.requireSeals()
+	p.heads.Wake(now)
+	p.handleAllSubjectsChanged()
 	p.witnesses.HandleChainChanged(now)
 	p.pending.IsEligibilityChanged = true
 	p.checkpoints.HandleChainChanged(now)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
-	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -21,7 +20,11 @@ func (p *Peer) AssessOrder(now time.Duration, id record.OrderID, targets []strin
 		}
 		return assessment
 	}
-	assessment.PendingSuccessor, assessment.IsSuccessorOverdue = p.successors.FindPendingSuccessor(now, &entry, targets)
+	for _, order := range p.ListSubjectOrders(entry.Subject.String(), targets, record.MaxRank) {
+		if !entry.OneShot && order.CanSupersede(&entry) && !p.orderSet.IsDurable(order.ID) {
+			assessment.PendingSuccessor, assessment.IsSuccessorOverdue = order.ID, p.successors.IsOverdue(now, order.ID)
+		}
+	}
 	assessment.History, assessment.Hold = p.witnesses.AssessHistory(&entry)
 	assessment.MissingCommand = p.witnesses.AssessLaterCommands(&entry)
 	assessment.IsInquiryOpen = assessment.Hold == eligibility.HoldSnapshotListing && p.witnesses.HasInquiry(id)
@@ -61,16 +64,6 @@ func (p *Peer) handleVerified(order *record.VerifiedOrder) {
 	if p.config.OnHeaderVerified != nil {
 		p.config.OnHeaderVerified(order.ID())
 	}
-}
-
-func (p *Peer) handleRevoked(id record.OrderID, cause error) {
-	p.successors.HandleChainChanged()
-	p.finishPublications(id, cause)
-}
-
-func (p *Peer) buildWrapper(l *link.Link, orderPrefix uint64) []byte {
-	p.witnesses.HandleOrderDataSent(p.now, orderPrefix)
-	return p.successors.BuildWrapper(l, orderPrefix)
 }
 
 // IsValidByClocks reports whether most of the clocks, and at least two, are within the lifetime of a held order that can expire.

@@ -15,6 +15,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
@@ -34,9 +35,6 @@ const (
 	accessName      = "access"
 	gapName         = "gap"
 )
-
-// successorsName is the state of package successor, which repeats a failed write.
-const successorsName = "successors"
 
 // An event that comes maxTimerDelay after a deadline means that the process was suspended. For resumeDuration it then gets old packets.
 const (
@@ -71,6 +69,7 @@ type Peer struct {
 	reconciler  *reconcile.Reconciler
 	surveyor    *survey.Surveyor
 	successors  *successor.Tracker
+	heads       *heads.Comparer
 	witnesses   *witness.Service
 	checkpoints *checkpoint.Service
 	protocols   []protocol // in the order of their kinds
@@ -139,22 +138,14 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		Index: config.Index, Authority: p.chain, Logger: config.Logger,
 		VerifySignature: config.VerifySignature, Intern: config.Intern,
 		BeforeInsert: func(now time.Duration, entry *orderset.Entry) { p.witnesses.DiscountNewOrder(now, entry) },
-		IsPinned:     func() bool { return p.chain.IsPinned() || p.config.IsBranchUnknown },
-		IsResuming:   p.isResuming, OnAccepted: p.handleAccepted, OnRevoked: p.handleRevoked,
+		GetTime:      p.getWindowTime, GetKeptScope: p.getKeptScope, GetValidity: p.chain.GetValidity, OnChanged: p.handleOrderChanged,
+		IsPinned:   func() bool { return p.chain.IsPinned() || p.config.IsBranchUnknown },
+		IsResuming: p.isResuming, OnAccepted: p.handleAccepted, OnRevoked: p.handleRevoked,
 		OnVerified: p.handleVerified, IsWriteHeld: p.isWriteHeld, HasDiskFailed: func() bool { return p.findDiskFailure() != nil },
 	})
 	p.orderSet.DropAbandoned(p.chain.ListAbandonedOrders())
-	p.successors = successor.New(now, successor.Config{
-		Endpoint: p.endpoint, OrderSet: p.orderSet, Certificate: config.Certificate, Dispatch: (*linkHandler)(p).HandleMessage,
-		OnDeferred: p.handleSuperseded,
-		PushPublication: func(now time.Duration, l *link.Link, prefix uint64) bool {
-			return p.transfer.PushEntry(now, l, prefix)
-		},
-		ComputeDiscountChanges: func(now time.Duration, entry *orderset.Entry) orderset.Discounts {
-			return p.witnesses.ComputeDiscountChanges(now, entry)
-		},
-		SavedState: config.State[successorsName], SaveState: func(encoded []byte) { p.saveState(successorsName, encoded) },
-	})
+	p.orderSet.UpdateWindow()
+	p.successors = p.newSuccessorTracker(now, &config)
 	p.transfer = p.newTransfer(now, random)
 	p.chain.SetScheduler(p.transfer)
 	p.reconciler = p.newReconciler(config.State[gapName], random)
@@ -169,8 +160,10 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.witnesses = p.newWitnessService(now, &config, random)
 	p.checkpoints = p.newCheckpointService(now, &config)
 	p.surveyor = p.newSurveyor(random)
-	p.protocols = []protocol{p.overlay, p.chain, p.transfer, p.reconciler, p.surveyor, p.witnesses, p.successors, p.checkpoints}
-	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.transfer, p.reconciler, (*publisher)(p), p.witnesses, p.checkpoints, p.surveyor}
+	p.heads = p.newHeadComparer(random)
+	p.requireSeals()
+	p.protocols = []protocol{p.overlay, p.chain, p.transfer, p.reconciler, p.surveyor, p.witnesses, p.successors, p.checkpoints, p.heads}
+	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.heads, p.transfer, p.reconciler, (*publisher)(p), p.witnesses, p.checkpoints, p.surveyor}
 	if config.Interceptor != nil {
 		p.timers = append(p.timers, config.Interceptor)
 		config.Interceptor.Attach(now, p)
@@ -244,9 +237,6 @@ func (p *Peer) HandleStateWritten(now time.Duration, name string, err error) {
 	if err != nil {
 		p.config.Logger.Warn("state was not saved", "name", name, "error", err)
 	}
-	if name == successorsName {
-		p.successors.HandleSaved(now, err)
-	}
 	p.chain.HandleSaved(now, name, err)
 	p.witnesses.HandleSaved(now, name, err)
 	p.witnesses.Wake(now)
@@ -258,6 +248,9 @@ func (p *Peer) Flush(now time.Duration, effects *Effects) {
 	p.now = now
 	p.witnesses.CheckWallClock(now)
 	p.checkpoints.CheckWallClock(now)
+	if p.orderSet.IsWindowLimited() {
+		p.updateWindow(now)
+	}
 	// Work that an event made due runs now, which saves the driver a round through its timer.
 	p.HandleTimer(now)
 	p.pending.moveTo(effects)

@@ -143,25 +143,43 @@ func (p *Peer) recordCarriedAmendment(file *record.File) bool {
 	return true
 }
 
-// FindSuccessor returns a verified order that may supersede a held one at one of its targets, or zero.
+// ListHigherOrders returns by descending rank the known orders of any targets that outrank entry and are not invalid.
+func (p *Peer) ListHigherOrders(entry *orderset.Entry) []*orderset.Entry {
+	higher := slices.DeleteFunc(slices.AppendSeq(p.orderSet.Index().ListHigher(entry), p.successors.IterateSubject(entry.Subject)), func(other *orderset.Entry) bool {
+		return orderset.CompareRanks(other, entry) <= 0 || p.chain.GetValidity(other) == orderset.Invalid
+	})
+	slices.SortFunc(higher, func(a, b *orderset.Entry) int { return orderset.CompareRanks(b, a) })
+	return higher
+}
+
+// FindSuccessor returns a setpoint or tombstone that may supersede a known order at one of its targets, or zero.
 // isCovered means that it and others certainly do at all of them.
 func (p *Peer) FindSuccessor(now time.Duration, id record.OrderID) (successor record.OrderID, isCovered bool) {
+	return p.findHigherOrder(id, false)
+}
+
+// FindHigherCommand is FindSuccessor for the commands that outrank an order.
+func (p *Peer) FindHigherCommand(id record.OrderID) (command record.OrderID, isCovered bool) {
+	return p.findHigherOrder(id, true)
+}
+
+func (p *Peer) findHigherOrder(id record.OrderID, isCommand bool) (higher record.OrderID, isCovered bool) {
 	entry, isKnown := p.orderSet.Index().Find(id)
 	if !isKnown {
-		return successor, false
+		return higher, false
 	}
-	later := slices.AppendSeq(p.successors.ListLaterHeaders(now, &entry), p.orderSet.Index().IterateLater(&entry))
-	successors, isCovered := entry.SelectOverlapping(later)
+	candidates := slices.DeleteFunc(p.ListHigherOrders(&entry), func(other *orderset.Entry) bool { return other.OneShot != isCommand })
+	overlapping, isCovered := entry.SelectOverlapping(candidates)
 	// The publisher knows of the orders that followed in its own batch.
 	isUnexpected := func(other *orderset.Entry) bool {
 		return !other.IsAcceptedSinceStart || other.Origin != orderset.OriginPublish || other.ArrivedAt < entry.ArrivedAt
 	}
-	if len(successors) == 0 {
-		return successor, false
-	} else if index := slices.IndexFunc(successors, isUnexpected); !isCovered && index > 0 {
-		return successors[index].ID, false
+	if len(overlapping) == 0 {
+		return higher, false
+	} else if index := slices.IndexFunc(overlapping, isUnexpected); !isCovered && index > 0 {
+		return overlapping[index].ID, false
 	}
-	return successors[0].ID, isCovered
+	return overlapping[0].ID, isCovered
 }
 
 // isSuccessorBeingPublished reports whether an order that awaits its acceptance would supersede entry for targets.

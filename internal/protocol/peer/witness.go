@@ -90,7 +90,7 @@ func (p *Peer) isCaughtUp(now time.Duration) bool {
 }
 
 func (p *Peer) isWitnessing(now time.Duration, l *link.Link) bool {
-	return p.witnesses.IsBusy(now, l) || p.checkpoints.IsBusy(now, l)
+	return p.witnesses.IsBusy(now, l) || p.checkpoints.IsBusy(now, l) || p.heads.IsBusy(now, l)
 }
 
 func (p *Peer) handleDelivered(now time.Duration, id record.OrderID, isRewrite, isPublication bool) {

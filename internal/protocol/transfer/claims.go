@@ -263,3 +263,15 @@ func (t *Transfer) withdrawClaim(now time.Duration, it *item, n *neighbor) {
 		t.config.Observer.HandleListingDropped(now, n.link, *listing)
 	}
 }
+
+// FetchHead is AddListing for an order that precedes the other old ones. With isFallback, l becomes a source only if no other is known.
+func (t *Transfer) FetchHead(now time.Duration, l *link.Link, listing Listing, isFallback bool) {
+	prefix := listing.ID.Prefix()
+	if it := t.missing.byPrefix[prefix]; it == nil || !isFallback || it.isDemoted() {
+		t.AddListing(now, l, listing, false)
+	}
+	if it := t.missing.byPrefix[prefix]; it != nil && !it.isUrgent {
+		it.isUrgent = true
+		t.requeueItem(it)
+	}
+}

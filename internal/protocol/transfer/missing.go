@@ -49,7 +49,7 @@ type item struct {
 	isDisputed           bool // unproven data for it was false, so only provable forms are requested
 	isAmbiguous          bool // a held order has the same prefix
 	isAwaited            bool // data of an older order waits for its header
-	isUrgent bool // it is a head, or a command waits for it, so it precedes the other old orders
+	isUrgent             bool // it is a head, or a command waits for it, so it precedes the other old orders
 	isCharged            bool // it counts as a false offer of its creator
 	isVerifiedEarly      bool // a deferred copy of its envelope has been verified
 	wasDeferred          bool // its envelope has once waited for a successor
@@ -202,7 +202,7 @@ func (t *Transfer) computeRank(it *item) int64 {
 	case it.stage == stageStalledBody:
 		return int64(it.retriedAt)
 	case it.isUrgent && (it.stage == stageOldBody || it.stage == stageOldHeader && !it.isDemoted()):
-		return math.MinInt64 + int64(it.addedAt-t.startedAt)
+		return it.computeUrgentRank()
 	case it.stage == stageOldBody:
 		header := it.order.Header()
 		return int64(bits.Len(uint(header.PayloadSize-1)))<<issueTimeBits - header.IssuedAt
@@ -214,6 +214,14 @@ func (t *Transfer) computeRank(it *item) int64 {
 		return math.MinInt64
 	}
 	return int64(it.getHeaderDeadline())
+}
+
+// computeUrgentRank is below the rank of every other old order, and lowest for the newest.
+func (it *item) computeUrgentRank() int64 {
+	if it.listing == nil {
+		return math.MinInt64
+	}
+	return math.MinInt64/2 - min(max(it.listing.IssuedAt, 0), record.MaxVersion)
 }
 
 // missingSet holds the items. It holds no memory while it is empty.

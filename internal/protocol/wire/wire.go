@@ -28,6 +28,7 @@ const (
 	KindWitness    Kind = 0x60
 	KindSuccessor  Kind = 0x70
 	KindCheckpoint Kind = 0x80
+	KindHeads      Kind = 0x90
 )
 
 // Protocol returns the first kind of the package that owns k.

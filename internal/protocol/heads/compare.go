@@ -1,0 +1,292 @@
+package heads
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// A page takes about pageTime of the downlink, and lists at least minPageLength heads.
+	pageTime      = 500 * time.Millisecond
+	minPageLength = 10
+	// maxOfferLength heads are offered with each page.
+	maxOfferLength = 128
+	// The interval at which a request is repeated, or the missing heads are listed again, doubles up to maxRetryInterval.
+	minRetryInterval = time.Second
+	maxRetryInterval = 30 * time.Second
+	// stallTimeout without progress, a comparison no longer keeps a visit open.
+	stallTimeout = 30 * time.Second
+	// comparisonInterval after the last comparison, a peer compares again at its next contact with a witness. That covers
+	// an outage of any length, and an old head that was published anew.
+	comparisonInterval = 20 * time.Hour
+	// minComparisonInterval separates the comparisons that no start has asked for.
+	minComparisonInterval = time.Minute
+)
+
+// comparison is the state of the asking peer on one link.
+type comparison struct {
+	own headList
+	// request is the latest one. Its Bound is that of the next page.
+	request Request
+	page    *Page // the answer to request, while its headers are missing
+	// checksum is that of the first page.
+	checksum uint32
+	// missing holds the listed heads that are not on disk, by descending rank.
+	missing []Head
+	// passedRank and isDone are the results of GetProgress. isFinished means that no page remains to be asked for.
+	passedRank         record.Rank
+	isDone, isFinished bool
+
+	isRequested                   bool
+	retryInterval                 time.Duration
+	requestAt, fetchAt, busyUntil time.Duration
+}
+
+// Compare starts a comparison with the witness on l, in place of an earlier one. It goes on while l is open.
+func (c *Comparer) Compare(now time.Duration, l *link.Link, scope Scope) {
+	c.startedAt = now
+	c.restartComparison(now, c.comparisons.Add(l), scope)
+	c.config.OnStarted()
+}
+
+func (c *Comparer) restartComparison(now time.Duration, comparison *comparison, scope Scope) {
+	*comparison = newComparison(now, scope)
+	c.wakeAt(now)
+}
+
+func newComparison(now time.Duration, scope Scope) comparison {
+	return comparison{
+		own: headList{expiresAt: now}, request: Request{Scope: scope, Bound: record.MaxRank}, passedRank: record.MaxRank,
+		requestAt: now, fetchAt: wire.Never, busyUntil: now + stallTimeout,
+	}
+}
+
+// GetProgress describes the comparison on l. Every head of that witness at or above passedRank has a verified header here
+// that a crash would not lose, or is invalid or displaced. isDone means that this holds for all.
+func (c *Comparer) GetProgress(l *link.Link) (passedRank record.Rank, isDone bool) {
+	if comparison := c.comparisons.Get(l); comparison != nil {
+		return comparison.passedRank, comparison.isDone
+	}
+	return record.MaxRank, false
+}
+
+// IsCompared reports whether this peer has lately had the header of every head of some witness.
+func (c *Comparer) IsCompared(now time.Duration) bool { return now < c.comparedAt+2*comparisonInterval }
+
+// RequestComparison makes IsDue true.
+func (c *Comparer) RequestComparison() {
+	c.repairedAt = wire.Past
+	c.wakeAt(wire.Past)
+}
+
+// IsDue reports whether this peer should compare its heads, which it does as soon as it has a link to a witness.
+func (c *Comparer) IsDue(now time.Duration) bool {
+	return now >= c.repairedAt+comparisonInterval || c.needsFleetHeads() && !c.hasFleetHeads
+}
+
+func (c *Comparer) needsFleetHeads() bool {
+	return c.config.OrderSet.GetKeptScope().IsAll && !c.config.HasDiskCap
+}
+
+// HandleWitnessContact reports that a link to a witness has opened, or has carried an exchange.
+func (c *Comparer) HandleWitnessContact(now time.Duration) {
+	if c.IsDue(now) {
+		c.wakeAt(now + idleTimeout/2) // A start has then asked for its own comparison.
+	}
+}
+
+// startDueComparison replaces no comparison that is in progress.
+func (c *Comparer) startDueComparison(now time.Duration) {
+	if !c.IsDue(now) {
+		return
+	}
+	links := slices.DeleteFunc(c.config.ListWitnessLinks(now), func(l *link.Link) bool {
+		comparison := c.comparisons.Get(l)
+		return comparison != nil && (!comparison.isFinished || now < comparison.busyUntil && len(comparison.missing) > 0)
+	})
+	if len(links) == 0 {
+		return
+	}
+	if dueAt := c.startedAt + minComparisonInterval; now < dueAt && (!c.needsFleetHeads() || c.hasFleetHeads || c.repairedAt < c.startedAt) {
+		c.wakeAt(dueAt)
+		return
+	}
+	// The result of GetProgress stays, since a fence may read it.
+	l := links[c.config.Random.IntN(len(links))]
+	passedRank, isDone := c.GetProgress(l)
+	c.Compare(now, l, Scope{IsFleet: c.needsFleetHeads()})
+	c.comparisons.Get(l).passedRank, c.comparisons.Get(l).isDone = passedRank, isDone
+}
+
+func (c *Comparer) handlePage(now time.Duration, l *link.Link, body []byte) error {
+	page, err := DecodePage(body)
+	comparison := c.comparisons.Get(l)
+	if err != nil || comparison == nil || !comparison.isRequested || page.Salt != comparison.request.Salt || c.config.Chain.IsBlocked(l) {
+		return err
+	}
+	request := &comparison.request
+	if len(page.Heads) > request.Limit || len(page.Heads) > 0 && !request.Bound.IsAbove(page.Heads[0].Rank) {
+		return fmt.Errorf("%w: page has %d heads, expected at most %d below rank %s", wire.ErrMalformed, len(page.Heads), request.Limit, request.Bound)
+	}
+	if request.Bound != record.MaxRank && page.Checksum != comparison.checksum && !comparison.isDone {
+		c.restartComparison(now, comparison, request.Scope)
+		comparison.requestAt = now + minRetryInterval
+		c.config.OnProgress(now)
+		return nil
+	}
+	comparison.page, comparison.checksum, comparison.isRequested = &page, page.Checksum, false
+	// The previous page overlaps this one if it has been cut short for the offers.
+	isListed := func(head Head) bool { return !request.Bound.IsAbove(head.Rank) }
+	comparison.missing = append(slices.DeleteFunc(comparison.missing, func(head Head) bool { return !isListed(head) }), page.Heads...)
+	// The neighbors have the orders of the retention window, so this witness is asked for those only after they have had their time.
+	c.fetchHeads(now, l, page.Heads, func(head *Head) bool { return head.IssuedAt >= c.config.OrderSet.WindowStart() })
+	comparison.recordProgress(now, l)
+	c.wakeAt(now)
+	return nil
+}
+
+func (comparison *comparison) recordProgress(now time.Duration, l *link.Link) {
+	comparison.retryInterval, comparison.busyUntil = minRetryInterval+4*l.RetransmitTimeout(), now+stallTimeout
+	comparison.fetchAt = min(comparison.fetchAt, now+comparison.retryInterval)
+}
+
+// isRefused reports whether this peer has examined the order of head, and will never accept it under the present chain.
+func (c *Comparer) isRefused(head *Head) bool {
+	if !c.config.Transfer.IsRefused(head.Rank.ID.Prefix()) || head.Rank.Generation > c.config.Chain.Chain().Generation() {
+		return false
+	}
+	// The header of an old order is verified before its seal is examined.
+	entry := orderset.Entry{ID: head.Rank.ID, Generation: head.Rank.Generation, IssuedAt: head.IssuedAt}
+	return head.IssuedAt < c.config.OrderSet.WindowStart() || c.config.OrderSet.GetValidity(&entry) != orderset.SealAwaited
+}
+
+func (c *Comparer) lacksHeader(head Head) bool {
+	prefix := head.Rank.ID.Prefix()
+	return !c.config.Successors.IsHeaderDurable(prefix) && (c.config.Successors.IsHeaderKnown(prefix) || !c.isRefused(&head))
+}
+
+func (c *Comparer) advanceComparison(now time.Duration, l *link.Link, comparison *comparison) {
+	previousCount := len(comparison.missing)
+	comparison.missing = slices.DeleteFunc(comparison.missing, func(head Head) bool {
+		return !c.lacksHeader(head) && (c.config.OrderSet.Contains(head.Rank.ID) || c.isRefused(&head))
+	})
+	if len(comparison.missing) < previousCount {
+		comparison.recordProgress(now, l)
+	}
+	if comparison.page != nil {
+		c.passHeads(now, l, comparison)
+	}
+	if len(comparison.missing) == 0 {
+		comparison.missing, comparison.fetchAt = nil, wire.Never
+	} else if now >= comparison.fetchAt {
+		c.fetchHeads(now, l, comparison.missing, func(*Head) bool { return false })
+		comparison.fetchAt = now + comparison.extendRetryInterval(l)
+	}
+	c.wakeAt(comparison.fetchAt)
+	switch {
+	case comparison.page == nil && !comparison.isFinished:
+		c.requestPage(now, l, comparison)
+	case comparison.isFinished && comparison.missing == nil && comparison.requestAt != wire.Never:
+		c.repairedAt, c.hasFleetHeads = now, c.hasFleetHeads || comparison.request.IsFleet
+		comparison.own, comparison.requestAt, comparison.busyUntil = headList{}, wire.Never, comparison.requestAt
+		c.config.OnProgress(now)
+		if c.IsDue(now) {
+			c.wakeAt(now)
+		}
+	}
+}
+
+func (comparison *comparison) extendRetryInterval(l *link.Link) time.Duration {
+	comparison.retryInterval = min(max(2*comparison.retryInterval, minRetryInterval+4*l.RetransmitTimeout()), maxRetryInterval)
+	return comparison.retryInterval
+}
+
+// passHeads moves passedRank over the heads of the page whose headers have arrived, and ends the page after the last.
+func (c *Comparer) passHeads(now time.Duration, l *link.Link, comparison *comparison) {
+	page, passedRank, wasDone := comparison.page, comparison.passedRank, comparison.isDone
+	passed := page.Heads
+	if index := slices.IndexFunc(comparison.missing, c.lacksHeader); index >= 0 {
+		passed = passed[:max(len(passed)-len(selectBelow(passed, comparison.missing[index].Rank))-1, 0)]
+	}
+	if len(passed) > 0 && passedRank.IsAbove(passed[len(passed)-1].Rank) {
+		comparison.passedRank = passed[len(passed)-1].Rank
+	}
+	if len(passed) == len(page.Heads) {
+		if page.Outcome != OutcomeTruncated {
+			wasCompared := c.IsCompared(now)
+			comparison.passedRank, comparison.isDone, c.comparedAt = record.Rank{}, true, now
+			if !wasCompared {
+				c.config.OnCompared()
+			}
+		}
+		c.endPage(now, l, comparison)
+	}
+	if comparison.passedRank != passedRank || comparison.isDone != wasDone {
+		c.config.OnProgress(now)
+	}
+}
+
+// endPage offers this peer's heads that the page lacks, and moves the bound below what both ends have now listed.
+func (c *Comparer) endPage(now time.Duration, l *link.Link, comparison *comparison) {
+	page, floor := comparison.page, record.Rank{}
+	if comparison.page, comparison.requestAt = nil, now; page.Outcome == OutcomeTruncated {
+		floor = page.Heads[len(page.Heads)-1].Rank
+	}
+	var offered []Head
+	if page.Outcome != OutcomeEqual {
+		listed := page.Heads
+		for _, head := range selectBelow(c.getOwnHeads(now, comparison), comparison.request.Bound) {
+			if len(offered) == maxOfferLength {
+				floor = offered[len(offered)-1].Rank
+			}
+			if floor.IsAbove(head.Rank) {
+				break
+			}
+			_, isListed := slices.BinarySearchFunc(listed, head.Rank, func(other Head, rank record.Rank) int { return rank.Compare(other.Rank) })
+			if !isListed && c.config.OrderSet.IsStored(head.Rank.ID) {
+				offered = append(offered, head)
+			}
+		}
+	}
+	comparison.request.Bound, comparison.isFinished = floor, floor == record.Rank{}
+	if len(offered) > 0 && !c.config.Chain.IsPageAwaited(l) {
+		l.Send(link.Message{Kind: KindOffer, Priority: link.PriorityBody, Body: AppendHeads(nil, offered)})
+		c.getClient(l).busyUntil = computeBusyUntil(now, l)
+	}
+}
+
+// getOwnHeads includes the heads that a disk cap has pruned and that no actuator needs, so that the fingerprints can match.
+func (c *Comparer) getOwnHeads(now time.Duration, comparison *comparison) []Head {
+	if now >= comparison.own.expiresAt {
+		comparison.own = c.listHeads(now, c.config.Targets, comparison.request.Scope, func(entry *orderset.Entry) bool {
+			return !entry.Damaged && (!entry.Pruned || c.config.HasDiskCap) && c.config.Successors.IsHeaderDurable(entry.ID.Prefix())
+		})
+	}
+	return comparison.own.heads
+}
+
+// requestPage sends the next request or repeats it. A repetition is the same request, so that a late answer counts.
+func (c *Comparer) requestPage(now time.Duration, l *link.Link, comparison *comparison) {
+	request, allowance := &comparison.request, c.config.Transfer.GetListingAllowance(l)
+	switch {
+	case now < comparison.requestAt:
+	case c.config.Chain.IsBlocked(l) || allowance < minPageLength || l.IsPending(KindRequest, 0):
+		comparison.requestAt = now + minRetryInterval/4
+	default:
+		if !comparison.isRequested {
+			rate := min(c.config.Endpoint.GetAccessEstimate().Downlink, l.GetRemoteAccess().Uplink)
+			request.Salt, request.Limit = c.config.Random.Uint32(), min(max(rate.ComputeBytesIn(pageTime)/headSize, minPageLength), allowance, MaxPageLength)
+			request.Fingerprint = computeFingerprint(request.Salt, selectBelow(c.getOwnHeads(now, comparison), request.Bound))
+			comparison.isRequested, comparison.retryInterval = true, 0
+		}
+		l.Send(link.Message{Kind: KindRequest, Priority: link.PriorityOrder, Body: request.Encode()})
+		comparison.requestAt = now + comparison.extendRetryInterval(l)
+	}
+	c.wakeAt(comparison.requestAt)
+}

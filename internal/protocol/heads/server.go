@@ -1,0 +1,119 @@
+package heads
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// One client may have clientHeadRate heads examined each second, and all that ask for Scope.IsFleet together fleetHeadRate.
+	// A request counts as requestHeadCount more. One over a budget is dropped, and its sender repeats it.
+	clientHeadRate   = 50_000
+	fleetHeadRate    = 50_000
+	requestHeadCount = 1000
+	// A client may be sent listBurstFactor times its list plus minBurstBytes, and as much again in each listPeriod.
+	listBurstFactor = 4
+	minBurstBytes   = 4 << 10
+	listPeriod      = 10 * time.Minute
+	// idleTimeout, plus a few round trips, is how long after a page or an offer its receiver may still act on it.
+	idleTimeout = 3 * time.Second
+)
+
+// client holds the budgets of a link that has sent a request.
+type client struct {
+	// byteBudget is in shares of a burst, which grows with the list.
+	headBudget, byteBudget wire.Budget
+	busyUntil              time.Duration
+}
+
+type server struct {
+	fleetBudget wire.Budget
+	// fleetHeads serves the later pages of Scope.IsFleet. A first page always replaces it.
+	fleetHeads headList
+}
+
+func newServer() server { return server{fleetBudget: wire.NewBudget(fleetHeadRate, 20*fleetHeadRate)} }
+
+func computeBusyUntil(now time.Duration, l *link.Link) time.Duration {
+	return now + idleTimeout + 4*l.RetransmitTimeout()
+}
+
+func (c *Comparer) getClient(l *link.Link) *client {
+	if c.clients.Get(l) == nil {
+		*c.clients.Add(l) = client{
+			headBudget: wire.NewBudget(clientHeadRate, 2*clientHeadRate), byteBudget: wire.NewBudget(1/listPeriod.Seconds(), 1), busyUntil: wire.Past,
+		}
+	}
+	return c.clients.Get(l)
+}
+
+func (c *Comparer) handleRequest(now time.Duration, l *link.Link, body []byte) error {
+	request, err := DecodeRequest(body)
+	if err != nil || !c.config.CanServe() || c.config.Chain.IsPageAwaited(l) {
+		return err
+	}
+	client, isFirstPage := c.getClient(l), request.Bound == record.MaxRank
+	// The client's offers of the previous page must leave room for the next.
+	if client.headBudget.Available(now) < 0 || client.byteBudget.Available(now) < 0 ||
+		!isFirstPage && c.config.Transfer.GetListingAllowance(l) < maxOfferLength {
+		return nil
+	}
+	list := c.server.fleetHeads
+	if !request.IsFleet || isFirstPage || list.scope != request.Scope {
+		if request.IsFleet && c.server.fleetBudget.Available(now) < 0 {
+			return nil
+		}
+		list = c.listHeads(now, l.Certificate().ListTargets(), request.Scope, (*orderset.Entry).IsReadable)
+		if request.IsFleet {
+			c.server.fleetHeads = list
+			c.server.fleetBudget.Charge(now, float64(len(list.heads)))
+			c.wakeAt(list.expiresAt)
+		} else {
+			client.headBudget.Charge(now, float64(len(list.heads)))
+		}
+	}
+	page := BuildPage(&request, list.heads)
+	message := link.Message{Kind: KindPage, Priority: link.PriorityOrder, Body: page.Encode()}
+	if len(message.Body) > l.MaxUnfragmentedSize() {
+		message.Priority = link.PriorityBody
+	}
+	client.headBudget.Charge(now, requestHeadCount)
+	client.byteBudget.Charge(now, float64(len(message.Body))/float64(listBurstFactor*headSize*len(list.heads)+minBurstBytes))
+	if page.Outcome != OutcomeEqual {
+		client.busyUntil = computeBusyUntil(now, l)
+	}
+	l.Send(message)
+	return nil
+}
+
+// BuildPage returns the answer to request of a witness with heads, which descend by rank.
+func BuildPage(request *Request, heads []Head) Page {
+	summary, below := summarizeHeads(heads, request.Before), selectBelow(heads, request.Bound)
+	page := Page{Salt: request.Salt, Checksum: summary.Checksum()}
+	switch {
+	case computeFingerprint(request.Salt, below) == request.Fingerprint:
+		page.Outcome = OutcomeEqual
+	case len(below) <= request.Limit:
+		page.Outcome, page.Heads = OutcomeComplete, below
+	default:
+		page.Outcome, page.Heads = OutcomeTruncated, below[:request.Limit]
+	}
+	return page
+}
+
+// handleOffer fetches the heads that a station has and this witness lacks.
+func (c *Comparer) handleOffer(now time.Duration, l *link.Link, body []byte) error {
+	heads, err := readHeads(wire.NewReader(body))
+	if err != nil || !c.config.OrderSet.GetKeptScope().IsAll || c.config.HasDiskCap || c.config.Chain.IsBlocked(l) {
+		return err
+	}
+	if client := c.getClient(l); client.headBudget.Take(now, requestHeadCount) {
+		client.busyUntil = computeBusyUntil(now, l)
+		c.fetchHeads(now, l, heads[:min(len(heads), c.config.Transfer.GetListingAllowance(l))], func(*Head) bool { return false })
+	}
+	return nil
+}

@@ -57,6 +57,9 @@ type handout struct {
 // IsNew reports whether the name had no consumer before Client.OpenConsumer.
 func (c *Consumer) IsNew() bool { return c.isNew }
 
+// HasRetained reports whether this or an earlier opening of the consumer had ConsumerOptions.HasRetained.
+func (c *Consumer) HasRetained() bool { return c.options.HasRetained }
+
 // OpenConsumer creates the named consumer, or resumes it with the given options. Any process that opened it earlier gets
 // CodeConsumerReplaced from then on. It waits while the daemon is down, and refuses one that is older than this package.
 func (c *Client) OpenConsumer(ctx context.Context, name string, options ConsumerOptions) (*Consumer, error) {
@@ -66,9 +69,13 @@ func (c *Client) OpenConsumer(ctx context.Context, name string, options Consumer
 		if err := c.checkConsumerSupport(ctx); err != nil {
 			return err
 		}
-		if consumers, err := c.ListConsumers(ctx); err == nil { // An earlier iteration may have created it.
-			isNew = isNew || !slices.ContainsFunc(consumers, func(other ConsumerStatus) bool { return other.Name == name })
+		consumers, err := c.ListConsumers(ctx)
+		if err != nil {
+			return err
 		}
+		index := slices.IndexFunc(consumers, func(other ConsumerStatus) bool { return other.Name == name })
+		isNew = isNew || index < 0 // An earlier iteration may have created it.
+		options.HasRetained = options.HasRetained || index >= 0 && consumers[index].Options.HasRetained
 		return c.Call(ctx, http.MethodPut, path, options, &status)
 	})
 	if err != nil {

@@ -16,3 +16,14 @@ func TestUnitLeavesTheBootIDReadable(t *testing.T) {
 		t.Errorf("%s hides /proc/sys/kernel/random/boot_id", setting)
 	}
 }
+
+func TestUnitLeavesTheClockStateReadable(t *testing.T) {
+	unit, err := os.ReadFile("quorumcast.service")
+	if err != nil {
+		t.Fatal(err)
+	}
+	isAllowed := regexp.MustCompile(`(?m)^SystemCallFilter=~@privileged\nSystemCallFilter=adjtimex clock_adjtime`).Match(unit)
+	if !isAllowed || regexp.MustCompile(`(?m)^ProtectClock=`).Match(unit) {
+		t.Error("the unit refuses adjtimex, with which the daemon reads whether the clock is synchronized")
+	}
+}

@@ -3,88 +3,74 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/url"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/bridge/mqtt"
-	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 )
-
-// maxCredentialFileSize bounds a password file or a bundle of certificates.
-const maxCredentialFileSize = 1 << 20
 
 func newConsumerMQTTCommand() *cobra.Command {
 	var flags consumerFlags
 	var options mqtt.Options
-	var brokerURL, passwordPath, authorityPath string
+	var brokerURL string
 	command := &cobra.Command{
 		Use:   "mqtt --data DIR --name NAME --broker mqtt://HOST[:PORT]",
 		Short: "Forward each order to an MQTT 5 broker",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := configureBroker(&options, brokerURL, authorityPath); err != nil {
+			if err := configureBroker(&options, brokerURL); err != nil {
 				return err
 			}
-			if passwordPath != "" {
-				password, err := safefile.Read(passwordPath, maxCredentialFileSize)
-				if err != nil {
-					return err
-				}
-				options.Password = strings.TrimRight(string(password), "\r\n")
-			}
+			flags.options.HasRetained = options.Retain
 			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
-				options.Peer, options.Logger = client.New(flags.dataDirectory), logger
-				options.ConsumerID = mqtt.DeriveClientID(flags.certificate.DeviceKey[:], flags.name)
-				options.ClientID = cmp.Or(options.ClientID, options.ConsumerID)
+				options.TopicPrefix, options.Logger = mqtt.ExpandTopicPrefix(options.TopicPrefix, flags.certificate.Name), logger
+				options.ClientID = cmp.Or(options.ClientID, mqtt.DeriveClientID(options.TopicPrefix, flags.options.Subjects))
+				if options.Raw && flags.options.AwaitsResult {
+					logger.Warn("with --raw, only an MQTT 5 subscriber gets the ID, rank and fence that it needs to check and acknowledge an order")
+				}
 				return mqtt.Run(ctx, consumer, options)
 			})
 		},
 	}
 	flags.addTo(command)
-	command.Flags().StringVar(&brokerURL, "broker", "", "`URL` of the broker: mqtt://HOST[:PORT], or mqtts://HOST[:PORT] for TLS")
+	set, credentials := command.Flags(), &options.Credentials
+	set.StringVar(&brokerURL, "broker", "", "`URL` of the broker: mqtt://HOST[:PORT], or mqtts://HOST[:PORT] for TLS")
 	requireFlags(command, "broker")
-	command.Flags().StringVar(&options.TopicPrefix, "topic-prefix", "quorumcast/orders", "the topic is `PREFIX`/SUBJECT")
-	command.Flags().BoolVar(&options.Raw, "raw", false, "send the payload alone instead of the order as JSON")
-	command.Flags().BoolVar(&options.Retain, "retain", false, "make the broker retain the current order of each subject")
-	command.Flags().BoolVar(&flags.options.AwaitsResult, "awaits-result", true, "count an order as applied only after the subscriber's result; turn it off for a display")
-	command.Flags().StringVar(&options.ClientID, "client-id", "", "MQTT client identifier (default: derived from the device key and --name)")
-	command.Flags().StringVar(&options.Username, "username", "", "MQTT user name")
-	command.Flags().StringVar(&passwordPath, "password-file", "", "`FILE` that holds the MQTT password")
-	command.Flags().StringVar(&authorityPath, "ca-file", "", "PEM `FILE` of trusted authorities, instead of the system's")
+	set.StringVar(&options.TopicPrefix, "topic-prefix", "quorumcast/orders",
+		"the topic is `PREFIX`/SUBJECT; each bridge of a broker needs its own, in which {device} is the device's name")
+	set.BoolVar(&options.Raw, "raw", false, "send the payload alone instead of the order as JSON; only MQTT 5 subscribers then get its rank")
+	set.BoolVar(&options.Retain, "retain", false, "make the broker retain the current setpoint of each subject")
+	set.BoolVar(&flags.options.AwaitsResult, "awaits-result", true, "report an order that gets no result from a subscriber; turn it off for a display")
+	set.StringVar(&options.ClientID, "client-id", "", "MQTT client identifier (default: derived from --topic-prefix and --subject)")
+	set.StringVar(&credentials.Username, "username", "", "MQTT user name")
+	set.StringVar(&credentials.PasswordPath, "password-file", "", "`FILE` that holds the MQTT password")
+	set.StringVar(&credentials.AuthorityPath, "ca-file", "", "PEM `FILE` of trusted authorities, instead of the system's")
+	set.StringVar(&credentials.CertificatePath, "cert-file", "", "PEM `FILE` of the client certificate and its intermediate authorities")
+	set.StringVar(&credentials.KeyPath, "key-file", "", "PEM `FILE` of the unencrypted key of --cert-file")
 	return command
 }
 
-// configureBroker sets options.Address and options.TLS.
-func configureBroker(options *mqtt.Options, brokerURL, authorityPath string) error {
+// configureBroker sets options.Address and options.UsesTLS, and validates options.
+func configureBroker(options *mqtt.Options, brokerURL string) error {
 	defaultPorts := map[string]string{"mqtt": "1883", "mqtts": "8883"}
 	broker, err := url.Parse(brokerURL)
 	if err != nil || defaultPorts[broker.Scheme] == "" || broker.Hostname() == "" || broker.User != nil {
 		return errors.New("--broker must be mqtt://HOST[:PORT] or mqtts://HOST[:PORT]; credentials go in --username and --password-file")
 	}
 	options.Address = net.JoinHostPort(broker.Hostname(), cmp.Or(broker.Port(), defaultPorts[broker.Scheme]))
-	if broker.Scheme == "mqtts" {
-		options.TLS = &tls.Config{MinVersion: tls.VersionTLS12}
-	}
-	if authorityPath == "" {
-		return nil
-	} else if options.TLS == nil {
+	options.UsesTLS = broker.Scheme == "mqtts"
+	switch credentials := options.Credentials; {
+	case (credentials.CertificatePath == "") != (credentials.KeyPath == ""):
+		return errors.New("--cert-file and --key-file need each other; they may name the same file")
+	case credentials.AuthorityPath != "" && !options.UsesTLS:
 		return errors.New("--ca-file needs a broker URL that starts with mqtts://")
+	case credentials.CertificatePath != "" && !options.UsesTLS:
+		return errors.New("--cert-file needs a broker URL that starts with mqtts://")
 	}
-	authorities, err := safefile.Read(authorityPath, maxCredentialFileSize)
-	if err != nil {
-		return err
-	}
-	if options.TLS.RootCAs = x509.NewCertPool(); !options.TLS.RootCAs.AppendCertsFromPEM(authorities) {
-		return fmt.Errorf("%s holds no PEM certificate", authorityPath)
-	}
-	return nil
+	return options.Validate()
 }

@@ -3,32 +3,12 @@ package process
 import (
 	"fmt"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"syscall"
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
 )
-
-func TestConnectionLossDuringMarkerRequestsRepeatsNoOtherSetpoint(t *testing.T) {
-	t.Parallel()
-	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
-	proxy, subscriber := startBrokerProxy(t, b), b.subscribe()
-	c.startRawBridge(proxy.broker)
-	c.publishText("pump", "run")
-	c.waitForResults(0, 0)
-	proxy.pattern.Store(new("quorumcast-bridge/"))
-	c.publishText("intake", "open")
-	markerWrite := proxy.waitForInterception(t)
-	proxy.pattern.Store(new(regexp.MustCompile(`quorumcast-bridge/[^/]+/`).FindString(string(markerWrite.data)) + "#")) // the subscription to the markers
-	requireSuccess(t, markerWrite.bridge.Close())
-	requireSuccess(t, proxy.waitForInterception(t).bridge.Close())
-	c.publishText("notice", "last")
-	if subscriber.waitForOutput("notice last"); strings.Count(subscriber.output.String(), "pump run") != 1 {
-		t.Errorf("messages %q, expected the setpoint of the pump once", &subscriber.output)
-	}
-}
 
 func TestAttemptIncludesDescendantsThatForkAndExit(t *testing.T) {
 	t.Parallel()

@@ -87,19 +87,6 @@ func TestBridgeWithoutFreeSlotIsNotSilent(t *testing.T) {
 	})
 }
 
-func TestReplacedMQTTBridgeRevertsNoSetpoint(t *testing.T) {
-	t.Parallel()
-	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
-	subscriber, first := b.subscribe("-C", "2"), c.startRawBridge(b)
-	c.handOutWhilePaused(first, func() { c.publishText("intake", "open") })
-	c.publishText("intake", "close")
-	c.startRawBridge(b)
-	c.waitForResults(0, 0)
-	_ = first.endWithSignal(syscall.SIGCONT)
-	c.publishText("marker", "last")
-	subscriber.expectMessages("intake close\nmarker last\n")
-}
-
 func TestBridgeContinuesIfRestoreRemovesItsRunningOrder(t *testing.T) {
 	t.Parallel()
 	c, backup, releasePath := startCluster(t, 2), t.TempDir(), filepath.Join(t.TempDir(), "release")
@@ -165,24 +152,6 @@ func TestDetachedProcessWithoutEnvironmentOrLimitsEndsWithItsHandler(t *testing.
 		violation = errors.New("the handler of close ran beside a child process of the handler of open")
 	}
 	knownbug.ExpectFailure(t, "K16", violation)
-}
-
-func TestOrderThatBrokerDropsIsReportedOrRepeated(t *testing.T) {
-	t.Parallel()
-	b, c := newBroker(t, "allow_anonymous true\nmax_queued_messages 1").start(), startCluster(t, 2)
-	_ = b.subscribe("-c", "-i", "scada").endWithSignal(syscall.SIGKILL)
-	c.startRawBridge(b)
-	c.publishText("pump", "stop")
-	c.publishText("intake", "close")
-	c.waitForResults(0, 0)
-	subscriber := b.subscribe("-c", "-i", "scada")
-	subscriber.waitForOutput("pump stop")
-	c.publishText("marker", "last")
-	var violation error
-	if subscriber.waitForOutput("marker last"); !strings.Contains(subscriber.output.String(), "intake close") {
-		violation = errors.New("the subscriber never got an order that the bridge acknowledged")
-	}
-	knownbug.ExpectFailure(t, "K17", violation)
 }
 
 func TestHandlerOfAStoppingBridgeDelaysOnlyItsSubjectAtAnotherConsumer(t *testing.T) {

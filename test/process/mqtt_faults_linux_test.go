@@ -8,13 +8,17 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/osutil/unixsocket"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -91,36 +95,75 @@ func (p *brokerProxy) waitForInterception(t *testing.T) interception {
 }
 
 func TestOrderOnAbandonedMQTTConnectionCannotFollowItsSuccessor(t *testing.T) {
-	t.Parallel()
-	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
-	proxy, subscriber := startBrokerProxy(t, b), b.subscribe("-C", "2")
-	proxy.pattern.Store(new("open"))
-	bridge := c.startRawBridge(proxy.broker)
-	c.publishText("intake", "open")
-	delayed := proxy.waitForInterception(t)
-	c.publishText("intake", "close")
-	requireSuccess(t, delayed.bridge.Close())
-	subscriber.waitForOutput("close")
-	_, _ = delayed.broker.Write(delayed.data) // The broker should have closed the connection.
-	c.publishText("marker", "last")
-	subscriber.expectMessages("intake close\nmarker last\n")
+	runWithEachBroker(t, func(t *testing.T, b *broker, c *cluster) {
+		proxy, subscriber := startBrokerProxy(t, b), b.subscribe("-C", "2")
+		proxy.pattern.Store(new("open"))
+		bridge := c.startRawBridge(proxy.broker)
+		c.publishCurrentSetpoint("intake", "open")
+		delayed := proxy.waitForInterception(t)
+		c.publishCurrentSetpoint("intake", "close")
+		requireSuccess(t, delayed.bridge.Close())
+		subscriber.waitForOutput("close")
+		_, _ = delayed.broker.Write(delayed.data) // The broker should have closed the connection.
+		c.publishCurrentSetpoint("notice", "last")
+		subscriber.expectMessages("intake close\nnotice last\n")
 
-	c.waitForResults(0, 1)
-	_ = bridge.endWithSignal(syscall.SIGKILL)
-	waitUntil(t, "a reset, with which the kernel discards unsent data", func() bool { return proxy.resetCount.Load() > 0 })
+		c.waitForForwarding()
+		_ = bridge.endWithSignal(syscall.SIGKILL)
+		waitUntil(t, "a reset, with which the kernel discards unsent data", func() bool { return proxy.resetCount.Load() > 0 })
+	})
 }
 
-func TestCommandWaitsForBrokerThatNoLongerAnswers(t *testing.T) {
+func TestCommandAndLargeOrderEnterNoDeadConnection(t *testing.T) {
+	t.Parallel()
+	for name, isCommand := range map[string]bool{"command": true, "large setpoint": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
+			proxy, subscriber := startBrokerProxy(t, b), b.subscribe("-V", "5", "-F", "%P")
+			c.startRawBridge(proxy.broker).waitForOutput("connected to broker")
+			proxy.pattern.Store(new(""))
+			payload := "sound"
+			if !isCommand {
+				payload = string(newRandomPayload(record.MaxPayloadSize))
+			}
+			order := c.publishCurrentOrder(record.Header{Subject: "siren", OneShot: isCommand}, payload, 0)
+			requireSuccess(t, proxy.waitForInterception(t).bridge.Close())
+			subscriber.waitForOutput("id:" + order.ID.String() + " attempt:1 ")
+		})
+	}
+}
+
+func TestCommandThatMayHaveArrivedIsReportedAndNotRepeated(t *testing.T) {
 	t.Parallel()
 	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
-	proxy, subscriber := startBrokerProxy(t, b), b.subscribe("-C", "1", "-V", "5", "-F", "%p %P")
+	proxy, subscriber := startBrokerProxy(t, b), b.subscribe("-C", "1")
+	proxy.pattern.Store(new("sound"))
 	c.startRawBridge(proxy.broker).waitForOutput("connected to broker")
-	b.waitForOutput("Sending PINGRESP")
-	proxy.pattern.Store(new(""))
-	siren := c.publishSirenCommand()
+	command := c.publishCurrentCommand("siren", "sound")
 	requireSuccess(t, proxy.waitForInterception(t).bridge.Close())
-	c.publishText("marker", "last")
-	subscriber.expectMessages("sound id:" + siren.ID.String() + " attempt:1\n")
+	if reason := c.waitForUnresolvedOrders(command)[0].Reason; !strings.Contains(reason, "may have arrived") {
+		t.Errorf("reason %q, expected that the command may have arrived", reason)
+	}
+	time.Sleep(time.Second) // A retry would be due after 50 ms.
+	c.publishCurrentSetpoint("notice", "last")
+	subscriber.expectMessages("notice last\n")
+}
+
+func TestLargeOrderCrossesASlowPathToTheBroker(t *testing.T) {
+	t.Parallel()
+	const transferDuration = 12 * time.Second // 64 KiB at 44 kbit/s
+	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
+	proxy, subscriber := startBrokerProxy(t, b), b.subscribe("-V", "5", "-F", "%l %P")
+	proxy.pattern.Store(new("orders/schedule"))
+	c.startRawBridge(proxy.broker)
+	order := c.publishCurrentSetpoint("schedule", string(newRandomPayload(record.MaxPayloadSize)))
+	delayed := proxy.waitForInterception(t)
+	time.Sleep(transferDuration)
+	_, _ = delayed.broker.Write(delayed.data)
+	if subscriber.waitForOutput("\n"); !strings.HasPrefix(subscriber.output.String(), "65536 id:"+order.ID.String()+" attempt:1 ") {
+		t.Errorf("messages %q, expected the first attempt", &subscriber.output)
+	}
 }
 
 func TestStopOfMQTTBridgeFailsNoCommand(t *testing.T) {
@@ -129,10 +172,11 @@ func TestStopOfMQTTBridgeFailsNoCommand(t *testing.T) {
 	proxy, subscriber := startBrokerProxy(t, b), b.subscribe("-C", "1")
 	proxy.pattern.Store(new("sound"))
 	bridge := c.startRawBridge(proxy.broker)
-	c.publishSirenCommand()
+	bridge.waitForOutput("connected to broker")
+	c.publishCurrentCommand("siren", "sound")
 	delayed := proxy.waitForInterception(t)
 	requireSuccess(t, bridge.command.Process.Signal(syscall.SIGTERM))
-	c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{Subject: "delay", IssuedAt: credentials.Epoch, TargetGroups: []string{"others"}}, nil))
+	bridge.waitForOutput("consumer is stopping")
 	_, _ = delayed.broker.Write(delayed.data)
 	requireSuccess(t, bridge.waitForExit())
 	c.waitForResults(0, 0)
@@ -142,73 +186,54 @@ func TestStopOfMQTTBridgeFailsNoCommand(t *testing.T) {
 func TestLostPubackKeepsResultOfSubscriberAndRetainedOrder(t *testing.T) {
 	t.Parallel()
 	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
-	proxy, subscriber := startBrokerProxy(t, b), b.subscribe("-V", "5", "-F", "%p %P")
+	proxy, subscriber := startBrokerProxy(t, b), b.subscribe()
 	proxy.pattern.Store(new("close"))
 	bridge := c.startRawBridge(proxy.broker, "--retain")
-	order := c.publishText("intake", "close")
+	order := c.publishCurrentSetpoint("intake", "close")
 	delayed := proxy.waitForInterception(t)
 	bridge.pauseProcess()
 	requireSuccess(t, delayed.bridge.Close())
 	_, _ = delayed.broker.Write(delayed.data)
 	subscriber.waitForOutput("close")
-	requireSuccess(t, c.Peers[0].Client.Call(t.Context(), "POST", "/v1/consumers/test/ack", client.Acknowledgement{ID: order.ID.String(), Result: client.ResultApplied}, nil))
+	requireSuccess(t, c.Peers[0].Client.ReportResult(t.Context(), "test", client.Acknowledgement{ID: order.ID.String(), Result: client.ResultApplied}))
 	requireSuccess(t, bridge.command.Process.Signal(syscall.SIGCONT))
-	last := c.publishText("marker", "last")
-	lastMessage := fmt.Sprintf("last id:%s attempt:1\n", last.ID)
-	subscriber.waitForOutput(lastMessage)
-	if expected := fmt.Sprintf("close id:%s attempt:1\n", order.ID) + lastMessage; subscriber.output.String() != expected {
-		t.Errorf("messages %q, expected %q", &subscriber.output, expected) // A deletion would be an empty message.
+	c.publishCurrentSetpoint("notice", "last")
+	b.waitForRetainedMessages("intake close", "notice last")
+	if output := subscriber.output.String(); strings.Contains(output[strings.Index(output, "close"):], "intake (null)") {
+		t.Errorf("messages %q, expected no deletion of the setpoint", output)
 	}
 	c.waitForResults(1, 0)
 }
 
-func TestSubscriberEndsAtCurrentOrderAfterBrokerCrash(t *testing.T) {
-	t.Parallel()
-	for _, flag := range []string{"--retain=true", "--retain=false"} {
-		t.Run(flag, func(t *testing.T) {
-			t.Parallel()
-			b, c := newBroker(t, "allow_anonymous true\npersistence true\npersistence_location "+t.TempDir()+"/").start(), startCluster(t, 2)
-			_ = b.subscribe("-c", "-i", "scada").endWithSignal(syscall.SIGKILL)
-			c.startRawBridge(b, flag)
-			c.publishText("intake", "open")
-			c.waitForResults(0, 0)
-			requireSuccess(t, b.command.Process.Signal(syscall.SIGUSR1))
-			b.waitForOutput("Saving in-memory database")
-			c.publishText("intake", "close")
-			c.waitForResults(0, 0)
-			_ = b.endWithSignal(syscall.SIGKILL)
-			subscriber := b.start().subscribe("-c", "-i", "scada")
-			c.publishText("marker", "last")
-			subscriber.waitForOutput("marker last")
-			if output := subscriber.output.String(); strings.LastIndex(output, "intake close") <= strings.LastIndex(output, "intake open") {
-				t.Errorf("messages %q, expected close to be the last order of the intake", output)
-			}
-		})
-	}
-}
-
-func TestRetainedOrderIsDeletedIfItsSuccessorIsSkipped(t *testing.T) {
+func TestReplacedMQTTBridgeRevertsNoSetpoint(t *testing.T) {
 	t.Parallel()
 	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
-	bridge, subscriber := c.startRawBridge(b, "--retain"), b.subscribe("-C", "6")
-	const hour = 3_600_000
-	publishExpiredSuccessor := func(subject string) {
-		peer := client.New(c.Peers[0].Directory)
-		peer.SkipsConfirmation = true
-		_, err := peer.Publish(t.Context(), c.Network.SignOrder(record.Header{Subject: subject, IssuedAt: credentials.Epoch + hour, ExpiresAt: credentials.Epoch + hour + 1}, nil).File.Armor())
-		requireSuccess(t, err)
-	}
-	c.publishText("gate", "open")
-	c.publishText("intake", "open")
-	c.waitForResults(0, 0)
-	c.publishOrder(c.Peers[0], c.Network.NewOrder("pump", credentials.Epoch+2*hour, []byte("stop")))
-	c.waitForResults(0, 0)
-	publishExpiredSuccessor("gate")
-	subscriber.waitForOutput("gate (null)")
-	c.publishOrder(c.Peers[0], c.Network.NewOrder("gate", credentials.Epoch+2*hour, []byte("close")))
-	c.waitForResults(0, 0)
-	requireSuccess(t, bridge.endWithSignal(syscall.SIGTERM))
-	publishExpiredSuccessor("intake")
-	c.startRawBridge(b, "--retain")
-	subscriber.expectMessages("gate open\nintake open\npump stop\ngate (null)\ngate close\nintake (null)\n")
+	subscriber, first := b.subscribe("-C", "2"), c.startRawBridge(b)
+	first.waitForOutput("connected to broker")
+	c.handOutWhilePaused(first, func() { c.publishCurrentSetpoint("intake", "open") })
+	c.publishCurrentSetpoint("intake", "close")
+	c.startRawBridge(b)
+	c.waitForForwarding()
+	_ = first.endWithSignal(syscall.SIGCONT)
+	c.publishCurrentSetpoint("notice", "last")
+	subscriber.expectMessages("intake close\nnotice last\n")
+}
+
+func TestMQTTBridgeWaitsForSlowHandout(t *testing.T) {
+	t.Parallel()
+	const handoutDuration = 8 * time.Second // two syncs of a slow disk
+	b, directory := newBroker(t, "allow_anonymous true").start(), enrollCluster(t, 1).Peers[0].Directory
+	listener, err := unixsocket.Listen(datadir.Directory(directory).SocketPath())
+	requireSuccess(t, err)
+	daemon := &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, "/next") {
+			time.Sleep(handoutDuration)
+			fmt.Fprint(writer, `{"id": "0c18258d", "subject": "siren", "one_shot": true, "attempt": 1}`)
+		}
+	})}
+	go func() { _ = daemon.Serve(listener) }()
+	t.Cleanup(func() { _ = daemon.Close() })
+	subscriber := b.subscribe()
+	startProcess(t, exec.Command(executable, "consumer", "mqtt", "--data", directory, "--name", "test", "--broker", "mqtt://127.0.0.1:"+b.port))
+	subscriber.waitForOutput("0c18258d")
 }

@@ -42,7 +42,7 @@ case $payload in hang | leave) setpriv --reuid=65534 cat <"$0" >/dev/null 2>&1 &
 }
 
 func (f unkillableFixture) publishCommand(subject, payload string) {
-	f.publishOrder(f.Peers[0], f.newCommand(subject, payload))
+	f.publishCurrentCommand(subject, payload)
 }
 
 func TestNoOrderWaitsInsideTheBridgeForAnUnkillableProcess(t *testing.T) {

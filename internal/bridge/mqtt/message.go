@@ -4,47 +4,50 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"strconv"
 	"strings"
 	"time"
 	"unicode"
 
-	"github.com/eclipse/paho.golang/paho"
+	"github.com/eclipse/paho.golang/packets"
 
 	"marrowbasin.example/quorumcast/client"
 )
 
-// idProperty is the user property that holds the order's ID.
-const idProperty = "id"
-
 func buildTopic(prefix, subject string) string { return prefix + "/" + escapeTopic(subject) }
 
-func buildMessage(delivery client.Delivery, receiveTime time.Time, options Options) (*paho.Publish, error) {
-	message := &paho.Publish{
-		QoS:     1,
+// buildMessage sets Retain if the order may be retained. An empty message cannot be.
+func buildMessage(delivery *client.Delivery, receiveTime time.Time, options *Options) (*packets.Publish, error) {
+	message := &packets.Publish{
 		Topic:   buildTopic(options.TopicPrefix, delivery.Subject),
-		Retain:  options.Retain && !delivery.OneShot && !delivery.Superseded,
 		Payload: delivery.Payload,
-		Properties: &paho.PublishProperties{MessageExpiry: computeMessageExpiry(delivery, receiveTime), User: paho.UserProperties{
-			{Key: idProperty, Value: delivery.ID},
-			{Key: "attempt", Value: strconv.FormatUint(uint64(delivery.Attempt), 10)},
+		Properties: &packets.Properties{MessageExpiry: computeMessageExpiry(delivery, receiveTime), User: []packets.User{
+			{Key: "id", Value: delivery.ID},
+			{Key: "attempt", Value: fmt.Sprint(delivery.Attempt)},
+			{Key: "rank", Value: delivery.Rank},
+			{Key: "fence", Value: fmt.Sprint(delivery.Fence)},
 		}},
 	}
 	if delivery.ExpiryUnknown {
-		message.Properties.User.Add("expiry_unknown", "true")
-	}
-	if options.Raw {
-		return message, nil
+		message.Properties.User = append(message.Properties.User, packets.User{Key: "expiry_unknown", Value: "true"})
 	}
 	var err error
-	message.Properties.ContentType = "application/json"
-	message.Payload, err = json.Marshal(delivery)
+	if !options.Raw {
+		message.Properties.ContentType = "application/json"
+		message.Payload, err = json.Marshal(delivery)
+	}
+	message.Retain = options.Retain && !delivery.OneShot && !delivery.Superseded && !delivery.Tombstone && len(message.Payload) > 0
 	return message, err
+}
+
+// buildDeletion returns the message that deletes the retained message of topic (MQTT 5.0, 3.3.1.3).
+// It does not expire, since it must reach a bridged broker however long the link to that is down.
+func buildDeletion(topic string) *packets.Publish {
+	return &packets.Publish{Topic: topic, Retain: true, Properties: new(packets.Properties)}
 }
 
 // computeRemainingLifetime requires an order that expires. The device's clock counts only if the
 // daemon knew no better one at receiveTime, and then the result is at most the order's whole lifetime.
-func computeRemainingLifetime(delivery client.Delivery, receiveTime time.Time) (seconds float64) {
+func computeRemainingLifetime(delivery *client.Delivery, receiveTime time.Time) (seconds float64) {
 	if delivery.ExpiresInSeconds != nil {
 		return *delivery.ExpiresInSeconds - time.Since(receiveTime).Seconds()
 	}
@@ -52,18 +55,12 @@ func computeRemainingLifetime(delivery client.Delivery, receiveTime time.Time) (
 }
 
 // computeMessageExpiry returns nil if the order never expires. Otherwise the result is at least 1, since brokers take 0 for no expiry.
-func computeMessageExpiry(delivery client.Delivery, receiveTime time.Time) *uint32 {
+func computeMessageExpiry(delivery *client.Delivery, receiveTime time.Time) *uint32 {
 	if delivery.ExpiresAt.IsZero() {
 		return nil
 	}
 	seconds := uint32(min(max(computeRemainingLifetime(delivery, receiveTime), 1), math.MaxInt32))
 	return &seconds
-}
-
-// buildRemoval returns the message that deletes the retained message of topic (MQTT 5.0, 3.3.1.3).
-// Connected subscribers get it too; its expiry keeps it out of the queues of the others.
-func buildRemoval(topic string) *paho.Publish {
-	return &paho.Publish{QoS: 1, Topic: topic, Retain: true, Properties: &paho.PublishProperties{MessageExpiry: paho.Uint32(1)}}
 }
 
 // escapeTopic percent-encodes '%', the wildcards and the unprintable characters,

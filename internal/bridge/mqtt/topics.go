@@ -1,0 +1,77 @@
+package mqtt
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+)
+
+const (
+	// The delay after consecutive failures of a message doubles from minBackoffDelay.
+	minBackoffDelay = time.Second
+	// maxBackoffDelay equals the daemon's longest delay before a retry.
+	maxBackoffDelay = 15 * time.Second
+	// maxDisconnectionBackoffDelay applies instead if each attempt costs the connection.
+	maxDisconnectionBackoffDelay = 5 * time.Minute
+)
+
+// topicState is what the bridge has written to the topic of one subject. The zero value claims nothing about the broker.
+type topicState struct {
+	// sentID and sentFence identify the last order that the broker has accepted.
+	sentID    string
+	sentFence int64
+	// isEmpty means that the broker retains no message. Otherwise retainedID, unless it is empty, names that message.
+	isEmpty    bool
+	retainedID string
+	// orderBackoff applies only to the order failedID, so that a new order of the subject is tried at once.
+	failedID                      string
+	orderBackoff, deletionBackoff backoff
+}
+
+// resetContent keeps only the backoffs.
+func (t *topicState) resetContent() {
+	t.sentID, t.sentFence, t.isEmpty, t.retainedID = "", 0, false, ""
+}
+
+// getOrderBackoff returns the backoff of the order id, and discards that of another order.
+func (t *topicState) getOrderBackoff(id string) *backoff {
+	if t.failedID != id {
+		t.failedID, t.orderBackoff = id, backoff{}
+	}
+	return &t.orderBackoff
+}
+
+// needsRepetition reports whether the setpoint at the cursor must be published now.
+func (t *topicState) needsRepetition(status *client.SubjectStatus) bool {
+	return status.State == client.SubjectAcknowledged && (t.sentID != status.ID || t.sentFence != status.Fence) &&
+		(t.failedID != status.ID || !t.orderBackoff.isActive())
+}
+
+// needsDeletion reports whether the broker may retain anything but a valid setpoint at the cursor, and a deletion is due.
+func (t *topicState) needsDeletion(status *client.SubjectStatus) bool {
+	isCurrent := status.State != client.SubjectVoid && t.retainedID != "" && t.retainedID == status.ID
+	return !t.isEmpty && !isCurrent && !t.deletionBackoff.isActive()
+}
+
+// backoff delays a message that keeps failing. The first failure causes no delay, since it may be the path's.
+type backoff struct {
+	failure   error
+	delay     time.Duration
+	retryTime time.Time
+	// hasEndedConnection describes failure. Only then does the backoff apply to the daemon's retries, which have their own delay.
+	hasEndedConnection bool
+}
+
+func (b *backoff) isActive() bool { return time.Now().Before(b.retryTime) }
+
+func (b *backoff) recordAttempt(failure error, hasEndedConnection bool) {
+	var delay time.Duration
+	if failure != nil && b.failure != nil {
+		if delay = max(2*b.delay, minBackoffDelay); hasEndedConnection {
+			delay = min(delay, maxDisconnectionBackoffDelay)
+		} else {
+			delay = min(delay, maxBackoffDelay)
+		}
+	}
+	*b = backoff{failure: failure, delay: delay, retryTime: time.Now().Add(delay), hasEndedConnection: hasEndedConnection}
+}

@@ -1,0 +1,216 @@
+package process
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+// exampleSubscriber is the pipeline of the manual.
+type exampleSubscriber struct {
+	*process
+	client *exec.Cmd
+}
+
+func (c *cluster) buildExampleCommand(databasePath string) *exec.Cmd {
+	script, err := filepath.Abs(filepath.Join(examplesDirectory, "mqtt_subscriber.py"))
+	requireSuccess(c.t, err)
+	command := exec.Command(requireProgram(c.t, "python3"), script, ".", "test", databasePath)
+	command.Dir = c.Peers[0].Directory // Keeps the socket address short.
+	return command
+}
+
+func (c *cluster) startExampleSubscriber(b *broker, databasePath string, arguments ...string) exampleSubscriber {
+	reader, writer, err := os.Pipe()
+	requireSuccess(c.t, err)
+	defer func() { _, _ = reader.Close(), writer.Close() }()
+	script, client := c.buildExampleCommand(databasePath), b.buildSubscriberCommand(append(arguments, "-c", "-i", "scada", "-F", `%t\t%P\t%x`)...)
+	script.Stdin, client.Stdout = reader, writer
+	b.waitForSubscription(func() { requireSuccess(c.t, client.Start()) })
+	subscriber := exampleSubscriber{startProcess(c.t, script), client}
+	c.t.Cleanup(subscriber.stopClient)
+	return subscriber
+}
+
+func (s exampleSubscriber) stopClient() { _, _ = s.client.Process.Kill(), s.client.Wait() }
+
+// expectActions ends the pipeline, and compares what it has applied, in the form "SUBJECT PERCENT".
+func (s exampleSubscriber) expectActions(expected ...string) {
+	s.t.Helper()
+	s.stopClient()
+	var lines strings.Builder
+	for _, action := range expected {
+		subject, percent, _ := strings.Cut(action, " ")
+		fmt.Fprintf(&lines, "set '%s' to %s%%\n", subject, percent)
+	}
+	s.expectMessages(lines.String())
+}
+
+func (b *broker) saveState() {
+	requireSuccess(b.t, b.command.Process.Signal(syscall.SIGUSR1))
+	b.waitForOutput("Saving in-memory database")
+}
+
+func TestExampleSubscriberAppliesEachOrderOnceAndAcknowledges(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ version, flag string }{"JSON and 3.1.1": {"311", "--raw=false"}, "raw and 5": {"5", "--raw"}} {
+		t.Run(name, func(t *testing.T) {
+			runWithEachBroker(t, func(t *testing.T, b *broker, c *cluster) {
+				subscriber := c.startExampleSubscriber(b, filepath.Join(t.TempDir(), "state.db"), "-V", test.version)
+				bridge := c.startBridge(b, "--retain", test.flag)
+				c.publishCurrentSetpoint("intake", "40")
+				c.publishCurrentSetpoint("gate", "10")
+				c.waitForResults(2, 0)
+				c.publishCurrentCommand("gate", "0")
+				c.waitForResults(3, 0)
+				_ = bridge.endWithSignal(syscall.SIGTERM)
+				c.startBridge(b, "--retain", test.flag)
+				waitUntil(t, "the repetition", func() bool { return strings.Count(b.errorOutput.String(), "orders/intake'") >= 2 })
+				invalid := c.publishCurrentSetpoint("pump", "140")
+				if reason := c.waitForUnresolvedOrders(invalid)[0].Reason; !strings.Contains(reason, "expected 0 to 100") {
+					t.Errorf("reason %q, expected that of the subscriber", reason)
+				}
+				subscriber.expectActions("intake 40", "gate 10", "gate 0")
+			})
+		})
+	}
+}
+
+func TestExampleSubscriberRefusesRawMessagesOverMQTT311(t *testing.T) {
+	t.Parallel()
+	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 1)
+	subscriber := c.startExampleSubscriber(b, filepath.Join(t.TempDir(), "state.db"))
+	c.startRawBridge(b).waitForOutput("only an MQTT 5 subscriber")
+	c.publishCurrentSetpoint("intake", "40")
+	subscriber.waitForOutput("has no rank; remove the bridge's --raw, or subscribe with MQTT 5")
+	subscriber.expectActions()
+}
+
+// The daemon does not take a setpoint for superseded by a command, so only the rank protects the command.
+func TestExampleSubscriberIgnoresARankThatIsNotHigherUnlessTheFenceIsLater(t *testing.T) {
+	t.Parallel()
+	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
+	subscriber := b.subscribe()
+	c.startRawBridge(b)
+	c.publishCurrentSetpoint("gate", "40")
+	subscriber.waitForOutput("gate 40")
+	c.publishCurrentCommand("gate", "0")
+	c.waitForForwarding()
+	orders := readLog(t, c.Peers[0])
+	var input strings.Builder
+	for _, message := range []struct{ orderIndex, fence int }{{0, 5}, {1, 5}, {1, 5}, {0, 5}, {0, 4}, {0, 6}, {0, 6}} {
+		order := orders[message.orderIndex]
+		fmt.Fprintf(&input, "gate\tid:%s rank:%s fence:%d\t%x\ngate\t\t\n", order.ID, order.Rank, message.fence, order.Payload)
+	}
+	command := c.buildExampleCommand(filepath.Join(t.TempDir(), "state.db"))
+	command.Stdin = strings.NewReader(input.String())
+	startProcess(t, command).expectMessages("set 'gate' to 40%\nset 'gate' to 0%\nset 'gate' to 40%\n")
+}
+
+func TestBrokerThatReturnsToAnEarlierSaveRevertsNothing(t *testing.T) {
+	t.Parallel()
+	for _, flag := range []string{"--retain=true", "--retain=false"} {
+		t.Run(flag, func(t *testing.T) {
+			t.Parallel()
+			b, c, databasePath := startPersistentBroker(t), startCluster(t, 2), filepath.Join(t.TempDir(), "state.db")
+			bridge := c.startBridge(b, flag)
+			c.publishCurrentSetpoint("gate", "90")
+			c.publishCurrentSetpoint("intake", "90")
+			c.waitForForwarding()
+			b.saveState()
+			subscriber := c.startExampleSubscriber(b, databasePath)
+			c.waitForResults(2, 0)
+			c.publishCurrentCommand("gate", "0")
+			c.waitForResults(3, 0)
+			subscriber.expectActions("gate 90", "intake 90", "gate 0")
+			c.publishCurrentSetpoint("intake", "10")
+			c.waitForForwarding()
+			_ = bridge.endWithSignal(syscall.SIGKILL)
+			b.kill()
+			subscriber = c.startExampleSubscriber(b.start(), databasePath)
+			c.startBridge(b, flag)
+			c.waitForResults(4, 0)
+			subscriber.expectActions("intake 10")
+			if retained, _ := b.buildSubscriberCommand("--retained-only", "-W", "1").Output(); strings.Contains(string(retained), "orders/gate") {
+				t.Errorf("retained messages %q, expected no setpoint from before the command", retained)
+			}
+		})
+	}
+}
+
+func TestLostSetpointIsRepeatedUntilASubscriberArrives(t *testing.T) {
+	t.Parallel()
+	b, c := startPersistentBroker(t), startCluster(t, 2)
+	bridge := c.startRawBridge(b)
+	c.publishCurrentSetpoint("intake", "close")
+	c.publishCurrentSetpoint("siren", "silence")
+	c.waitForForwarding()
+	command := c.publishCurrentCommand("siren", "sound")
+	c.waitForForwarding()
+	b.kill() // It has not saved the subscriber's session.
+	b.start()
+	bridge.waitForOutput("no MQTT subscriber")
+	subscriber := c.startExampleSubscriber(b, filepath.Join(t.TempDir(), "state.db"), "-V", "5")
+	invalid := c.published[0]
+	c.waitForUnresolvedOrders(invalid, command) // The subscriber has failed the first, and the broker has lost the second.
+	subscriber.expectActions()
+}
+
+func TestOrderThatTheBrokerDropsIsReported(t *testing.T) {
+	t.Parallel()
+	b, c := startPersistentBroker(t, "max_queued_messages 1"), startCluster(t, 2)
+	c.startBridge(b)
+	c.publishCurrentSetpoint("pump", "10")
+	c.waitForForwarding()
+	setpoint, command := c.publishCurrentSetpoint("intake", "20"), c.publishCurrentCommand("gate", "30")
+	c.waitForForwarding()
+	subscriber := c.startExampleSubscriber(b, filepath.Join(t.TempDir(), "state.db"))
+	c.waitForUnresolvedOrders(setpoint, command)
+	subscriber.expectActions("pump 10")
+}
+
+func TestReturningSubscriberAppliesNoPredecessorOfAnExpiredOrder(t *testing.T) {
+	t.Parallel()
+	const lifetime = 4 * time.Second
+	b, c := startPersistentBroker(t), startCluster(t, 2)
+	c.startBridge(b)
+	c.publishCurrentSetpoint("intake", "90")
+	c.waitForForwarding()
+	expiring := c.publishCurrentOrder(record.Header{Subject: "intake"}, "0", lifetime)
+	c.waitForForwarding()
+	time.Sleep(lifetime + 2*time.Second) // The broker counts in whole seconds.
+	subscriber := c.startExampleSubscriber(b, filepath.Join(t.TempDir(), "state.db"))
+	c.publishCurrentSetpoint("notice", "1")
+	c.waitForUnresolvedOrders(expiring)
+	subscriber.expectActions("notice 1")
+}
+
+func TestBridgesContinueWhenTheDaemonReturnsEmpty(t *testing.T) {
+	t.Parallel()
+	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 3)
+	station := c.Peers[2]
+	subscriber := b.subscribe("-V", "5", "-F", "%p %P")
+	c.startRawBridge(b, "--data", station.Directory, "--subject", "intake")
+	handler := c.startConsumer("exec", "--data", station.Directory, "--name", "handler", "--subject", "gate", "sh", "-c", `echo "$(cat) attempt $QUORUMCAST_ATTEMPT"`)
+	order := c.publishCurrentSetpoint("intake", "open")
+	c.publishCurrentSetpoint("gate", "open")
+	subscriber.waitForOutput("open id:")
+	handler.waitForOutput("open attempt 1")
+	station.Kill()
+	requireSuccess(t, os.RemoveAll(filepath.Join(station.Directory, "store")))
+	requireSuccess(t, station.Start(t.Context()))
+	handler.waitForOutput("open attempt 2")
+	subscriber.waitForOutput(fmt.Sprintf("open id:%s attempt:2", order.ID))
+	if fields := strings.Fields(subscriber.output.String()); fields[len(fields)-1] <= fields[4] {
+		t.Errorf("messages %q, expected a later fence in the repetition", &subscriber.output)
+	}
+	c.publishCurrentSetpoint("gate", "close")
+	handler.waitForOutput("close attempt 1")
+}

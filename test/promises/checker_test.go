@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -12,6 +13,7 @@ import (
 const (
 	ruleAuthentic    = "authentic"
 	ruleAccepted     = "accepted"
+	ruleRank         = "rank"
 	ruleOnce         = "once"
 	ruleDurable      = "durable"
 	ruleCursor       = "cursor"
@@ -35,9 +37,6 @@ const (
 	ruleRunning      = "running"
 )
 
-// expiryMargin is how much later than expires_at an order must be issued to prove the expiry.
-const expiryMargin = 5 * time.Minute
-
 type violation struct {
 	rule, message string
 }
@@ -49,6 +48,10 @@ type verdict struct {
 	times map[float64]deliveryTimes
 	// outsideAssumption lists the repeated and reverted orders that the assumption of recovery does not cover.
 	outsideAssumption []violation
+	// targetedCount is the number of (order, disk) pairs in which the order targets the device. heldCount counts those
+	// whose deadline at the consumer was postponed for the witnesses, and skipCounts the skipped ones by reason.
+	targetedCount, heldCount int
+	skipCounts               map[string]int
 }
 
 // diskHistory is what clients observed between two replacements of one peer's disk.
@@ -63,11 +66,15 @@ type diskHistory struct {
 	// recovering, and the next disk. Each is never until then.
 	startedAt, resumedAt, recoveredAt, replacedAt time.Duration
 	actuatedAt                                    map[string]time.Duration // by order ID, when the actuator first had it
-	// archivedAt is when the other consumer first had an order, which was therefore not held.
-	// decidedAfter has the results of findEarliestDecision.
-	archivedAt, decidedAfter map[string]time.Duration
-	hasReportedReversal      bool
-	isEmpty                  bool // the disk began without consumer positions
+	// decidedAfter has the results of findEarliestDecision, and interruptedAt those of recordInterruption.
+	decidedAfter, interruptedAt map[string]time.Duration
+	// lostRequests holds the events of kindRequestLost that have not excused a command yet.
+	lostRequests []event
+	// starts has the time of each start of the daemon, and of each end of a pause.
+	starts []time.Duration
+	// imageCreatedAt is never unless the disk is a restored image.
+	imageCreatedAt time.Duration
+	isEmpty        bool // the disk began without consumer positions
 	// mayBeIntact is true for a truncated log that has not refused the cursor, since a second copy can make up for the loss.
 	mayBeIntact bool
 	// fault is the Detail of the latest kindOffline.
@@ -87,6 +94,14 @@ func (d *diskHistory) holdsOrder(id string, at time.Duration) bool {
 	return isSeen && seenAt <= at
 }
 
+// findLastStart returns the latest element of starts up to at, or 0.
+func (d *diskHistory) findLastStart(at time.Duration) time.Duration {
+	if count, _ := slices.BinarySearch(d.starts, at+1); count > 0 {
+		return d.starts[count-1]
+	}
+	return 0
+}
+
 func (d *diskHistory) isRecovering(at time.Duration) bool { return d.disk > 0 && at < d.recoveredAt }
 
 type downtime struct{ start, end time.Duration }
@@ -104,9 +119,8 @@ type consumerHistory struct {
 type peerHistory struct {
 	followed []entry
 	// followedDisk is the disk that last accepted the follower's cursor.
-	followedDisk int
-	// commands has the last actuation of each one-shot command by ID, and setpoints that of the latest order by subject.
-	commands, setpoints   map[string]*actuation
+	followedDisk          int
+	actuations            []actuation
 	isRevoked, hasDiskCap bool
 	revokedAt             time.Duration
 	downlinkKbit          float64 // 0 unless the link is slow
@@ -114,9 +128,10 @@ type peerHistory struct {
 
 type checker struct {
 	verdict
-	orders    map[string]entry
-	signedAt  map[string]time.Duration
-	adoptedAt map[string]time.Duration // never for an unsealed order without a supplement
+	orders map[string]entry
+	// issuedAt is the time that the drafting clock claims.
+	signedAt, issuedAt map[string]time.Duration
+	adoptedAt          map[string]time.Duration // never for an unsealed order without a supplement
 	// isUnsealed is filled in advance, since the test finds out which orders a rotation omitted only after its confirmation.
 	isUnsealed map[string]bool
 	// generation is the newest one that may have been published.
@@ -135,8 +150,9 @@ type checker struct {
 // checkHistory checks events, in which no fault follows a peer's last kindOnline, against every rule.
 func checkHistory(events []event) verdict {
 	c := &checker{
-		verdict: verdict{times: map[float64]deliveryTimes{}},
-		orders:  map[string]entry{}, signedAt: map[string]time.Duration{}, adoptedAt: map[string]time.Duration{},
+		verdict:  verdict{times: map[float64]deliveryTimes{}, skipCounts: map[string]int{}},
+		issuedAt: map[string]time.Duration{},
+		orders:   map[string]entry{}, signedAt: map[string]time.Duration{}, adoptedAt: map[string]time.Duration{},
 		expiresAt: map[string]time.Duration{}, copies: map[copyKey]*copyHistory{}, isOffered: map[copyKey]bool{}, isUnsealed: map[string]bool{},
 		generation: 1, abortedAt: never, peers: map[int]*peerHistory{}, disks: map[[2]int]*diskHistory{},
 	}
@@ -152,6 +168,7 @@ func checkHistory(events []event) verdict {
 		c.checkEvent(observed)
 	}
 	c.checkDeadlines()
+	c.countOutcomes()
 	c.checkConfirmations()
 	c.checkNotCurrent(events)
 	// These rules need the whole histories of the other peers.
@@ -177,14 +194,14 @@ func newViolation(rule string, at event, format string, arguments ...any) violat
 
 func (c *checker) getHistories(observed event) (*peerHistory, *diskHistory) {
 	if c.peers[observed.Peer] == nil {
-		c.peers[observed.Peer] = &peerHistory{commands: map[string]*actuation{}, setpoints: map[string]*actuation{}}
+		c.peers[observed.Peer] = &peerHistory{}
 	}
 	key := [2]int{observed.Peer, observed.Disk}
 	if c.disks[key] == nil {
 		c.disks[key] = &diskHistory{
 			peer: observed.Peer, disk: observed.Disk, seenAt: map[string]time.Duration{}, consumers: map[string]*consumerHistory{},
 			startedAt: never, resumedAt: never, recoveredAt: never, replacedAt: never, actuatedAt: map[string]time.Duration{},
-			archivedAt: map[string]time.Duration{}, decidedAfter: map[string]time.Duration{},
+			imageCreatedAt: never, interruptedAt: map[string]time.Duration{}, decidedAfter: map[string]time.Duration{},
 			dishonestSeenAt: map[string]time.Duration{},
 		}
 		for _, name := range []string{archiveConsumer, actuatorConsumer} {
@@ -216,6 +233,10 @@ func (c *checker) checkEvent(observed event) {
 	switch observed.Kind {
 	case kindSigned:
 		c.orders[id], c.signedAt[id], c.expiresAt[id] = observed.Entry, observed.Time, never
+		if c.issuedAt[id] = observed.Time; !observed.Entry.IssuedAt.IsZero() {
+			c.issuedAt[id] += observed.Entry.IssuedAt.Sub(observed.WallTime)
+		}
+		c.checkVersion(observed)
 		if !observed.Entry.ExpiresAt.IsZero() {
 			c.expiresAt[id] = observed.Time + observed.Entry.ExpiresAt.Sub(observed.WallTime)
 		}
@@ -226,7 +247,7 @@ func (c *checker) checkEvent(observed event) {
 	case kindRotating:
 		c.generation = observed.Status.Generation
 	case kindStarted:
-		disk.startedAt = min(disk.startedAt, observed.Time)
+		disk.startedAt, disk.starts = min(disk.startedAt, observed.Time), append(disk.starts, observed.Time)
 		for index := range disk.downtimes {
 			disk.downtimes[index].end = min(disk.downtimes[index].end, observed.Time)
 		}
@@ -237,12 +258,18 @@ func (c *checker) checkEvent(observed event) {
 	case kindDiskReplaced:
 		c.findPreviousDisk(disk).replacedAt = observed.Time
 		disk.isEmpty, disk.mayBeIntact = observed.Detail == diskEmpty, observed.Detail == diskTruncated
+		if observed.Detail == diskImage {
+			disk.imageCreatedAt = observed.RequestedAt
+		}
 	case kindPublished, kindReplayed, kindForged:
 		c.checkResponse(observed, disk)
 	case kindSlowLink:
 		peer.downlinkKbit = observed.DownlinkKbit
 	case kindOnline:
 		disk.intervals = append(disk.intervals, onlineInterval{observed.Time, never})
+		if strings.HasPrefix(disk.fault, faultPause) {
+			disk.starts = append(disk.starts, observed.Time)
+		}
 	case kindOffline:
 		disk.intervals[len(disk.intervals)-1].end, disk.fault = observed.Time, observed.Detail
 	case kindRevoking:
@@ -262,22 +289,40 @@ func (c *checker) checkEvent(observed event) {
 		c.checkHandedOrder(observed, peer, disk)
 	case kindAcknowledged:
 		disk.consumers[observed.Detail].acknowledged[id] = true
-		if command := peer.commands[id]; command != nil && observed.Detail == actuatorConsumer {
-			command.isAcknowledged = true
-		}
+	case kindRequestLost:
+		disk.lostRequests = append(disk.lostRequests, observed)
 	case kindSurveying:
 		c.surveyed = nil
 		for _, id := range observed.OrderIDs {
 			c.surveyed = append(c.surveyed, c.orders[id])
 		}
+	case kindUnresolved:
+		c.recordInterruption(observed, disk)
 	case kindSurveyed:
+		c.recordInterruption(observed, disk)
 		c.checkCoverage(observed, disk)
 	case kindLog:
 		c.checkLog(observed, peer, disk)
 	case kindFinalLog:
 		c.checkLog(observed, peer, disk)
 		c.checkFinalLog(observed, peer, disk)
-		c.checkReversalProblem(observed, disk)
+	}
+}
+
+// checkVersion requires that an informed desk outranks what the control room held, and that any other signs its issue time.
+func (c *checker) checkVersion(observed event) {
+	order := observed.Entry
+	if !order.IsInformed {
+		if order.Version != 0 && order.Version != order.IssuedAt.UnixMilli() {
+			c.reportViolation(ruleRank, observed, "order %.8s has version %d, expected its issue time %d", order.ID, order.Version, order.IssuedAt.UnixMilli())
+		}
+		return
+	}
+	_, reference := c.getHistories(event{Peer: controlRoomIndex})
+	for id, seenAt := range reference.seenAt {
+		if seenAt < observed.RequestedAt && !c.isUnsealed[id] && isHigherOfSubject(c.orders[id], order) {
+			c.reportViolation(ruleRank, observed, "order %.8s was drafted below order %.8s, which the control room held", order.ID, id)
+		}
 	}
 }
 
@@ -329,6 +374,7 @@ func (c *checker) checkAuthentic(observed event, delivered entry) {
 	if !isSigned {
 		c.reportViolation(ruleAuthentic, observed, "delivered the unauthorized order %.8s, subject %q", delivered.ID, delivered.Subject)
 	} else if delivered.Subject != signed.Subject || delivered.Generation != signed.Generation || delivered.OneShot != signed.OneShot ||
+		delivered.Version != signed.Version || delivered.Tombstone != signed.Tombstone ||
 		!delivered.IssuedAt.Equal(signed.IssuedAt) || !delivered.ExpiresAt.Equal(signed.ExpiresAt) ||
 		!slices.Equal(delivered.TargetGroups, signed.TargetGroups) || delivered.Unavailable == "" && delivered.PayloadHash != signed.PayloadHash {
 		c.reportViolation(ruleAuthentic, observed, "delivered %+v, expected %+v", delivered, signed)
@@ -365,8 +411,10 @@ func (c *checker) checkFollower(observed event, peer *peerHistory, disk *diskHis
 	}
 }
 
-func compareRecency(a, b entry) int {
-	return cmp.Or(cmp.Compare(a.Generation, b.Generation), a.IssuedAt.Compare(b.IssuedAt), cmp.Compare(a.ID, b.ID))
+// isHigherOfSubject compares ranks as docs/decision.md defines them.
+func isHigherOfSubject(higher, order entry) bool {
+	return higher.Subject == order.Subject &&
+		cmp.Or(cmp.Compare(higher.Generation, order.Generation), cmp.Compare(higher.Version, order.Version), cmp.Compare(higher.ID, order.ID)) > 0
 }
 
 func isTargeted(order entry, peerIndex int) bool {
@@ -374,7 +422,7 @@ func isTargeted(order entry, peerIndex int) bool {
 }
 
 func isSuccessor(later, order entry, peerIndex int) bool {
-	return !order.OneShot && !later.OneShot && later.Subject == order.Subject && isTargeted(later, peerIndex) && compareRecency(later, order) > 0
+	return !later.OneShot && isTargeted(later, peerIndex) && isHigherOfSubject(later, order)
 }
 
 func isSuperseded(order entry, others []entry, peerIndex int) bool {
@@ -388,9 +436,6 @@ func (c *checker) checkHandedOrder(observed event, peer *peerHistory, disk *disk
 		!isTargeted(order, observed.Peer) {
 		c.reportViolation(ruleConsumer, observed, "%s received %+v after attempt %d, acknowledged %t",
 			name, order, consumer.attempts[order.ID], consumer.acknowledged[order.ID])
-	}
-	if _, isRepeated := disk.archivedAt[order.ID]; name == archiveConsumer && !isRepeated {
-		disk.archivedAt[order.ID] = observed.Time
 	}
 	consumer.attempts[order.ID] = order.Attempt
 	if _, isSigned := c.orders[order.ID]; isSigned && name == actuatorConsumer {
@@ -441,9 +486,8 @@ func (c *checker) checkFinalLog(observed event, peer *peerHistory, disk *diskHis
 	for _, order := range observed.Log {
 		targeted := isTargeted(order, observed.Peer)
 		superseded := isSuperseded(order, observed.Log, observed.Peer)
-		expired := !order.ExpiresAt.IsZero() && slices.ContainsFunc(observed.Log, func(other entry) bool {
-			return other.IssuedAt.Sub(order.ExpiresAt) >= expiryMargin
-		})
+		// Without a known time, or at the moment of the expiry, the flag may be unset.
+		expired := c.expiresAt[order.ID] < observed.Time && (order.Expired || !order.ExpiryUnknown && c.expiresAt[order.ID] < observed.Time-startMargin)
 		if order.Targeted != targeted || order.Superseded != superseded || order.Expired != expired {
 			c.reportViolation(ruleFlags, observed, "%+v, expected targeted %t, superseded %t, expired %t", order, targeted, superseded, expired)
 		}
@@ -456,9 +500,9 @@ func (c *checker) checkFinalLog(observed event, peer *peerHistory, disk *diskHis
 		if targeted && !c.hasReceived(disk, archiveConsumer, order.ID) {
 			c.reportViolation(ruleConsumer, observed, "%s never received order %.8s", archiveConsumer, order.ID)
 		}
-		if _, isActuated := disk.actuatedAt[order.ID]; !isActuated && c.findSkipTime(order.ID, disk) > observed.Time {
-			c.reportViolation(ruleSkipped, observed, "never received order %.8s, signed at %.3f s, one_shot %t", order.ID, c.signedAt[order.ID].Seconds(), order.OneShot)
-		}
+	}
+	if !peer.isRevoked {
+		c.checkSkips(observed, disk)
 	}
 }
 

@@ -50,7 +50,11 @@ func (c *checker) checkDeadlines() {
 				isLate[due.id] = !c.checkObligation(ruleDeadline, due, disk, interval, disk.seenAt)
 			}
 			for _, due := range c.listObligations(disk, interval, arrivals) {
+				plainDeadline := due.start + due.limit
 				if due, isDue := c.postponeForWitnesses(due, disk); isDue {
+					if due.start+due.limit > plainDeadline && min(arrivals[due.id], interval.end) > plainDeadline {
+						c.heldCount++
+					}
 					if !isLate[due.id] {
 						c.checkObligation(ruleArrival, due, disk, interval, arrivals)
 					}

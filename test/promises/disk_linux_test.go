@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -14,12 +15,15 @@ import (
 func (p *peer) getStorePath() string { return filepath.Join(p.directory, "store") }
 
 // beginDisk records the log of a stopped peer, whose files are about to lose entries in the given way.
-func (p *peer) beginDisk(loss string) {
+func (p *peer) beginDisk(loss string) { p.beginDiskWith(event{Detail: loss}) }
+
+func (p *peer) beginDiskWith(replacement event) {
 	p.recordEvent(event{Kind: kindLog, Log: p.readLog()})
 	p.mutex.Lock()
 	p.disk.Add(1)
 	p.mutex.Unlock()
-	p.recordEvent(event{Kind: kindDiskReplaced, Detail: loss})
+	replacement.Kind = kindDiskReplaced
+	p.recordEvent(replacement)
 	p.run.relay.updatePorts(func() { p.port.generation = 0 })
 }
 
@@ -115,4 +119,45 @@ func (p *peer) damageLog(random *rand.Rand) {
 		content[random.IntN(len(content))] ^= 0xff
 	}
 	p.run.requireSuccess(os.WriteFile(path, content, 0o600))
+}
+
+// createImage returns a function that restores the files of a stopped peer with their inodes and creation times, as a disk image does.
+func (p *peer) createImage() (restoreImage func()) {
+	visitFiles := func(visit func(path string) error) {
+		p.run.requireSuccess(filepath.WalkDir(p.directory, func(path string, file fs.DirEntry, err error) error {
+			if err != nil || !file.Type().IsRegular() {
+				return err
+			}
+			return visit(path)
+		}))
+	}
+	createdAt := time.Since(p.run.history.origin)
+	linkPaths, contents := map[string]string{}, map[string][]byte{}
+	visitFiles(func(path string) (err error) {
+		linkPaths[path] = fmt.Sprintf("%s.image-%d", p.directory, p.run.fileCount.Add(1))
+		if contents[path], err = os.ReadFile(path); err != nil {
+			return err
+		}
+		return os.Link(path, linkPaths[path])
+	})
+	return func() {
+		p.beginDiskWith(event{Detail: diskImage, RequestedAt: createdAt})
+		visitFiles(os.Remove)
+		for path, linkPath := range linkPaths {
+			p.run.requireSuccess(os.Rename(linkPath, path))
+			p.run.requireSuccess(os.WriteFile(path, contents[path], 0o600))
+		}
+	}
+}
+
+// restoreImage creates an image, lets the peer register its next start, calls runPeer, and restores that image.
+func (p *peer) restoreImage(runPeer func()) {
+	var restore func()
+	p.restartProcess(syscall.SIGTERM, 0, func() { restore = p.createImage() })
+	p.run.waitUntil(getDeviceName(p.index)+" has registered its start", p.run.duration+catchUpDeadline, func() bool {
+		status, ok := p.getStatus(p.run.ctx)
+		return ok && len(status.Evidence.Awaited) == 0
+	})
+	runPeer()
+	p.restartProcess(syscall.SIGKILL, 0, restore)
 }

@@ -32,7 +32,7 @@ var faults = []fault{
 	{name: "stop", inject: func(p *peer, _ *rand.Rand, duration time.Duration) {
 		p.restartProcess(syscall.SIGTERM, duration, func() {})
 	}},
-	{name: "pause", inject: func(p *peer, _ *rand.Rand, duration time.Duration) { p.pauseProcess(duration) }},
+	{name: faultPause, inject: func(p *peer, _ *rand.Rand, duration time.Duration) { p.pauseProcess(duration) }},
 	{name: "partition", isShared: true, inject: func(p *peer, _ *rand.Rand, duration time.Duration) { p.partitionPeer(duration, false, false) }},
 	{name: "inbound partition", isShared: true, inject: func(p *peer, _ *rand.Rand, duration time.Duration) { p.partitionPeer(duration, true, false) }},
 	{name: "outbound partition", isShared: true, inject: func(p *peer, _ *rand.Rand, duration time.Duration) { p.partitionPeer(duration, false, true) }},
@@ -52,6 +52,9 @@ var faults = []fault{
 	}},
 	{name: "old disk", inject: func(p *peer, _ *rand.Rand, duration time.Duration) {
 		p.restoreBackup(func() { sleepFor(p.run.ctx, duration) }, false, func() {})
+	}},
+	{name: "disk image", inject: func(p *peer, _ *rand.Rand, duration time.Duration) {
+		p.restoreImage(func() { sleepFor(p.run.ctx, duration) })
 	}},
 	{name: "backup over existing files", inject: func(p *peer, _ *rand.Rand, duration time.Duration) {
 		p.restoreBackup(func() { sleepFor(p.run.ctx, duration) }, true, func() {})

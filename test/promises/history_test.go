@@ -14,7 +14,7 @@ import (
 type eventKind string
 
 const (
-	kindSigned        eventKind = "signed"         // a quorum signed Entry
+	kindSigned        eventKind = "signed"         // a quorum signed Entry, whose drafting began at RequestedAt
 	kindUnsealed      eventKind = "unsealed"       // a rotation omitted Entry from its seal
 	kindAdopted       eventKind = "adopted"        // a published supplement lists Entry
 	kindRotating      eventKind = "rotating"       // the rotation to Status.Generation is about to be published
@@ -27,7 +27,7 @@ const (
 	kindOffline       eventKind = "offline"        // the fault in Detail begins
 	kindStarted       eventKind = "started"        // the daemon is about to start
 	kindStopped       eventKind = "stopped"        // the daemon has ended
-	kindDiskReplaced  eventKind = "disk_replaced"  // Disk begins with the loss in Detail
+	kindDiskReplaced  eventKind = "disk_replaced"  // Disk begins with the loss in Detail; an image was created at RequestedAt
 	kindDishonestLog  eventKind = "dishonest_log"  // log entries of a device to which no promise applies
 	kindCrashed       eventKind = "crashed"        // a process ended that no fault ended
 	kindStatus        eventKind = "status"         // the status changed, or statusInterval has passed
@@ -35,6 +35,8 @@ const (
 	kindCursorRefused eventKind = "cursor_refused" // the follower restarts from the first entry
 	kindFollowed      eventKind = "followed"       // the follower received Entry
 	kindHanded        eventKind = "handed"         // the consumer in Detail received Entry
+	kindRequestLost   eventKind = "request_lost"   // the default consumer's request for an order got no response
+	kindUnresolved    eventKind = "unresolved"     // the default consumer's status has the outcome in Detail for Entry, and Reason
 	kindAcknowledged  eventKind = "acknowledged"   // the peer confirmed the acknowledgement of Entry
 	kindLog           eventKind = "log"            // the whole log, as before its disk is replaced
 	kindFinalLog      eventKind = "final_log"      // the whole log, at the end
@@ -49,6 +51,7 @@ const (
 const (
 	diskEmpty     = "empty"
 	diskOld       = "old"
+	diskImage     = "image" // an old disk that the peer's own checks cannot detect
 	diskTruncated = "truncated"
 )
 
@@ -68,10 +71,12 @@ type entry struct {
 	Subject       string    `json:"subject,omitzero"`
 	Generation    int       `json:"generation,omitzero"`
 	IssuedAt      time.Time `json:"issued_at,omitzero"`
+	Version       int64     `json:"version,omitzero"`
 	ExpiresAt     time.Time `json:"expires_at,omitzero"`
 	DeliveredAt   time.Time `json:"delivered_at,omitzero"`
 	TargetGroups  []string  `json:"target_groups,omitzero"`
 	OneShot       bool      `json:"one_shot,omitzero"`
+	Tombstone     bool      `json:"tombstone,omitzero"`
 	PayloadHash   string    `json:"payload_hash,omitzero"`
 	PayloadSize   int       `json:"payload_size,omitzero"`
 	Targeted      bool      `json:"targeted,omitzero"`
@@ -80,8 +85,11 @@ type entry struct {
 	ExpiryUnknown bool      `json:"expiry_unknown,omitzero"`
 	Held          string    `json:"held,omitzero"`
 	Recovered     bool      `json:"recovered,omitzero"`
+	Fenced        bool      `json:"fenced,omitzero"`
 	Unavailable   string    `json:"unavailable,omitzero"`
-	Attempt       int       `json:"attempt,omitzero"`
+	// IsInformed is set only for kindSigned: the desk has drafted the order with the control room's data directory.
+	IsInformed bool `json:"informed,omitzero"`
+	Attempt    int  `json:"attempt,omitzero"`
 }
 
 func hashPayload(payload []byte) string {
@@ -106,8 +114,13 @@ type peerStatus struct {
 	Synchronized       bool      `json:"synchronized"`
 	Recovering         bool      `json:"recovering"`
 	SnapshotOpen       bool      `json:"snapshot_open"`
+	Evidence           evidence  `json:"evidence,omitzero"`
 	Healthy            bool      `json:"healthy"`
 	Problems           []problem `json:"problems,omitzero"`
+}
+
+type evidence struct {
+	Awaited []string `json:"awaited,omitzero"`
 }
 
 type problem struct {
@@ -140,7 +153,8 @@ const (
 	unknownDisk = -1
 	// unavailablePruned is a value of entry.Unavailable.
 	unavailablePruned = "pruned"
-	// faultFullDisk is a Detail of kindOffline.
+	// These are values of the Detail of kindOffline, or their first words.
+	faultPause    = "pause"
 	faultFullDisk = "full disk"
 )
 

@@ -15,7 +15,7 @@ func buildValidHistory() []event {
 	log := []entry{
 		{ID: "open", Subject: "intake", IssuedAt: issuedAt, Superseded: true},
 		{ID: "close", Subject: "intake", IssuedAt: issuedAt.Add(time.Second)},
-		{ID: "siren", Subject: "siren", IssuedAt: issuedAt, OneShot: true},
+		{ID: "siren", Subject: "siren", IssuedAt: issuedAt.Add(startMargin), OneShot: true},
 	}
 	var events []event
 	addEvent := func(seconds int, observed event) {
@@ -25,6 +25,7 @@ func buildValidHistory() []event {
 	}
 	for index := range log {
 		log[index].Sequence, log[index].Cursor, log[index].Generation, log[index].Targeted = index+1, log[index].ID, 1, true
+		log[index].Version = log[index].IssuedAt.UnixMilli()
 		addEvent(0, event{Kind: kindSigned, Entry: log[index]})
 	}
 	addDisk := func(peer, disk, onlineAt, deliveredAt int, logKind eventKind, actuated ...string) {
@@ -34,6 +35,7 @@ func buildValidHistory() []event {
 		held := slices.Clone(log)
 		for index := range held {
 			held[index].Recovered, held[index].DeliveredAt = disk > 0, issuedAt.Add(time.Duration(deliveredAt)*time.Second)
+			held[index].Fenced = disk > 0 && held[index].OneShot
 			addEvent(deliveredAt, event{Kind: kindFollowed, Peer: peer, Disk: disk, Entry: held[index]})
 			for _, name := range []string{archiveConsumer, actuatorConsumer} {
 				if handed := held[index]; name == archiveConsumer || slices.Contains(actuated, handed.ID) {
@@ -138,8 +140,17 @@ func TestCheckerAcceptsValidHistoryAndDetectsEachViolation(t *testing.T) {
 		{"superseded without a successor in the survey", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Entry.ID, e.Detail = "open", "superseded" }},
 		{"skip without a reason", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Reason = "" }},
 		{"skip with exit status 0", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.ExitStatus = 0 }},
-		{"old one-shot command without the flag", ruleBacklog, kindHanded, 1, 1, "siren", func(e *event) { e.Detail, e.Entry.Recovered = actuatorConsumer, false }},
-		{"recovered one-shot command", ruleBacklog, kindHanded, 1, 0, "siren", func(e *event) { e.Entry.Recovered = true }},
+		{"old one-shot command without the flag", ruleBacklog, kindHanded, 1, 1, "siren", func(e *event) { e.Detail, e.Entry.Fenced = actuatorConsumer, false }},
+		{"fenced one-shot command", ruleBacklog, kindHanded, 1, 0, "siren", func(e *event) { e.Entry.Fenced = true }},
+		{"other version", ruleAuthentic, kindFollowed, 1, 0, "", func(e *event) { e.Entry.Version++ }},
+		{"raised version without known orders", ruleRank, kindSigned, 0, 0, "siren", func(e *event) { e.Entry.Version++ }},
+		{"order drafted below a known one", ruleRank, kindOffline, 1, 0, "", func(e *event) {
+			e.Kind, e.RequestedAt, e.Entry = kindSigned, e.Time, entry{ID: "low", Subject: "intake", Generation: 1, IsInformed: true}
+		}},
+		{"tombstone at the actuator", ruleConsumer, kindSigned, 0, 0, "close", func(e *event) { e.Entry.Tombstone = true }},
+		{"unacknowledged command again", ruleRepeated, kindAcknowledged, 1, 0, "siren", func(e *event) { e.Kind, e.Entry.Attempt = kindHanded, 2 }},
+		{"order of unknown expiry", ruleExpired, kindHanded, 1, 0, "close", func(e *event) { e.Entry.ExpiryUnknown = true }},
+		{"skipped order reported as applied", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Entry.ID, e.Detail = "open", "applied" }},
 		{"intermediate order of the backlog", ruleBacklog, kindHanded, 1, 1, "open", func(e *event) { e.Detail, e.Entry.Superseded = actuatorConsumer, false }},
 		{"holder reported as unconfirmed", ruleCoverage, kindSurveyed, 1, 1, "", func(e *event) { e.Detail = "unconfirmed" }},
 		{"confirmation without the order", ruleCoverage, kindSurveyed, 1, 1, "", func(e *event) { e.Entry.ID = "lost" }},
@@ -160,9 +171,10 @@ func TestCheckerAcceptsValidHistoryAndDetectsEachViolation(t *testing.T) {
 	}
 }
 
-// Peer 3 starts on an empty disk at 100 s, has the command in its log at 112 s, and stays recovering.
+// Peer 3 starts on an empty disk at 100 s, has the order in its log at 112 s, and stays recovering.
+// The order is a command, unless it was signed at setpointSeconds.
 func TestRecoveryIsExcusedOnlyByItsWitnesses(t *testing.T) {
-	const station = witnessCount
+	const station, setpointSeconds = witnessCount, 90
 	command := entry{ID: "siren", Sequence: 1, Generation: 1, OneShot: true, Targeted: true, Attempt: 1}
 	createEvent := func(seconds int, kind eventKind, peer int) event {
 		created := event{Time: time.Duration(seconds) * time.Second, Kind: kind, Peer: peer, Entry: command, Detail: actuatorConsumer}
@@ -189,10 +201,11 @@ func TestRecoveryIsExcusedOnlyByItsWitnesses(t *testing.T) {
 		{"signed just after the start", 104, [...]int{111, 111, 111}, nil, nil},
 		{"handed out at the deadline", 105, [...]int{111, 111, 111}, handOut(141), nil},
 		{"handed out late", 105, [...]int{111, 111, 111}, handOut(142), []string{ruleArrival}},
-		{"one witness away, late", 105, [...]int{111, 111, 151}, slices.Concat(interruptWitnesses(2), handOut(142)), []string{ruleArrival}},
-		{"two witnesses away", 105, [...]int{111, 151, 151}, slices.Concat(interruptWitnesses(1, 2), handOut(270)), nil},
-		{"two witnesses away, late", 105, [...]int{111, 151, 151}, slices.Concat(interruptWitnesses(1, 2), handOut(271)), []string{ruleArrival}},
-		{"two witnesses away, skipped", 105, [...]int{111, 151, 151}, interruptWitnesses(1, 2), []string{ruleArrival}},
+		{"one witness away, late", setpointSeconds, [...]int{111, 111, 151}, slices.Concat(interruptWitnesses(2), handOut(142)), []string{ruleArrival}},
+		{"two witnesses away", setpointSeconds, [...]int{111, 151, 151}, slices.Concat(interruptWitnesses(1, 2), handOut(270)), nil},
+		{"two witnesses away, late", setpointSeconds, [...]int{111, 151, 151}, slices.Concat(interruptWitnesses(1, 2), handOut(271)), []string{ruleArrival}},
+		{"two witnesses away, skipped", setpointSeconds, [...]int{111, 151, 151}, interruptWitnesses(1, 2), []string{ruleArrival}},
+		{"two witnesses away, new command", 105, [...]int{111, 151, 151}, slices.Concat(interruptWitnesses(1, 2), handOut(142)), []string{ruleArrival}},
 		{"repeated, one witness lacked it", 98, [...]int{99, 99, 101}, slices.Concat(handOut(99), handOut(113)), []string{ruleRepeated}},
 		{"repeated, two witnesses lacked it", 98, [...]int{99, 101, 101}, slices.Concat(handOut(99), handOut(113)), nil},
 	} {
@@ -201,9 +214,12 @@ func TestRecoveryIsExcusedOnlyByItsWitnesses(t *testing.T) {
 			createEvent(100, kindResumed, station), createEvent(112, kindFollowed, station),
 		}
 		for peer, heldAt := range testCase.heldAt {
-			events = append(events, createEvent(0, kindOnline, peer), createEvent(heldAt, kindFollowed, peer), createEvent(heldAt, kindHanded, peer))
+			events = append(events, createEvent(0, kindStarted, peer), createEvent(0, kindOnline, peer), createEvent(heldAt, kindFollowed, peer), createEvent(heldAt, kindHanded, peer))
 		}
 		events = append(events, testCase.extraEvents...)
+		for index := range events {
+			events[index].Entry.OneShot = testCase.signedAt != setpointSeconds
+		}
 		slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Time, b.Time) })
 		found := checkHistory(events).violations
 		if !slices.EqualFunc(found, testCase.expected, func(v violation, rule string) bool { return v.rule == rule }) {

@@ -3,11 +3,9 @@ package promises
 import (
 	"bytes"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -20,6 +18,8 @@ import (
 
 // startupWait exceeds the 10 s for which a peer on a fast link waits for its witnesses after a start.
 const startupWait = 15 * time.Second
+
+const day = 24 * time.Hour
 
 // changeSetting replaces the line of key, which may be a comment, in the settings of a stopped peer.
 func (p *peer) changeSetting(key, value string) {
@@ -112,15 +112,13 @@ func TestNeighborWithDamagedSuccessorCausesNoStaleAction(t *testing.T) {
 	})
 }
 
-// The history spans more than the retention window, and every peer prunes under a cap. A pruned order is then published again.
+// The history spans more than the retention window, and the stations prune under a cap. A pruned order is then published again.
 func TestAgedAndPrunedHistoryRepeatsNothingAndConfirmsOnlyWholeCopies(t *testing.T) {
-	const day, largeOrderCount = 24 * time.Hour, 20
-	checkTimeline(t, 0, func(r *run, random *rand.Rand) {
-		r.attacker.stopProcess(syscall.SIGKILL)
-		r.stolenDevice.recordEvent(event{Kind: kindOffline, Detail: "kill"})
-		r.stolenDevice.stopProcess(syscall.SIGKILL)
-		restartPeers := func(changeDisk func(*peer)) {
-			for _, p := range r.peers {
+	const largeOrderCount = 20
+	checkTimeline(t, 2, func(r *run, random *rand.Rand) {
+		stations := r.peers[witnessCount:]
+		restartPeers := func(peers []*peer, changeDisk func(*peer)) {
+			for _, p := range peers {
 				p.recordEvent(event{Kind: kindOffline, Detail: "kill"})
 				p.restartProcess(syscall.SIGKILL, 0, func() { changeDisk(p) })
 				p.recordEvent(event{Kind: kindOnline})
@@ -131,30 +129,50 @@ func TestAgedAndPrunedHistoryRepeatsNothingAndConfirmsOnlyWholeCopies(t *testing
 				p.recordEvent(event{Kind: kindLog, Log: p.readLog()})
 			}
 		}
-		restartPeers(func(p *peer) {
+		restartPeers(stations, func(p *peer) {
 			p.changeSetting("max_mib", "1")
 			p.recordEvent(event{Kind: kindDiskCap})
 		})
-		var pruned order
-		for _, age := range []time.Duration{70 * day, 35 * day, 0} {
-			for _, override := range []func(*entry){makeNewSetpoint, makeNewCommand} {
-				pruned = r.actuateOrder(random, func(drafted *entry) {
-					override(drafted)
-					drafted.IssuedAt = drafted.IssuedAt.Add(-age)
-				}, r.peers...)
-			}
+		for _, age := range []time.Duration{70 * day, 35 * day} {
+			r.actuateOrder(random, backdateOrder(makeNewSetpoint, age), r.peers...)
+			r.waitForOrder(r.actuateOrder(random, backdateOrder(makeNewCommand, age)).ID) // It is older than every first start.
+			r.waitForEqualLogs()
 		}
+		r.actuateOrder(random, makeNewSetpoint, r.peers...)
+		pruned := r.actuateOrder(random, makeNewCommand, r.peers...)
 		for range largeOrderCount {
 			r.actuateOrder(random, func(drafted *entry) { makeNewCommand(drafted); makeLargest(drafted) }, r.peers...)
 		}
-		r.waitForPeers("every peer has pruned order "+pruned.ID, func(p *peer) bool {
-			return slices.ContainsFunc(p.readLog(), func(held entry) bool { return held.ID == pruned.ID && held.Unavailable == unavailablePruned })
+		r.waitForPeers("every station has pruned order "+pruned.ID, func(p *peer) bool {
+			return p.index < witnessCount ||
+				slices.ContainsFunc(p.readLog(), func(held entry) bool { return held.ID == pruned.ID && held.Unavailable == unavailablePruned })
 		})
-		restartPeers(func(*peer) {})
+		restartPeers(r.peers, func(*peer) {})
 		r.waitForEqualLogs()
 		recordLogs()
-		r.offerOrder(r.peers[controlRoomIndex], pruned)
+		r.offerOrder(stations[0], pruned)
 		recordLogs()
+	})
+}
+
+func backdateOrder(override func(*entry), age time.Duration) func(*entry) {
+	return func(drafted *entry) {
+		override(drafted)
+		drafted.IssuedAt = drafted.IssuedAt.Add(-age)
+	}
+}
+
+// The setpoint in force is far older than the retention window when a rotation seals it, and when a station loses its disk.
+func TestWipedStationGetsAnAgedSetpointAcrossARotation(t *testing.T) {
+	checkTimeline(t, 1, func(r *run, random *rand.Rand) {
+		station := r.peers[3]
+		r.actuateOrder(random, backdateOrder(makeGateSetpoint, 70*day), r.peers...)
+		r.waitForEqualLogs()
+		r.actuateOrder(random, makeNewSetpoint, r.peers...)
+		r.rotateKeys(random, useOwnSubject)
+		station.recordEvent(event{Kind: kindOffline, Detail: "empty disk"})
+		station.wipePeer()
+		station.recordEvent(event{Kind: kindOnline})
 	})
 }
 
@@ -208,48 +226,16 @@ func TestStationThatJoinsAGroupGetsItsCurrentOrder(t *testing.T) {
 	})
 }
 
-// createImage returns a function that restores the files of a stopped peer with their inodes and creation times, as a disk image does.
-func (p *peer) createImage() (restoreImage func()) {
-	visitFiles := func(visit func(path string) error) {
-		p.run.requireSuccess(filepath.WalkDir(p.directory, func(path string, file fs.DirEntry, err error) error {
-			if err != nil || !file.Type().IsRegular() {
-				return err
-			}
-			return visit(path)
-		}))
-	}
-	linkPaths, contents := map[string]string{}, map[string][]byte{}
-	visitFiles(func(path string) (err error) {
-		linkPaths[path] = fmt.Sprintf("%s.image-%d", p.directory, p.run.fileCount.Add(1))
-		if contents[path], err = os.ReadFile(path); err != nil {
-			return err
-		}
-		return os.Link(path, linkPaths[path])
-	})
-	return func() {
-		p.beginDisk(diskOld)
-		visitFiles(os.Remove)
-		for path, linkPath := range linkPaths {
-			p.run.requireSuccess(os.Rename(linkPath, path))
-			p.run.requireSuccess(os.WriteFile(path, contents[path], 0o600))
-		}
-	}
-}
-
 func TestRestoredImageRevertsAndRepeatsNothing(t *testing.T) {
-	// statementTime lets the station's counter reach the witnesses, which no interface shows.
-	const statementTime = 10 * time.Second
 	checkTimeline(t, 1, func(r *run, random *rand.Rand) {
 		station := r.peers[3]
 		r.actuateOrder(random, makeNewSetpoint, r.peers...)
 		station.recordEvent(event{Kind: kindOffline, Detail: "disk image"})
-		var restoreImage func()
-		station.restartProcess(syscall.SIGTERM, 0, func() { restoreImage = station.createImage() })
-		for _, override := range []func(*entry){makeNewSetpoint, makeNewSetpoint, makeNewCommand} {
-			r.actuateOrder(random, override, r.peers...)
-		}
-		sleepFor(r.ctx, statementTime)
-		station.restartProcess(syscall.SIGKILL, 0, restoreImage)
+		station.restoreImage(func() {
+			for _, override := range []func(*entry){makeNewSetpoint, makeNewSetpoint, makeNewCommand} {
+				r.actuateOrder(random, override, r.peers...)
+			}
+		})
 		station.recordEvent(event{Kind: kindOnline})
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -21,21 +22,24 @@ const (
 	subjectCount      = 6
 	maxPayloadSize    = 65536
 	armorChecksumSize = 4
+	// A command waits for its issue time, so fastClockOffset is below liveDeadline. publish refuses refusedClockOffset.
+	fastClockOffset, refusedClockOffset = 20 * time.Second, 290 * time.Second
 )
 
 // order is a record file, and what its author put into it.
 type order struct {
 	entry
-	path     string
-	payload  []byte
-	unsigned []byte
+	path      string
+	payload   []byte
+	unsigned  []byte
+	draftedAt time.Duration
 }
 
 // makeNewSetpoint and makeNewCommand override the random choices of draftOrder, so that every station must act.
 func makeNewSetpoint(drafted *entry) {
 	drafted.OneShot, drafted.TargetGroups = false, nil
 	drafted.IssuedAt, drafted.ExpiresAt = time.Now().UTC().Truncate(time.Millisecond), time.Time{}
-	drafted.Subject = "intake/0"
+	drafted.Subject, drafted.IsInformed = "intake/0", false
 }
 
 func makeNewCommand(drafted *entry) {
@@ -43,7 +47,8 @@ func makeNewCommand(drafted *entry) {
 	drafted.OneShot = true
 }
 
-// draftOrder creates an unsigned order. Issue times imitate authors whose clocks are weeks behind or minutes ahead.
+// draftOrder creates an unsigned order at one of two desks, of which only one knows earlier versions. Issue times imitate
+// clocks that are weeks behind, or nearly as far ahead as publish allows.
 func (r *run) draftOrder(random *rand.Rand, authority generation, overrides ...func(*entry)) order {
 	drafted := order{path: fmt.Sprintf("orders/%d", r.fileCount.Add(1))}
 	sizes := []int{16, 256, 256, 256, 1024, 1025, 1025 + random.IntN(maxPayloadSize-1025), maxPayloadSize}
@@ -51,10 +56,10 @@ func (r *run) draftOrder(random *rand.Rand, authority generation, overrides ...f
 		sizes = slowPayloadSizes
 	}
 	now := time.Now().UTC().Truncate(time.Millisecond)
-	offsets := []time.Duration{0, 0, 0, 0, 0, -time.Minute, -time.Duration(random.IntN(29*24)) * time.Hour, 290 * time.Second}
+	offsets := []time.Duration{0, 0, 0, 0, 0, -time.Minute, -time.Duration(random.IntN(29*24)) * time.Hour, fastClockOffset}
 	drafted.entry = entry{
 		Subject: fmt.Sprintf("intake/%d", random.IntN(subjectCount)), Generation: authority.number, OneShot: random.IntN(4) == 0,
-		IssuedAt: now.Add(offsets[random.IntN(len(offsets))]), PayloadSize: sizes[random.IntN(len(sizes))],
+		IssuedAt: now.Add(offsets[random.IntN(len(offsets))]), PayloadSize: sizes[random.IntN(len(sizes))], IsInformed: random.IntN(2) == 0,
 	}
 	if random.IntN(4) == 0 {
 		drafted.TargetGroups = []string{getDeviceGroup(random.IntN(2))}
@@ -83,13 +88,72 @@ func (r *run) draftOrder(random *rand.Rand, authority generation, overrides ...f
 	} else {
 		arguments = append(arguments, "--no-expiry")
 	}
-	r.runCommand(arguments...)
-	var inspected struct {
-		ID string `json:"id"`
+	if drafted.IsInformed {
+		arguments = append(arguments, "--data", r.peers[controlRoomIndex].directory)
 	}
-	r.requireSuccess(json.Unmarshal(r.runCommand("inspect", "--json", drafted.path), &inspected))
-	drafted.ID, drafted.unsigned = inspected.ID, r.readFile(drafted.path)
+	r.createRecord(&drafted, arguments...)
 	return drafted
+}
+
+// createRecord runs the command that writes drafted.path, and completes drafted with what that command has chosen.
+func (r *run) createRecord(drafted *order, arguments ...string) (issuedAt time.Time) {
+	drafted.draftedAt = time.Since(r.history.origin)
+	r.runCommand(arguments...)
+	var inspected entry
+	r.requireSuccess(json.Unmarshal(r.runCommand("inspect", "--json", drafted.path), &inspected))
+	drafted.ID, drafted.Version, drafted.unsigned = inspected.ID, inspected.Version, r.readFile(drafted.path)
+	return inspected.IssuedAt
+}
+
+// publishRivalOrders has both desks draft an order of one subject, and publishes them at the same time.
+func (r *run) publishRivalOrders(random *rand.Rand) {
+	subject := fmt.Sprintf("intake/%d", random.IntN(subjectCount))
+	var rivals []order
+	for _, isInformed := range []bool{true, false} {
+		rivals = append(rivals, r.issueOrder(random, func(drafted *entry) { drafted.Subject, drafted.IsInformed = subject, isInformed }))
+	}
+	var publishers sync.WaitGroup
+	for _, rival := range rivals {
+		publisherRandom := forkRandom(random)
+		publishers.Go(func() { r.publishOrder(publisherRandom, rival) })
+	}
+	publishers.Wait()
+}
+
+// cancelOrder signs an order and a tombstone for it. It publishes the tombstone first in half of the cases.
+func (r *run) cancelOrder(random *rand.Rand) {
+	cancelled := r.issueOrder(random)
+	isPublishedFirst := random.IntN(2) == 0
+	if isPublishedFirst {
+		r.publishOrder(random, cancelled)
+	}
+	r.publishOrder(random, r.issueTombstone(cancelled))
+	if !isPublishedFirst {
+		r.publishOrder(random, cancelled)
+	}
+}
+
+func (r *run) issueTombstone(cancelled order) order {
+	r.authorityMutex.RLock()
+	defer r.authorityMutex.RUnlock()
+	tombstone := order{path: fmt.Sprintf("orders/%d", r.fileCount.Add(1)), entry: entry{
+		Subject: cancelled.Subject, Generation: r.authority.number, TargetGroups: cancelled.TargetGroups, Tombstone: true,
+		PayloadHash: hashPayload(nil), IsInformed: true,
+	}}
+	tombstone.IssuedAt = r.createRecord(&tombstone, "order", "cancel", "--tombstone", "--chain", r.authority.chainPath,
+		"--data", r.peers[controlRoomIndex].directory, "--out", tombstone.path, cancelled.path)
+	if !isHigherOfSubject(tombstone.entry, cancelled.entry) {
+		r.requireSuccess(fmt.Errorf("tombstone %+v does not outrank the cancelled order %+v", tombstone.entry, cancelled.entry))
+	}
+	r.signRecord(tombstone.path, r.authority.chainPath, r.authority.keyPaths[:threshold])
+	r.registerOrder(tombstone, tombstone.path)
+	return tombstone
+}
+
+func (r *run) registerOrder(issued order, replayPath string) {
+	r.history.append(event{Kind: kindSigned, Entry: issued.entry, RequestedAt: issued.draftedAt})
+	r.orders.Store(issued.ID, issued)
+	r.replayPaths.Store(issued.ID, replayPath)
 }
 
 func (r *run) trySignRecord(path, chainPath string, keyPaths []string) error {
@@ -134,9 +198,7 @@ func (r *run) issueOrder(random *rand.Rand, overrides ...func(*entry)) order {
 		r.writeFile(replayPath, drafted.unsigned)
 		return r.trySignRecord(replayPath, r.authority.chainPath, r.authority.keyPaths[administratorCount-threshold:])
 	}, overrides...)
-	r.history.append(event{Kind: kindSigned, Entry: issued.entry})
-	r.orders.Store(issued.ID, issued)
-	r.replayPaths.Store(issued.ID, replayPath)
+	r.registerOrder(issued, replayPath)
 	return issued
 }
 
@@ -183,16 +245,19 @@ func encodeArmor(data []byte) []byte {
 	return []byte("-----BEGIN QUORUMCAST ORDER-----\n" + body + "\n-----END QUORUMCAST ORDER-----\n")
 }
 
-// offerForgeries offers well-formed files that lack a quorum's signatures over their content.
+// offerForgeries offers well-formed files that lack a quorum's signatures over their content, and a postdated order
+// to the control room, which knows the time.
 func (r *run) offerForgeries(random *rand.Rand) {
 	r.authorityMutex.RLock()
-	createOrder := func(signerCount int) order {
+	createOrder := func(signerCount int, overrides ...func(*entry)) order {
 		return r.signNewOrder(random, func(drafted order) error {
 			return r.trySignRecord(drafted.path, r.authority.chainPath, r.authority.keyPaths[:signerCount])
-		})
+		}, overrides...)
 	}
 	forged, donor := createOrder(threshold-1), createOrder(threshold)
+	postdated := createOrder(threshold, makeNewSetpoint, func(drafted *entry) { drafted.IssuedAt = drafted.IssuedAt.Add(refusedClockOffset) })
 	r.authorityMutex.RUnlock()
+	r.peers[controlRoomIndex].offerRecord(kindForged, 0, postdated.ID, "postdated", r.readFile(postdated.path))
 	// A file ends with a one-byte count and the signatures.
 	splitFile := func(drafted order) (content, signatures []byte) {
 		data, contentSize := r.decodeArmor(r.readFile(drafted.path)), len(r.decodeArmor(drafted.unsigned))-1

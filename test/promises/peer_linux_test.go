@@ -101,6 +101,7 @@ func (p *peer) startProcess() {
 		cancel()
 	})
 	var lastPoll event
+	unresolvedIDs := map[string]bool{}
 	for _, runClient := range []func(){
 		func() { p.followLog(ctx) },
 		func() {
@@ -109,6 +110,7 @@ func (p *peer) startProcess() {
 		func() { p.consumeOrders(ctx, actuatorConsumer, `{}`, "applied") },
 		func() {
 			requestedAt := time.Since(p.run.history.origin)
+			p.recordUnresolvedOrders(ctx, unresolvedIDs)
 			if status, ok := p.getStatus(ctx); ok && (!reflect.DeepEqual(status, lastPoll.Status) || requestedAt > lastPoll.RequestedAt+statusInterval) {
 				lastPoll = event{Kind: kindStatus, Status: status, RequestedAt: requestedAt}
 				p.recordEvent(lastPoll)
@@ -121,6 +123,20 @@ func (p *peer) startProcess() {
 				runClient()
 			}
 		})
+	}
+}
+
+// recordUnresolvedOrders records those of the default consumer that are not in recordedIDs, and adds them.
+func (p *peer) recordUnresolvedOrders(ctx context.Context, recordedIDs map[string]bool) {
+	var status struct {
+		Unresolved []struct{ ID, Outcome, Reason string }
+	}
+	p.getJSON(ctx, "consumers/"+actuatorConsumer, &status)
+	for _, order := range status.Unresolved {
+		if !recordedIDs[order.ID] {
+			recordedIDs[order.ID] = true
+			p.recordEvent(event{Kind: kindUnresolved, Entry: entry{ID: order.ID}, Detail: order.Outcome, Reason: order.Reason})
+		}
 	}
 }
 
@@ -217,6 +233,9 @@ func (p *peer) consumeOrders(ctx context.Context, name, options, result string) 
 	for {
 		requestedAt := time.Since(p.run.history.origin)
 		code, body := p.sendRequest(ctx, http.MethodPost, path+"/next", nil)
+		if code == 0 && name == actuatorConsumer {
+			p.recordEvent(event{Kind: kindRequestLost})
+		}
 		if code != http.StatusOK {
 			return
 		}

@@ -39,6 +39,9 @@ var (
 const (
 	forgeryInterval = 4 * time.Second
 	replayInterval  = 500 * time.Millisecond
+	// These intervals are multiples of -order-interval.
+	rivalIntervalFactor        = 8
+	cancellationIntervalFactor = 10
 	// maxReportedViolations bounds the messages of one rule in one run.
 	maxReportedViolations = 5
 )
@@ -178,6 +181,12 @@ func (r *run) executeTimeline(random *rand.Rand) {
 		r.runCeremonies,
 		func(random *rand.Rand) {
 			r.repeatAction(random, *orderInterval, func(random *rand.Rand) { r.publishOrder(random, r.issueOrder(random)) })
+		},
+		func(random *rand.Rand) {
+			r.repeatAction(random, rivalIntervalFactor**orderInterval, r.publishRivalOrders)
+		},
+		func(random *rand.Rand) {
+			r.repeatAction(random, cancellationIntervalFactor**orderInterval, r.cancelOrder)
 		},
 		func(random *rand.Rand) { r.repeatAction(random, forgeryInterval, r.offerForgeries) },
 		func(random *rand.Rand) { r.repeatAction(random, replayInterval, r.replayOrder) },
@@ -324,6 +333,8 @@ func reportVerdict(t *testing.T, events []event, result verdict) {
 	t.Logf("%d orders (%d adopted), %d faults, %d forgeries, %d replays, %d handed to consumers, %d outside the assumption; violations %v",
 		eventCounts[kindSigned], eventCounts[kindAdopted], eventCounts[kindOffline], eventCounts[kindForged], eventCounts[kindReplayed],
 		eventCounts[kindHanded], len(result.outsideAssumption), violationCounts)
+	t.Logf("%d targeted deliveries: %d held for witnesses, %d overtaken, %d fenced, %d interrupted", result.targetedCount, result.heldCount,
+		result.skipCounts[skipOvertaken], result.skipCounts[skipFenced], result.skipCounts[skipInterrupted])
 	for _, downlinkKbit := range slices.Sorted(maps.Keys(result.times)) {
 		linkName, times := "fast links", result.times[downlinkKbit]
 		if downlinkKbit > 0 {

@@ -11,8 +11,9 @@ import (
 // The random run rarely has two unread orders of one subject, since its consumers are fast.
 func TestOrdersOfASubjectKeepTheirSequenceAgainstTheLog(t *testing.T) {
 	checkTimeline(t, 2, func(r *run, random *rand.Rand) {
-		station, origin := r.peers[3], time.Now().UTC().Truncate(time.Millisecond)
 		r.actuateOrder(random, makeNewCommand, r.peers...)
+		sleepFor(r.ctx, startMargin+4*time.Second) // No order is then dated before a first start.
+		station, origin := r.peers[3], time.Now().UTC().Truncate(time.Millisecond)
 		publishOrder := func(subject string, isOneShot bool, issueOffset time.Duration) order {
 			issued := r.actuateOrder(random, func(drafted *entry) {
 				makeNewSetpoint(drafted)

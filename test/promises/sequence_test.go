@@ -12,7 +12,7 @@ func TestCheckerJudgesTheSequenceOfASubject(t *testing.T) {
 	const station = witnessCount
 	orders := map[string]entry{}
 	for index, id := range []string{"prime", "run", "stop"} {
-		orders[id] = entry{ID: id, Subject: "pump", Generation: 1, IssuedAt: time.Unix(int64(index), 0), OneShot: id != "run", Targeted: true}
+		orders[id] = entry{ID: id, Subject: "pump", Generation: 1, Version: int64(index), IsInformed: true, OneShot: id != "run", Targeted: true}
 	}
 	type step struct {
 		seconds    int
@@ -27,8 +27,9 @@ func TestCheckerJudgesTheSequenceOfASubject(t *testing.T) {
 		{"late setpoint skipped", []step{{1, "log", "stop"}, {2, "actuate", "stop"}, {3, "log", "run"}}, nil},
 		{"late setpoint handed out", []step{{1, "log", "stop"}, {2, "actuate", "stop"}, {3, "log", "run"}, {4, "actuate", "run"}}, []string{ruleReverted}},
 		{"unread setpoint overtaken", []step{{1, "log", "stop"}, {2, "log", "run"}, {3, "actuate", "stop"}}, []string{ruleSkipped}},
-		{"late command", []step{{1, "log", "stop"}, {2, "actuate", "stop"}, {3, "log", "prime"}, {4, "actuate", "prime"}}, nil},
-		{"unread command overtaken", []step{{1, "log", "stop"}, {2, "log", "prime"}, {3, "actuate", "stop"}, {4, "actuate", "prime"}}, []string{ruleReverted}},
+		{"late command skipped", []step{{1, "log", "stop"}, {2, "actuate", "stop"}, {3, "log", "prime"}}, nil},
+		{"late command handed out", []step{{1, "log", "stop"}, {2, "actuate", "stop"}, {3, "log", "prime"}, {4, "actuate", "prime"}}, []string{ruleReverted}},
+		{"command after a setpoint", []step{{1, "log", "run"}, {2, "actuate", "run"}, {3, "log", "prime"}, {4, "actuate", "prime"}}, []string{ruleReverted}},
 		{"recovered command", []step{{1, "log", "stop"}, {2, "actuate", "stop"}, {101, "log", "run"}, {102, "log", "stop"}}, nil},
 		{"recovered command undone", []step{{1, "log", "stop"}, {2, "actuate", "stop"}, {101, "log", "run"}, {102, "actuate", "run"}, {103, "log", "stop"}}, []string{ruleReverted}},
 		{"recovered setpoint overtaken", []step{{101, "log", "run"}, {102, "log", "stop"}, {103, "actuate", "stop"}}, []string{ruleSkipped}},
@@ -64,6 +65,139 @@ func TestCheckerJudgesTheSequenceOfASubject(t *testing.T) {
 		found := slices.DeleteFunc(checkHistory(append(events, final)).violations, func(v violation) bool { return v.rule != ruleReverted && v.rule != ruleSkipped })
 		if !slices.EqualFunc(found, testCase.expected, func(v violation, rule string) bool { return v.rule == rule }) {
 			t.Errorf("%s: violations %+v, expected the rules %q", testCase.name, found, testCase.expected)
+		}
+	}
+}
+
+// stationHistory builds the history of a station whose witnesses hold every order from the start.
+type stationHistory struct {
+	events []event
+	log    []entry
+	disk   int
+}
+
+func newStationHistory(orders ...entry) *stationHistory {
+	h := &stationHistory{}
+	for peer := range witnessCount + 1 {
+		h.events = append(h.events, event{Kind: kindStarted, Peer: peer}, event{Kind: kindOnline, Peer: peer}, event{Kind: kindResumed, Peer: peer})
+	}
+	for _, order := range orders {
+		h.addEvent(10, event{Kind: kindSigned, Entry: order})
+		for witness := range witnessCount {
+			h.events = append(h.events, event{Kind: kindFollowed, Peer: witness, Entry: order, Time: 10 * time.Second})
+		}
+	}
+	return h
+}
+
+func (h *stationHistory) addEvent(seconds int64, observed event) {
+	observed.Peer, observed.Disk = witnessCount, h.disk
+	observed.Time, observed.WallTime = time.Duration(seconds)*time.Second, time.Unix(seconds, 0)
+	h.events = append(h.events, observed)
+}
+
+func (h *stationHistory) appendToLog(seconds int64, order entry) {
+	order.Sequence, order.DeliveredAt = len(h.log)+1, time.Unix(seconds, 0)
+	h.log = append(h.log, order)
+	h.addEvent(seconds, event{Kind: kindFollowed, Entry: order})
+}
+
+func (h *stationHistory) handOut(seconds int64, order entry) {
+	order.Attempt = 1
+	h.addEvent(seconds, event{Kind: kindHanded, Entry: order, Detail: actuatorConsumer, RequestedAt: time.Duration(seconds) * time.Second})
+}
+
+// interruptWitnesses takes two of the three witnesses offline.
+func (h *stationHistory) interruptWitnesses(seconds time.Duration) {
+	for witness := 1; witness < witnessCount; witness++ {
+		h.events = append(h.events, event{Kind: kindOffline, Peer: witness, Time: seconds * time.Second})
+	}
+}
+
+func (h *stationHistory) countViolations(rule string) int {
+	h.addEvent(1000, event{Kind: kindFinalLog, Log: h.log})
+	slices.SortStableFunc(h.events, func(a, b event) int { return cmp.Compare(a.Time, b.Time) })
+	return len(slices.DeleteFunc(checkHistory(h.events).violations, func(found violation) bool { return found.rule != rule }))
+}
+
+func createCommand(id string, issueSeconds int64) entry {
+	issuedAt := time.Unix(issueSeconds, 0)
+	return entry{ID: id, Subject: "pump", Generation: 1, OneShot: true, IssuedAt: issuedAt, Version: issuedAt.UnixMilli()}
+}
+
+func TestInterruptedCommandNeedsALostRequestAndAReport(t *testing.T) {
+	first, second := createCommand("first", 10), createCommand("second", 10)
+	second.Subject = "gate"
+	for _, testCase := range []struct {
+		name         string
+		lostSeconds  []int64
+		reason       string
+		skippedCount int
+	}{
+		{"two crashes", []int64{12, 13}, "the result is unknown", 0},
+		{"one crash", []int64{12}, "the result is unknown", 1},
+		{"crashes before the commands", []int64{8, 9}, "the result is unknown", 2},
+		{"no report", []int64{12, 13}, "", 2},
+	} {
+		h := newStationHistory(first, second)
+		for _, seconds := range testCase.lostSeconds {
+			h.addEvent(seconds, event{Kind: kindRequestLost})
+		}
+		for _, command := range []entry{first, second} {
+			h.appendToLog(11, command)
+			h.addEvent(20, event{Kind: kindSurveyed, Entry: command, Detail: "failed", Reason: testCase.reason})
+		}
+		if count := h.countViolations(ruleSkipped); count != testCase.skippedCount {
+			t.Errorf("%s: %d skipped commands, expected %d", testCase.name, count, testCase.skippedCount)
+		}
+	}
+}
+
+// The station restarts at 20 s, and has the lower command at 21 s and the higher one at 30 s.
+func TestCommandOvertakesAnOrderInTheLogOnlyIfThatWaits(t *testing.T) {
+	for _, testCase := range []struct {
+		name                         string
+		issueSeconds, handoutSeconds int64
+		areWitnessesAway, isRight    bool
+	}{
+		{"waits for nothing", 10, 40, false, false},
+		{"waits for witnesses", 10, 40, true, true},
+		{"waits for witnesses, overtaken at once", 10, 31, true, false},
+		{"needs no witness", 25, 40, true, false},
+		{"waits for its issue time", 45, 40, false, true},
+	} {
+		lower, higher := createCommand("lower", testCase.issueSeconds), createCommand("higher", 29)
+		higher.Version, higher.IsInformed = lower.Version+100_000, true
+		h := newStationHistory(lower, higher)
+		if testCase.areWitnessesAway {
+			h.interruptWitnesses(15)
+		}
+		h.addEvent(20, event{Kind: kindStarted})
+		h.appendToLog(21, lower)
+		h.appendToLog(30, higher)
+		h.handOut(testCase.handoutSeconds, higher)
+		if count := h.countViolations(ruleSkipped); (count == 0) != testCase.isRight {
+			t.Errorf("%s: %d skipped commands, expected none: %t", testCase.name, count, testCase.isRight)
+		}
+	}
+}
+
+// An image from 5 s is restored at 50 s, after which the station gets a lower order than before.
+func TestImageExcusesOnlyASetpointAndOnlyWithoutWitnesses(t *testing.T) {
+	for _, testCase := range []struct{ isOneShot, areWitnessesAway, isExcused bool }{{false, false, false}, {false, true, true}, {true, true, false}} {
+		lower, higher := createCommand("lower", 9), createCommand("higher", 10)
+		lower.OneShot = testCase.isOneShot
+		h := newStationHistory(lower, higher)
+		h.handOut(11, higher)
+		if h.disk++; testCase.areWitnessesAway {
+			h.interruptWitnesses(40)
+		}
+		for _, kind := range []eventKind{kindDiskReplaced, kindStarted, kindResumed, kindOnline} {
+			h.addEvent(50, event{Kind: kind, Detail: diskImage, RequestedAt: 5 * time.Second})
+		}
+		h.handOut(65, lower)
+		if count := h.countViolations(ruleReverted); (count == 0) != testCase.isExcused {
+			t.Errorf("%+v: %d reverted orders", testCase, count)
 		}
 	}
 }

@@ -9,7 +9,7 @@ const problemDiskWriteFailed = "disk_write_failed"
 
 // isTransient reports whether a problem must end by itself once all faults have. The others need an operator.
 func (p problem) isTransient() bool {
-	return !slices.Contains([]string{"command_skipped", "order_reversed", "unsealed_orders", "successor_overdue"}, p.Code)
+	return !slices.Contains([]string{"order_fenced", "order_overtaken", "order_failed", "command_skipped", "unsealed_orders", "successor_overdue"}, p.Code)
 }
 
 // countDueOrders counts the orders that source had liveDeadline before a status was requested, and that no seal omits.
@@ -42,13 +42,12 @@ func (c *checker) checkHealth(observed event, disk *diskHistory) {
 		c.reportViolation(ruleHealthy, observed, "healthy is %t with the problems %v", status.Healthy, status.Problems)
 	}
 	for _, reported := range status.Problems {
-		disk.hasReportedReversal = disk.hasReportedReversal || reported.Code == "order_reversed"
 		timeout := catchUpDeadline
 		if reported.Code == problemDiskWriteFailed {
 			timeout = liveDeadline
 		}
 		start := observed.RequestedAt - timeout
-		isExplained := c.peers[disk.peer].isRevoked || status.Recovering && !c.canReachWitnesses(disk.peer, start, observed.Time)
+		isExplained := c.peers[disk.peer].isRevoked || (status.Recovering || len(status.Evidence.Awaited) > 0) && !c.canReachWitnesses(disk.peer, start, observed.Time)
 		// checkNotCurrent judges the problem that also follows the faults of the witnesses.
 		if reported.isTransient() && reported.Code != problemNotCurrent && disk.isOnline(start, observed.Time) && !isExplained {
 			c.reportViolation(ruleHealthy, observed, "reports %s after %s without a fault", reported.Code, timeout)

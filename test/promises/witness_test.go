@@ -23,9 +23,9 @@ func (c *checker) countWitnesses(askingIndex int, isMatch func(*diskHistory) boo
 	return len(matches), len(witnesses)
 }
 
-// isOutsideAssumption reports whether the log on disk is newer than disk number heldDisk, and enough witnesses
-// to close a snapshot lacked the order id when that log began. A witness that had lost its own log by then
-// cannot close a snapshot before it has recovered, and then has what the control room held at its start.
+// isOutsideAssumption reports whether the log on disk is newer than disk number heldDisk, and a majority of the witnesses
+// lacked the order id when that log began. A witness that had lost its own log by then
+// is no part of a majority before it has recovered, and then has what the control room held at its start.
 func (c *checker) isOutsideAssumption(id string, disk *diskHistory, heldDisk int) bool {
 	if disk == nil || disk.disk <= heldDisk {
 		return false
@@ -41,7 +41,7 @@ func (c *checker) isOutsideAssumption(id string, disk *diskHistory, heldDisk int
 	return 2*(totalCount-holderCount) > totalCount || disk.mayBeIntact && c.isOutsideAssumption(id, c.findPreviousDisk(disk), heldDisk)
 }
 
-// canReachWitnesses reports whether enough witnesses to close a snapshot are online from start to end.
+// canReachWitnesses reports whether a majority of the witnesses is online from start to end.
 func (c *checker) canReachWitnesses(askingIndex int, start, end time.Duration) bool {
 	onlineCount, totalCount := c.countWitnesses(askingIndex, func(witness *diskHistory) bool { return witness.isOnline(start, end) })
 	intactCount, _ := c.countWitnesses(askingIndex, func(witness *diskHistory) bool {
@@ -50,9 +50,32 @@ func (c *checker) canReachWitnesses(askingIndex int, start, end time.Duration) b
 	return onlineCount == totalCount || 2*intactCount > totalCount
 }
 
-// postponeForWitnesses gives the consumer of a recovering peer catchUpDeadline from when it can reach enough witnesses.
+// isImageUndetectable reports whether disk is an image, and no majority of the witnesses could reveal the work of disk number
+// heldDisk: they had lost their tokens, or did not answer in time for a setpoint.
+func (c *checker) isImageUndetectable(observed event, disk *diskHistory, heldDisk int) bool {
+	if disk.imageCreatedAt == never || heldDisk >= disk.disk {
+		return false
+	}
+	wipedCount, totalCount := c.countWitnesses(disk.peer, func(witness *diskHistory) bool {
+		return witness.disk > 0 && witness.startedAt > disk.imageCreatedAt && witness.startedAt < observed.Time
+	})
+	isCutOff := !disk.isOnline(disk.resumedAt+overtakingMargin, observed.Time) || !c.canReachWitnesses(disk.peer, disk.startedAt, observed.Time)
+	return 2*wipedCount >= totalCount || isCutOff && !observed.Entry.OneShot
+}
+
+// mayAwaitWitnesses reports whether an order is from before a replaced disk, or a command from before the start that
+// preceded at. Without a witness since that start, every order but a setpoint without an expiry on the first disk may wait.
+func (c *checker) mayAwaitWitnesses(id string, disk *diskHistory, at time.Duration) bool {
+	order, startedAt := c.orders[id], disk.findLastStart(at)
+	if disk.disk > 0 && c.issuedAt[id] < disk.resumedAt || order.OneShot && c.issuedAt[id] < startedAt+overtakingMargin {
+		return true
+	}
+	return (order.OneShot || c.expiresAt[id] != never || disk.disk > 0) && !c.hasRunningWitness(disk.peer, startedAt, at)
+}
+
+// postponeForWitnesses gives the consumer catchUpDeadline from when its peer can reach enough witnesses, if the order needs them.
 func (c *checker) postponeForWitnesses(due obligation, disk *diskHistory) (postponed obligation, isDue bool) {
-	if !disk.isRecovering(due.start) || c.canReachWitnesses(disk.peer, due.start, due.start+due.limit) {
+	if !c.mayAwaitWitnesses(due.id, disk, due.start) || c.canReachWitnesses(disk.peer, due.start, due.start+due.limit) {
 		return due, true
 	}
 	starts := []time.Duration{due.start}

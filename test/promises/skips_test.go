@@ -1,0 +1,192 @@
+package promises
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// startMargin is the time after the start of a new log in which a new command may be fenced.
+	startMargin = 5 * time.Second
+	// overtakingMargin covers the delay between a decision on a handout and its record in the history.
+	overtakingMargin = 2 * time.Second
+	// lowerOrderTimeout is how long a command waits for a lower order that cannot run yet.
+	lowerOrderTimeout = 10 * time.Second
+)
+
+// The reasons for which a default consumer may never get an order.
+const (
+	skipObsolete    = "obsolete" // it targets others, is a tombstone, has run on an earlier disk, or is superseded or expired
+	skipFenced      = "fenced"
+	skipOvertaken   = "overtaken"
+	skipInterrupted = "interrupted"
+)
+
+// excuse is a reason to skip an order, and the time from which it holds.
+type excuse struct {
+	reason string
+	at     time.Duration
+}
+
+// findExcuse returns the earliest excuse for the default consumer on disk, or one at never. It uses none of the peer's flags.
+func (c *checker) findExcuse(id string, disk *diskHistory) excuse {
+	order := c.orders[id]
+	if !isTargeted(order, disk.peer) || order.Tombstone || c.hasReceived(disk, actuatorConsumer, id) {
+		return excuse{skipObsolete, 0}
+	}
+	if c.isFenceable(id, disk) {
+		return excuse{skipFenced, 0}
+	}
+	earliest := excuse{skipObsolete, c.expiresAt[id]}
+	consider := func(reason string, at time.Duration) {
+		if at < earliest.at {
+			earliest = excuse{reason, at}
+		}
+	}
+	consider(skipInterrupted, disk.findInterruption(id))
+	for _, other := range c.orders {
+		_, isInLog := disk.seenAt[other.ID]
+		actuatedAt, hasRunHere := disk.actuatedAt[other.ID]
+		switch {
+		case !isHigherOfSubject(other, order) || !isTargeted(other, disk.peer):
+		case !other.OneShot:
+			consider(skipObsolete, c.signedAt[other.ID])
+		case hasRunHere:
+			if c.isRightlyOvertaken(other.ID, id, disk) {
+				consider(skipOvertaken, actuatedAt)
+			}
+		case c.hasReceived(disk, actuatorConsumer, other.ID) || c.isFenceable(other.ID, disk) && (isInLog || c.isUnsealed[other.ID]):
+			consider(skipFenced, c.signedAt[other.ID])
+		default:
+			consider(skipOvertaken, disk.findInterruption(other.ID))
+		}
+	}
+	return earliest
+}
+
+// isFenceable reports whether an order is a command that claims to be older than disk. The first start of a device is a fence too.
+func (c *checker) isFenceable(id string, disk *diskHistory) bool {
+	return c.orders[id].OneShot && disk.resumedAt != never && c.issuedAt[id]-startMargin < disk.resumedAt
+}
+
+// isRightlyOvertaken reports whether the actuator could get a command before a lower order. The check cannot see which orders
+// a source has named, so it accepts every order that was not in the log yet. Any other must have had to wait itself.
+func (c *checker) isRightlyOvertaken(commandID, id string, disk *diskHistory) bool {
+	seenAt, isInLog := disk.seenAt[id]
+	decidedAt := disk.decidedAfter[commandID]
+	if !isInLog || seenAt >= decidedAt || c.isUnsealed[id] {
+		return true
+	}
+	waitEnd := min(disk.seenAt[commandID]-overtakingMargin+lowerOrderTimeout, c.expiresAt[commandID]-lowerOrderTimeout-overtakingMargin)
+	isPostdated := c.orders[id].OneShot && c.issuedAt[id] > decidedAt-overtakingMargin
+	startedAt := disk.findLastStart(decidedAt)
+	isCutOff := !disk.isOnline(startedAt+overtakingMargin, decidedAt) || !c.canReachWitnesses(disk.peer, startedAt, decidedAt)
+	return disk.actuatedAt[commandID] >= waitEnd && (isPostdated || isCutOff && c.mayAwaitWitnesses(id, disk, decidedAt))
+}
+
+// findInterruption returns the end of the process that left a command without a handout, or never.
+func (d *diskHistory) findInterruption(id string) time.Duration {
+	if at, isInterrupted := d.interruptedAt[id]; isInterrupted {
+		return at
+	}
+	return never
+}
+
+// recordInterruption accepts the report that a command has no result although the consumer never got it. Each end of a process
+// during a request of the consumer excuses one command that was in the log by then.
+func (c *checker) recordInterruption(observed event, disk *diskHistory) {
+	id := observed.Entry.ID
+	_, isActuated := disk.actuatedAt[id]
+	if !c.orders[id].OneShot || isActuated || disk.findInterruption(id) != never || !isInterruptionReport(observed) {
+		return
+	}
+	held := c.copies[copyKey{id, disk.peer}]
+	for index, lost := range disk.lostRequests {
+		if held != nil && held.storedAt.Before(lost.WallTime) {
+			disk.interruptedAt[id], disk.lostRequests = lost.Time, slices.Delete(disk.lostRequests, index, index+1)
+			return
+		}
+	}
+}
+
+func isInterruptionReport(observed event) bool {
+	return observed.Detail == "failed" && strings.Contains(observed.Reason, "unknown")
+}
+
+// listArrivals returns when each order was both in the log and either received or rightly skipped by the default consumer.
+func (c *checker) listArrivals(disk *diskHistory) map[string]time.Duration {
+	arrivals := map[string]time.Duration{}
+	for id, seenAt := range disk.seenAt {
+		decidedAt, isActuated := disk.actuatedAt[id]
+		if !isActuated {
+			decidedAt = c.findExcuse(id, disk).at
+		}
+		if decidedAt != never {
+			arrivals[id] = max(seenAt, decidedAt)
+		}
+	}
+	return arrivals
+}
+
+// checkSkips requires an excuse for each order of a final log that the default consumer never got.
+func (c *checker) checkSkips(observed event, disk *diskHistory) {
+	for _, order := range observed.Log {
+		if _, isActuated := disk.actuatedAt[order.ID]; !isActuated && c.findExcuse(order.ID, disk).at > observed.Time {
+			c.reportViolation(ruleSkipped, observed, "never received order %.8s, signed at %.3f s, one_shot %t",
+				order.ID, c.signedAt[order.ID].Seconds(), order.OneShot)
+		}
+	}
+}
+
+// countOutcomes counts the targeted deliveries on every disk, and those that were skipped for each reason but skipObsolete.
+func (c *checker) countOutcomes() {
+	for _, disk := range c.disks {
+		for id := range disk.seenAt {
+			if !isTargeted(c.orders[id], disk.peer) {
+				continue
+			}
+			c.targetedCount++
+			if _, isActuated := disk.actuatedAt[id]; !isActuated {
+				if found := c.findExcuse(id, disk); found.reason != skipObsolete {
+					c.skipCounts[found.reason]++
+				}
+			}
+		}
+	}
+}
+
+// checkCoverage expects that every peer which holds the surveyed order is online, and that its consumers have finished.
+func (c *checker) checkCoverage(observed event, disk *diskHistory) {
+	id, rule := observed.Entry.ID, ruleCoverage
+	var expected []string
+	_, isActuated := disk.actuatedAt[id]
+	switch _, isHeld := disk.seenAt[id]; {
+	case c.peers[observed.Peer].isRevoked:
+		expected = []string{"revoked"}
+	case !isHeld:
+		expected = []string{"unconfirmed"}
+	case c.orders[id].Tombstone:
+		expected = []string{"stored", "skipped"}
+	case disk.consumers[actuatorConsumer].acknowledged[id]:
+		expected = []string{"applied"}
+	case disk.findInterruption(id) != never:
+		expected = []string{"failed"}
+	case isActuated && c.orders[id].OneShot: // Its acknowledgement was omitted, or the response to it was lost.
+		expected = []string{"applied", "failed"}
+	case c.hasReceived(disk, actuatorConsumer, id):
+		expected = []string{"applied", "skipped"}
+	default:
+		rule, expected = ruleReported, []string{"skipped"}
+	}
+	if slices.Contains(expected, "skipped") && isSuperseded(c.orders[id], c.surveyed, observed.Peer) {
+		expected = append(expected, "superseded")
+	}
+	if !slices.Contains(expected, observed.Detail) {
+		c.reportViolation(rule, observed, "order %.8s is reported as %q (%s), expected one of %q", id, observed.Detail, observed.Reason, expected)
+	}
+	if (observed.Detail == "skipped" || observed.Detail == "failed") && (observed.Reason == "" || observed.ExitStatus == 0) {
+		c.reportViolation(ruleReported, observed, "order %.8s is %s with reason %q and exit status %d",
+			id, observed.Detail, observed.Reason, observed.ExitStatus)
+	}
+}

@@ -95,6 +95,7 @@ func (f *faultsFlags) checkSchedules(command *cobra.Command) error {
 		return fmt.Errorf("stopped after %d of %d seeds, of which %d failed, with %d missed deadlines and %v: %w",
 			summary.SeedCount, f.count, summary.FailureCount, summary.MissedCount, summary.Violations, err)
 	}
+	fmt.Fprintf(command.OutOrStdout(), "consumers: %s; %d outside the assumption\n", summary.Outcomes.Describe(), summary.OutsideAssumptionCount)
 	if summary.FailureCount > 0 {
 		return fmt.Errorf("%d of %d seeds failed, with %d missed deadlines and %v in total; add --out FILE or --shrink FILE"+
 			" to a command above, and inspect FILE with 'quorumcast-lab simulate'",

@@ -51,9 +51,11 @@ type orderRecord struct {
 }
 
 type peerRecord struct {
-	// deliveries, headers and consumed are in time order.
-	deliveries, headers []delivery
-	consumed            []consumption
+	// Each list is in time order.
+	deliveries, headers          []delivery
+	handouts                     []handout
+	skips                        []skip
+	interruptions, startTimeouts []time.Duration
 	// findings holds the violations that need no other peer's record.
 	findings   findings
 	isExcluded bool
@@ -183,15 +185,20 @@ type diskPeriod struct {
 	scenario.Interval
 	// historyCount is the number of the oldest orders that the disk starts with.
 	historyCount int
+	// fencedAt is the disk's first start, or -scenario.Forever for one that has recorded the history.
+	fencedAt time.Duration
 }
 
 func (c *Checker) listDisks(peerIndex int) []diskPeriod {
 	peer := &c.plan.Peers[peerIndex]
 	historyCount := c.heldHistoryCounts[peer.GroupIndex]
-	disks := []diskPeriod{{scenario.Interval{Start: -scenario.Forever, End: scenario.Forever}, historyCount}}
+	disks := []diskPeriod{{scenario.Interval{Start: -scenario.Forever, End: scenario.Forever}, historyCount, -scenario.Forever}}
+	if c.plan.HistoryCount == 0 && len(peer.Running) > 0 {
+		disks[0].fencedAt = peer.Running[0].Start
+	}
 	for _, reset := range peer.DiskResets {
 		disks[len(disks)-1].End = reset.At
-		next := diskPeriod{Interval: scenario.Interval{Start: reset.At, End: scenario.Forever}}
+		next := diskPeriod{Interval: scenario.Interval{Start: reset.At, End: scenario.Forever}, fencedAt: reset.At}
 		if reset.Disk == scenario.DiskOld {
 			next.historyCount = historyCount
 		}

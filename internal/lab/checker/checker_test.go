@@ -65,7 +65,7 @@ func (f *fixture) deliver(orderIndex int, seconds float64, peers ...int) {
 	for _, peerIndex := range peers {
 		f.appendToLog(orderIndex, seconds, peerIndex)
 		if orderIndex < len(f.orders) {
-			f.handOut(orderIndex, seconds, peerIndex, 1)
+			f.handOut(orderIndex, seconds, peerIndex)
 		}
 	}
 }
@@ -74,9 +74,9 @@ func (f *fixture) appendToLog(orderIndex int, seconds float64, peerIndex int) {
 	f.RecordDelivery(peerIndex, scenario.ConvertSeconds(seconds), getID(orderIndex), getID(orderIndex))
 }
 
-func (f *fixture) handOut(orderIndex int, seconds float64, peerIndex int, attempt uint32, heldIDs ...[32]byte) {
+func (f *fixture) handOut(orderIndex int, seconds float64, peerIndex int) {
 	at := scenario.ConvertSeconds(seconds)
-	f.RecordHandout(peerIndex, Handout{at, at, getID(orderIndex), getID(orderIndex), attempt, heldIDs})
+	f.RecordHandout(peerIndex, Handout{at, at, getID(orderIndex), getID(orderIndex)})
 }
 
 // deliverUpstream delivers every published order at once at the entry and the relay peer.

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,26 +43,36 @@ func (f *fixture) recordSteps(steps ...step) {
 		case "log":
 			f.appendToLog(s.orderIndex, s.seconds, stationPeer)
 		case "handout":
-			f.handOut(s.orderIndex, s.seconds, stationPeer, 1)
-		case "second attempt":
-			f.handOut(s.orderIndex, s.seconds, stationPeer, 2)
+			f.handOut(s.orderIndex, s.seconds, stationPeer)
 		case "delivery":
 			f.deliver(s.orderIndex, s.seconds, stationPeer)
 		case "interruption":
-			f.RecordInterruptedHandout(stationPeer, at, getID(s.orderIndex))
-		case "skip", "silent skip":
-			f.appendToLog(s.orderIndex, s.seconds, stationPeer)
-			f.RecordSkip(stationPeer, at, getID(s.orderIndex), s.event == "skip")
+			f.RecordInterruption(stationPeer, at)
 		default:
-			f.t.Fatalf("unknown event %q", s.event)
+			f.recordSkip(s)
 		}
 	}
+}
+
+// recordSkip takes the name of a SkipReason as the event. It appends the order to the log if that lacks it.
+func (f *fixture) recordSkip(s step) {
+	at := scenario.ConvertSeconds(s.seconds)
+	if !f.wasHeld(stationPeer, s.orderIndex, at) {
+		f.appendToLog(s.orderIndex, s.seconds, stationPeer)
+	}
+	for reason := range SkipInterrupted + 1 {
+		if reason.String() == s.event {
+			f.RecordSkip(stationPeer, at, getID(s.orderIndex), reason)
+			return
+		}
+	}
+	f.t.Fatalf("unknown event %q", s.event)
 }
 
 func TestCheckerFindsEachConsumerViolation(t *testing.T) {
 	kept, empty := scenario.DiskKept, scenario.DiskEmpty
 	inOrder := []step{{4, "delivery", openOrder}, {5, "delivery", closeOrder}}
-	recovered := []step{{61, "log", openOrder}, {62, "delivery", closeOrder}, {63, "skip", earlyCommand}}
+	recovered := []step{{61, "log", openOrder}, {62, "delivery", closeOrder}, {63, "fenced", earlyCommand}}
 	replayed := []step{{61, "delivery", openOrder}, {62, "delivery", closeOrder}, {63, "delivery", earlyCommand}}
 	for name, test := range map[string]struct {
 		disk scenario.Disk
@@ -73,22 +85,22 @@ func TestCheckerFindsEachConsumerViolation(t *testing.T) {
 	}{
 		"in order":                 {disk: kept, before: inOrder},
 		"superseded order skipped": {disk: kept, before: []step{{4, "delivery", closeOrder}, {5, "log", openOrder}}},
-		"current order withheld":   {disk: kept, before: []step{{4, "delivery", openOrder}, {5, "log", closeOrder}}, missedCount: 1},
+		"current order withheld":   {disk: kept, before: []step{{4, "delivery", openOrder}, {5, "log", closeOrder}}, expected: Violations{Skipped: 1}, missedCount: 1},
 		"late handout":             {disk: kept, before: []step{{4, "delivery", openOrder}, {5, "log", closeOrder}, {33, "handout", closeOrder}}, missedCount: 1},
 		"reverted":                 {disk: kept, before: []step{{4, "delivery", closeOrder}, {5, "delivery", openOrder}}, expected: Violations{Reverted: 1, Stale: 1}},
 		"stale after a header":     {disk: kept, before: append([]step{{3, "header", closeOrder}}, inOrder...), expected: Violations{Stale: 1}},
 		"header before a restart":  {disk: kept, after: append([]step{{49, "header", closeOrder}}, replayed[:2]...), expected: Violations{Stale: 1}, missedCount: 2},
 		"header too late to save":  {disk: kept, after: append([]step{{49.9, "header", closeOrder}}, replayed[:2]...), missedCount: 2},
-		"second attempt":           {disk: kept, before: inOrder, after: []step{{61, "second attempt", earlyCommand}}},
+		"setpoint again":           {disk: kept, before: inOrder, after: []step{{61, "handout", closeOrder}}},
 		"repeated":                 {disk: kept, before: inOrder, after: []step{{61, "handout", earlyCommand}}, expected: Violations{Repeated: 1}},
 		"repeated without witness": {disk: kept, before: inOrder, after: []step{{61, "handout", earlyCommand}}, isWitnessLate: true, expected: Violations{Repeated: 1}},
 		"recovered":                {disk: empty, before: inOrder, after: recovered},
 		"replayed after a wipe":    {disk: empty, before: inOrder, after: replayed, expected: Violations{Reverted: 1, Repeated: 1}},
 		"outside the assumption":   {disk: empty, before: inOrder, after: replayed, isWitnessLate: true, outsideCount: 2},
 		"silent skip": {
-			disk: empty, before: inOrder, after: []step{recovered[0], recovered[1], {63, "silent skip", earlyCommand}}, expected: Violations{Skipped: 1},
+			disk: empty, before: inOrder, after: []step{recovered[0], recovered[1], {63, "unreported", earlyCommand}}, expected: Violations{Skipped: 1}, missedCount: 1,
 		},
-		"new command skipped":  {disk: empty, before: inOrder, after: recovered, late: []step{{72, "skip", lateCommand}}, expected: Violations{Skipped: 1}, missedCount: 1},
+		"new command skipped":  {disk: empty, before: inOrder, after: recovered, late: []step{{72, "fenced", lateCommand}}, expected: Violations{Skipped: 1}, missedCount: 1},
 		"new command withheld": {disk: empty, before: inOrder, after: recovered, late: []step{{72, "log", lateCommand}}, expected: Violations{Skipped: 1}, missedCount: 1},
 		"new command late":     {disk: kept, before: inOrder, late: []step{{200, "delivery", lateCommand}}, missedCount: 1},
 	} {
@@ -117,7 +129,7 @@ func TestHistoryCountsAsHandedOutBeforeAWipe(t *testing.T) {
 	for orderIndex := range f.plan.Orders {
 		f.deliver(orderIndex, float64(3+orderIndex), relayPeer)
 	}
-	if actual, expected := f.evaluate().Violations, (Violations{Reverted: 1, Repeated: 1}); actual != expected {
+	if actual, expected := f.evaluate().Violations, (Violations{Reverted: 1, Expired: 1, Repeated: 1}); actual != expected {
 		t.Errorf("%v, expected %v", actual, expected)
 	}
 }
@@ -132,8 +144,10 @@ func TestDeadlinesApplyToTheLogWhileTheWitnessesAreUnreachable(t *testing.T) {
 			newStop(test.witnessStopSeconds, "entry"), newStart(300, "entry", scenario.DiskKept))
 		f.deliverUpstream()
 		f.recordSteps(step{test.logSeconds, "log", 0})
-		if isOnTime := test.logSeconds <= 180 && test.witnessStopSeconds < 180; f.CountPending(300*time.Second) != countTrue(isOnTime) {
-			t.Errorf("%+v: %d pairs are pending at 300 s, expected %d", test, f.CountPending(300*time.Second), countTrue(isOnTime))
+		isLate := test.logSeconds > 180 || test.witnessStopSeconds > 180
+		const now = 300 * time.Second
+		if missedCount := f.Evaluate(now).Groups[stationPeer].MissedCount; missedCount != countTrue(isLate) || f.CountPending(now) != 1 {
+			t.Errorf("%+v: %d pairs are missed and %d pending at 300 s, expected %d and 1", test, missedCount, f.CountPending(now), countTrue(isLate))
 		}
 		f.recordSteps(step{test.handoutSeconds, "handout", 0})
 		if missedCount := f.evaluate().Groups[stationPeer].MissedCount; missedCount != test.missedCount {
@@ -142,7 +156,7 @@ func TestDeadlinesApplyToTheLogWhileTheWitnessesAreUnreachable(t *testing.T) {
 	}
 }
 
-func TestRecoveringWitnessClosesNoSnapshot(t *testing.T) {
+func TestRecoveringWitnessIsNoPartOfAMajority(t *testing.T) {
 	s := scenario.New("test", 10)
 	for _, name := range []string{"wiped", "stopped", "intact", "station"} {
 		group := scenario.NewGroup(name, 1, scenario.NewLink(1000, 1000, 5))
@@ -158,8 +172,8 @@ func TestRecoveringWitnessClosesNoSnapshot(t *testing.T) {
 		t.Fatal(err)
 	}
 	e := New(plan).evaluatePeers(plan.End, true)
-	if times := e.listQuorumTimes(3, e.listDisks(3)[1]); times.Contains(99*time.Second) || !times.Covers(scenario.Interval{Start: 100 * time.Second, End: scenario.Forever}) {
-		t.Errorf("the station can reach a quorum in %v, expected from 100 s on", times)
+	if times := e.listMajorityTimes(3); times.Contains(99*time.Second) || !times.Covers(scenario.Interval{Start: 100 * time.Second, End: scenario.Forever}) {
+		t.Errorf("the station can reach a majority in %v, expected from 100 s on", times)
 	}
 }
 
@@ -175,95 +189,164 @@ func TestConfirmationNeedsAWitnessThatStoredTheOrder(t *testing.T) {
 	}
 }
 
-func TestSkipIsAttributedOnlyToACrashInItsOwnHandout(t *testing.T) {
-	const command, laterCommand, otherOrder = 0, 1, 2
-	interruption, later, skip := step{5, "interruption", command}, step{7, "delivery", laterCommand}, step{8, "skip", command}
-	other := step{6, "delivery", otherOrder}
-	for name, testCase := range map[string]struct {
-		steps    []step
-		expected Violations
-	}{
-		"crash and later order": {[]step{interruption, other, later, skip}, Violations{SkippedAfterCrash: 1}},
-		"no crash":              {[]step{other, later, skip}, Violations{Skipped: 1}},
-		"other handout":         {[]step{{5, "interruption", otherOrder}, other, later, skip}, Violations{Skipped: 1}},
-		"skip before the order": {[]step{interruption, other, skip, {9, "delivery", laterCommand}}, Violations{Skipped: 1}},
-		"silent skip":           {[]step{interruption, other, later, {8, "silent skip", command}}, Violations{Skipped: 1}},
+func TestCommandMayBeSkippedOnlyOnceItHasExpiredAndNeverRunsThen(t *testing.T) {
+	for last, expected := range map[step]Violations{
+		{3600, "expired", 0}: {Skipped: 1}, {3601, "expired", 0}: {}, {3601, "delivery", 0}: {}, {3601.1, "delivery", 0}: {Expired: 1},
 	} {
-		f := newFixture(t, nil, newPublish(1, 100), newPublish(2, 100), newPublish(3, 100))
-		orders := f.plan.Orders
-		orders[command].IsOneShot, orders[laterCommand].IsOneShot, orders[laterCommand].Subject = true, true, orders[command].Subject
-		f.deliverUpstream()
-		f.recordSteps(testCase.steps...)
-		if actual := f.evaluate().Violations; actual != testCase.expected {
-			t.Errorf("%s: %v, expected %v", name, actual, testCase.expected)
-		}
-	}
-}
-
-func TestCommandMayBeSkippedOnlyOnceItHasExpired(t *testing.T) {
-	for skipSeconds, expected := range map[float64]Violations{3600: {Skipped: 1}, 3601: {}} {
 		f := newFixture(t, nil, newStop(0, "station"), newPublish(1, 100), newStart(3599, "station", scenario.DiskKept))
 		f.plan.Orders[0].IsOneShot = true
 		f.deliverUpstream()
-		f.recordSteps(step{skipSeconds, "skip", 0})
+		f.recordSteps(last)
 		if actual := f.evaluate().Violations; actual != expected {
-			t.Errorf("skip at %g s: %v, expected %v", skipSeconds, actual, expected)
+			t.Errorf("%+v: %v, expected %v", last, actual, expected)
 		}
 	}
 }
+
+// newSubjectFixture publishes one order of a single subject each second from 1 s. kinds has a c for each command, and an s
+// for each setpoint.
+func newSubjectFixture(t *testing.T, kinds string, events ...scenario.Event) *fixture {
+	t.Helper()
+	for index := len(slices.DeleteFunc(slices.Clone(events), func(event scenario.Event) bool { return event.Count == 0 })); index < len(kinds); index++ {
+		events = append(events, newPublish(float64(len(kinds)-index), 100))
+	}
+	f := newFixture(t, nil, events...)
+	for index := range f.plan.Orders {
+		f.plan.Orders[index].Subject, f.plan.Orders[index].IsOneShot = "pump", kinds[index] == 'c'
+	}
+	f.deliverUpstream()
+	return f
+}
+
+// expectation is the judgement of the station.
+type expectation struct {
+	violations  Violations
+	outcomes    Outcomes
+	missedCount int
+}
+
+func (f *fixture) requireJudgement(name string, expected expectation) {
+	f.t.Helper()
+	result := f.evaluate()
+	station := &result.Groups[stationPeer]
+	if actual := (expectation{result.Violations, station.Outcomes, station.MissedCount}); actual != expected {
+		f.t.Errorf("%s: %v, %s and %d missed; expected %v, %s and %d", name, actual.violations, actual.outcomes.Describe(), actual.missedCount,
+			expected.violations, expected.outcomes.Describe(), expected.missedCount)
+	}
+}
+
+var (
+	wrongSkip = expectation{violations: Violations{Skipped: 1}, missedCount: 1}
+	overtaken = expectation{outcomes: Outcomes{Overtaken: 1}}
+	reverted  = expectation{violations: Violations{Reverted: 1}}
+)
 
 func TestCheckerJudgesTheSequenceOfASubject(t *testing.T) {
-	const prime, run, stop = 0, 1, 2
-	inSequence := []step{{4, "delivery", prime}, {5, "delivery", run}, {6, "delivery", stop}}
 	for name, test := range map[string]struct {
-		steps       []step
-		isWiped     bool
-		expected    Violations
-		missedCount int
+		kinds    string
+		steps    []step
+		expected expectation
 	}{
-		"in sequence":               {steps: inSequence},
-		"late setpoint skipped":     {steps: []step{inSequence[0], {5, "delivery", stop}, {6, "log", run}}},
-		"late setpoint handed out":  {steps: []step{inSequence[0], {5, "delivery", stop}, {6, "delivery", run}}, expected: Violations{Reverted: 1}},
-		"unread setpoint overtaken": {steps: []step{inSequence[0], {5, "log", run}, {6, "delivery", stop}}, missedCount: 1},
-		"late command":              {steps: []step{{4, "delivery", run}, {5, "delivery", prime}, {6, "delivery", stop}}},
-		"unread command overtaken":  {steps: []step{{4, "log", prime}, {5, "delivery", run}, {6, "handout", prime}, {7, "delivery", stop}}, expected: Violations{Reverted: 1}},
-		"recovered command":         {steps: append(inSequence[:3:3], step{61, "skip", prime}, step{62, "log", run}, step{63, "skip", stop}), isWiped: true},
-		"recovered command undone": {
-			steps: append(inSequence[:3:3], step{61, "skip", prime}, step{62, "delivery", run}, step{63, "skip", stop}), isWiped: true, expected: Violations{Reverted: 1},
+		"in sequence":              {"csc", []step{{4, "delivery", 0}, {5, "delivery", 1}, {6, "delivery", 2}}, expectation{}},
+		"setpoint after a command": {"sc", []step{{4, "delivery", 1}, {5, "delivery", 0}}, reverted},
+		"command after a command":  {"cc", []step{{4, "delivery", 1}, {5, "delivery", 0}}, reverted},
+		"command after a setpoint": {"cs", []step{{4, "delivery", 1}, {5, "delivery", 0}}, expectation{violations: Violations{Reverted: 1, Stale: 1}}},
+		"stale command":            {"cs", []step{{3, "header", 1}, {4, "delivery", 0}, {5, "delivery", 1}}, expectation{violations: Violations{Stale: 1}}},
+		"superseded command":       {"cs", []step{{4, "delivery", 1}, {5, "superseded", 0}}, expectation{}},
+		"superseded by a command":  {"sc", []step{{4, "delivery", 1}, {5, "superseded", 0}}, wrongSkip},
+		"superseded too early":     {"ss", []step{{1.5, "superseded", 0}, {4, "delivery", 1}}, expectation{violations: Violations{Skipped: 1}}},
+		"overtaken, not named":     {"sc", []step{{4, "delivery", 1}, {5, "overtaken", 0}}, overtaken},
+		"overtaken silently":       {"sc", []step{{4, "delivery", 1}, {5, "unreported", 0}}, wrongSkip},
+		"overtaken, no receipt":    {"sc", []step{{4, "delivery", 1}, {5, "log", 0}}, wrongSkip},
+		"overtaken by nothing":     {"sc", []step{{4, "overtaken", 0}, {5, "delivery", 1}}, wrongSkip},
+		"overtaken in the log":     {"cc", []step{{3, "log", 0}, {4, "delivery", 1}, {5, "overtaken", 0}}, wrongSkip},
+		"named, and in time":       {"cc", []step{{3, "header", 0}, {4, "delivery", 1}, {14, "overtaken", 0}}, wrongSkip},
+		"named, and too late":      {"cc", []step{{3, "header", 0}, {4, "log", 1}, {14, "handout", 1}, {14.1, "overtaken", 0}}, overtaken},
+		"fenced on a kept disk":    {"c", []step{{4, "fenced", 0}}, wrongSkip},
+		"interrupted":              {"c", []step{{4, "interruption", 0}, {5, "interrupted", 0}}, expectation{outcomes: Outcomes{Interrupted: 1}}},
+		"interrupted silently":     {"c", []step{{4, "interruption", 0}, {5, "unreported", 0}}, wrongSkip},
+		"interrupted, no crash":    {"c", []step{{5, "interrupted", 0}}, wrongSkip},
+		"crash before the command": {"c", []step{{0.5, "interruption", 0}, {5, "interrupted", 0}}, wrongSkip},
+		"interrupted setpoint":     {"s", []step{{4, "interruption", 0}, {5, "interrupted", 0}}, wrongSkip},
+		"one crash, two commands": {
+			"cc", []step{{4, "interruption", 0}, {5, "interrupted", 0}, {5, "interrupted", 1}},
+			expectation{Violations{Skipped: 1}, Outcomes{Interrupted: 1}, 1},
+		},
+		"overtaken by an interrupted command": {
+			"sc", []step{{4, "interruption", 0}, {5, "interrupted", 1}, {6, "overtaken", 0}}, expectation{outcomes: Outcomes{Interrupted: 1, Overtaken: 1}},
 		},
 	} {
-		events := []scenario.Event{newPublish(1, 100), newPublish(2, 100), newPublish(3, 100)}
-		if test.isWiped {
-			events = append(events, newStop(50, "station"), newStart(60, "station", scenario.DiskEmpty))
-		}
-		f := newFixture(t, nil, events...)
-		for index := range f.plan.Orders {
-			f.plan.Orders[index].Subject, f.plan.Orders[index].IsOneShot = "pump", index != run
-		}
-		f.deliverUpstream()
+		f := newSubjectFixture(t, test.kinds)
 		f.recordSteps(test.steps...)
-		if result := f.evaluate(); result.Violations != test.expected || result.Groups[stationPeer].MissedCount != test.missedCount {
-			t.Errorf("%s: %v and %d missed, expected %v and %d", name, result.Violations, result.Groups[stationPeer].MissedCount, test.expected, test.missedCount)
+		f.requireJudgement(name, test.expected)
+	}
+}
+
+// The station is wiped at 60 s, and the last order is published at lastSeconds.
+func TestFenceCoversEarlierCommandsAndTheSetpointsBelowThem(t *testing.T) {
+	for name, test := range map[string]struct {
+		kinds       string
+		lastSeconds float64
+		steps       []step
+		expected    expectation
+	}{
+		"withheld setpoint":   {"sc", 2, []step{{61, "fenced", 1}, {62, "fenced", 0}}, expectation{outcomes: Outcomes{Fenced: 2}}},
+		"withheld silently":   {"sc", 2, []step{{61, "fenced", 1}, {62, "unreported", 0}}, expectation{Violations{Skipped: 1}, Outcomes{Fenced: 1}, 1}},
+		"undone command":      {"sc", 2, []step{{4, "delivery", 0}, {5, "delivery", 1}, {61, "delivery", 0}, {62, "fenced", 1}}, expectation{Violations{Reverted: 1}, Outcomes{Fenced: 1}, 0}},
+		"setpoint above":      {"cs", 2, []step{{61, "fenced", 1}, {62, "superseded", 0}}, wrongSkip},
+		"within the margin":   {"c", 70, []step{{72, "fenced", 0}}, expectation{outcomes: Outcomes{Fenced: 1}}},
+		"after the margin":    {"c", 70.1, []step{{72, "fenced", 0}}, wrongSkip},
+		"below a new command": {"sc", 71, []step{{71.5, "fenced", 0}, {72, "delivery", 1}}, wrongSkip},
+	} {
+		f := newSubjectFixture(t, test.kinds, newStop(10, "station"), newStart(60, "station", scenario.DiskEmpty), newPublish(test.lastSeconds, 100))
+		f.recordSteps(test.steps...)
+		f.requireJudgement(name, test.expected)
+	}
+}
+
+// The station starts at 60 s, and its witness is stopped until 300 s. The order is in the log at 71 s.
+func TestWaitForWitnessesCoversOnlyOrdersThatNeedThem(t *testing.T) {
+	held, missed := expectation{outcomes: Outcomes{HeldForWitness: 1}}, expectation{missedCount: 1}
+	kept, empty := scenario.DiskKept, scenario.DiskEmpty
+	for _, test := range []struct {
+		kind                               string
+		disk                               scenario.Disk
+		publishSeconds, witnessStopSeconds float64
+		isSynchronized                     bool
+		expected                           expectation
+	}{
+		{"s", kept, 5, 55, true, missed}, {"c", kept, 5, 55, true, held}, {"s", empty, 5, 55, true, held},
+		{"c", kept, 70, 55, true, missed}, {"s", empty, 70, 55, true, missed}, {"c", empty, 70, 55, true, missed},
+		{"s", kept, 70, 55, false, missed}, {"c", kept, 70, 55, false, held}, {"s", empty, 70, 55, false, held},
+		{"c", kept, 70, 95, false, missed}, {"s", empty, 70, 95, false, missed},
+	} {
+		publish := scenario.NewPublishEvent(test.publishSeconds, "relay", 1, scenario.NewStream(1, 100))
+		f := newSubjectFixture(t, test.kind, newStop(0, "station"), newStart(60, "station", test.disk), publish,
+			newStop(test.witnessStopSeconds, "entry"), newStart(300, "entry", kept))
+		f.plan.Scenario.Groups[stationPeer].ClockSynchronized = &test.isSynchronized
+		f.recordSteps(step{71, "log", 0}, step{420, "handout", 0})
+		f.requireJudgement(fmt.Sprintf("%+v", test), test.expected)
+	}
+}
+
+func TestNewCommandOvertakesOneThatWaitsForWitnessesOnlyAfterItsTimeout(t *testing.T) {
+	for _, test := range []struct {
+		witnessStopSeconds, handoutSeconds float64
+		expected                           Violations
+	}{{55, 81, Violations{}}, {55, 80, Violations{Skipped: 1}}, {200, 81, Violations{Skipped: 1}}} {
+		f := newSubjectFixture(t, "cc", newStop(0, "station"), newStart(60, "station", scenario.DiskKept),
+			scenario.NewPublishEvent(70, "relay", 1, scenario.NewStream(1, 100)), newStop(test.witnessStopSeconds, "entry"))
+		f.recordSteps(step{61, "log", 0}, step{71, "log", 1}, step{test.handoutSeconds, "handout", 1}, step{82, "overtaken", 0})
+		if actual := f.evaluate().Violations; actual != test.expected {
+			t.Errorf("%+v: %v", test, actual)
 		}
 	}
 }
 
-// The station is wiped at 60 s. Only an order from before the closure of its snapshot can wait for a listing.
-func TestOnlyAnOrderThatAwaitsAListingMayBeOvertaken(t *testing.T) {
-	const notice, earlier, later = 0, 1, 2
-	for _, test := range []struct {
-		noticeSeconds float64
-		heldIDs       [][32]byte
-		expected      Violations
-	}{{69, [][32]byte{getID(earlier)}, Violations{Reverted: 1}}, {72, nil, Violations{Reverted: 1}}, {72, [][32]byte{getID(earlier)}, Violations{}}} {
-		f := newFixture(t, nil, newStop(50, "station"), newStart(60, "station", scenario.DiskEmpty), newPublish(68, 100), newPublish(70, 100), newPublish(71, 100))
-		f.plan.Orders[earlier].Subject, f.plan.Orders[earlier].IsOneShot = f.plan.Orders[later].Subject, true
-		f.deliverUpstream()
-		f.recordSteps(step{test.noticeSeconds, "delivery", notice}, step{73, "log", earlier}, step{73.5, "log", later})
-		f.handOut(later, 74, stationPeer, 1, test.heldIDs...)
-		f.recordSteps(step{75, "handout", earlier})
-		if actual := f.evaluate().Violations; actual != test.expected {
-			t.Errorf("first handout at %g s, %d held orders: %v, expected %v", test.noticeSeconds, len(test.heldIDs), actual, test.expected)
-		}
+func TestStartTimeoutCountsOnlyWithAReachableMajority(t *testing.T) {
+	for witnessStopSeconds, expected := range map[float64]int{65: 0, 71: 1} {
+		f := newFixture(t, nil, newStop(0, "station"), newStart(60, "station", scenario.DiskKept), newStop(witnessStopSeconds, "entry"))
+		f.RecordStartTimeout(stationPeer, 70*time.Second)
+		f.requireJudgement(fmt.Sprintf("witness stops at %g s", witnessStopSeconds), expectation{outcomes: Outcomes{StartTimeouts: expected}})
 	}
 }

@@ -13,7 +13,6 @@ type obligation struct {
 	orderIndex int
 	isLive     bool
 	progress
-	recovery *recovery
 	// windows are the periods that start before the arrival, in time order.
 	windows []window
 	// queueDoneAt is when the ideal queue finishes the latest copy of the order.
@@ -26,6 +25,7 @@ type window struct {
 	// promise is the plain deadline, and deadline the one with the extension for slow links.
 	promise, deadline time.Duration
 	isExtensible      bool
+	wait              wait
 }
 
 // appendWindows appends the windows of o, on a disk of a peer that is available at the given times.
@@ -124,6 +124,8 @@ type verdict struct {
 	isPending bool
 	// isLogJudged is whether the deadline applied to the log, because the peer could not reach enough witnesses.
 	isLogJudged bool
+	// isHeld is whether the order waited in the log under that allowance.
+	isHeld bool
 	// last is the window that decided the verdict.
 	last window
 }
@@ -131,9 +133,12 @@ type verdict struct {
 func (o *obligation) computeVerdict(now time.Duration) verdict {
 	var result verdict
 	for _, window := range o.windows {
-		allowance, doneAt := o.recovery, o.arrivedAt
-		if result.isLogJudged = allowance.blockedAt <= window.deadline && window.promise < allowance.consumerDeadline && o.loggedAt <= allowance.closedBy; result.isLogJudged {
+		allowance, doneAt := window.wait, o.arrivedAt
+		result.isLogJudged = allowance.blockedAt <= window.deadline && window.promise < allowance.consumerDeadline
+		if result.isLogJudged {
 			doneAt = o.loggedAt
+			heldAt := max(o.loggedAt, window.Start, allowance.blockedAt)
+			result.isHeld = result.isHeld || heldAt < min(o.arrivedAt, window.End, now)-minHoldTime
 		}
 		// The window is half-open, and the live period may be all of it.
 		isOverdue := func(deadline, doneAt time.Duration) bool {

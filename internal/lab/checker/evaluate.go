@@ -42,6 +42,7 @@ type Result struct {
 // GroupResult is the judgement of one group. Its counts are of (order, peer) pairs.
 type GroupResult struct {
 	MissedCount, BeyondPromiseCount, RefusedSupersededCount int
+	Outcomes
 	// UndeliveredCount is the number of due pairs without a delivery.
 	UndeliveredCount int
 	// Latencies holds the sorted latencies of each class. A missed pair without a delivery counts with
@@ -82,8 +83,10 @@ type evaluator struct {
 	progress      []progress // by order, on the current disk
 	obligations   []obligation
 	windows       []window
-	// firstHandoutAt belongs to the disk of progress. Its snapshot has closed by then.
-	firstHandoutAt time.Duration
+	// access and knownTimes cache the results for one disk.
+	access        *witnessAccess
+	knownTimes    map[int32][]scenario.Interval
+	knownTimesKey diskKey
 }
 
 // Evaluate judges the run up to now, which is at least plan.End.
@@ -108,7 +111,7 @@ func (c *Checker) evaluatePeers(now time.Duration, isPendingOnly bool) *evaluato
 	e := &evaluator{
 		holders: newHolders(c), now: now, result: Result{Elapsed: now, Groups: make([]GroupResult, len(c.plan.ReportGroups))},
 		isLiveInGroup: make([]bool, len(c.orders)), unsealedOrders: map[int]bool{}, progress: make([]progress, len(c.orders)),
-		succession: newSuccession(c), isPendingOnly: isPendingOnly,
+		succession: newSuccession(c.plan.Orders), isPendingOnly: isPendingOnly,
 	}
 	e.findRecoveringTimes()
 	for resultIndex, group := range c.plan.ReportGroups {
@@ -138,13 +141,12 @@ func (e *evaluator) evaluatePeer(peerIndex int, group *GroupResult) {
 		if e.collectProgress(peerIndex, disk) && e.isPendingOnly {
 			continue
 		}
-		e.checkCommandSequence(peerIndex, disk)
 		e.collectObligations(peerIndex, disk)
 		extendDeadlines(e.plan, e.obligations, peerIndex)
 		for index := range e.obligations {
 			o := &e.obligations[index]
 			isRefused := e.isRightlyRefused(o)
-			e.checkSkip(peerIndex, disk, o, isRefused || e.Checker.orders[o.orderIndex].isRefused)
+			e.checkSkip(peerIndex, disk, o, isRefused || e.Checker.orders[o.orderIndex].isRefused, group)
 			if isRefused {
 				group.RefusedSupersededCount += min(len(o.windows), 1)
 				continue
@@ -161,6 +163,7 @@ func (e *evaluator) evaluatePeer(peerIndex int, group *GroupResult) {
 		return
 	}
 	e.checkHandouts(peerIndex)
+	group.StartTimeouts += e.countStartTimeouts(peerIndex)
 	e.result.addFindings(&peer.findings)
 	e.result.addFindings(&e.found)
 	periods := slices.Clone(scenario.MergeIntervals(catchUpPeriods))
@@ -183,14 +186,16 @@ func (c *Checker) listDiskTimes(peerIndex int, disk diskPeriod) scenario.Interva
 // collectObligations fills e.obligations from e.progress, for one disk of a peer.
 func (e *evaluator) collectObligations(peerIndex int, disk diskPeriod) {
 	available := e.listDiskTimes(peerIndex, disk)
-	allowance := e.findRecovery(peerIndex, disk, available)
 	e.obligations, e.windows = e.obligations[:0], e.windows[:0]
 	for orderIndex := disk.historyCount; orderIndex < len(e.progress); orderIndex++ {
-		o := obligation{orderIndex: orderIndex, progress: e.progress[orderIndex], recovery: &allowance}
+		o := obligation{orderIndex: orderIndex, progress: e.progress[orderIndex]}
 		o.isLive = e.isLiveInGroup[orderIndex] && available.Covers(e.getLivePeriod(orderIndex))
 		first := len(e.windows)
 		e.windows = e.appendWindows(e.windows, &o, e.plan.Peers[peerIndex].GroupIndex, available)
 		o.windows = e.windows[first:]
+		for index := range o.windows {
+			o.windows[index].wait = e.findWait(peerIndex, disk, orderIndex, o.windows[index].Start)
+		}
 		e.obligations = append(e.obligations, o)
 	}
 }
@@ -231,6 +236,7 @@ func (e *evaluator) countPair(peerIndex int, o *obligation, group *GroupResult) 
 		pair.IsMissed, verdict.isBeyondPromise, verdict.isPending = true, true, false
 	}
 	e.pendingCount += countTrue(verdict.isPending)
+	group.HeldForWitness += countTrue(verdict.isHeld)
 	group.MissedCount += countTrue(pair.IsMissed)
 	group.BeyondPromiseCount += countTrue(verdict.isBeyondPromise)
 	group.UndeliveredCount += countTrue(!pair.IsDelivered)

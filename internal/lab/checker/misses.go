@@ -72,12 +72,10 @@ func (e *evaluator) classifyMiss(pair Pair) {
 	e.result.Misses[kind].addPair(pair)
 
 	period := scenario.Interval{Start: pair.DueAt, End: pair.Deadline}
-	// A device that has never run needs any one witness.
-	firstDisk := diskPeriod{Interval: scenario.Interval{Start: -scenario.Forever}}
 	switch {
 	case e.plan.FindMinDownKbit(pair.PeerIndex, period) < MinFastKbit:
 		kind = MissSlowLink
-	case e.listQuorumTimes(pair.PeerIndex, firstDisk).Covers(period):
+	case e.listAnyWitnessTimes(pair.PeerIndex).Covers(period):
 		kind = MissFastLink
 	default:
 		kind = MissFastLinkNoWitness

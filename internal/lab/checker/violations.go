@@ -18,9 +18,9 @@ type Violations struct {
 	Lost              int `json:"lost"`
 	Reverted          int `json:"reverted"`
 	Stale             int `json:"stale"`
+	Expired           int `json:"expired"`
 	Repeated          int `json:"repeated"`
 	Skipped           int `json:"skipped"`
-	SkippedAfterCrash int `json:"skipped_after_crash"`
 	RelayedForgery    int `json:"relayed_forgery"`
 	FalseConfirmation int `json:"false_confirmation"`
 }
@@ -33,7 +33,7 @@ type namedCounter struct {
 func (v *Violations) listCounters() []namedCounter {
 	return []namedCounter{
 		{"invalid", &v.Invalid}, {"duplicate", &v.Duplicate}, {"lost", &v.Lost}, {"reverted", &v.Reverted}, {"stale", &v.Stale},
-		{"repeated", &v.Repeated}, {"skipped", &v.Skipped}, {"skipped_after_crash", &v.SkippedAfterCrash},
+		{"expired", &v.Expired}, {"repeated", &v.Repeated}, {"skipped", &v.Skipped},
 		{"relayed_forgery", &v.RelayedForgery}, {"false_confirmation", &v.FalseConfirmation},
 	}
 }
@@ -68,6 +68,31 @@ func (v Violations) String() string {
 		return "no violation"
 	}
 	return strings.Join(parts, ", ")
+}
+
+// Outcomes counts the (order, peer) pairs that waited or were skipped as the rules allow, and the slow starts.
+// docs/lab.md defines each.
+type Outcomes struct {
+	HeldForWitness int `json:"held_for_witness"`
+	Overtaken      int `json:"overtaken"`
+	Fenced         int `json:"fenced"`
+	Interrupted    int `json:"interrupted"`
+	StartTimeouts  int `json:"start_timeouts"`
+}
+
+// Add adds the counts of other.
+func (o *Outcomes) Add(other Outcomes) {
+	o.HeldForWitness += other.HeldForWitness
+	o.Overtaken += other.Overtaken
+	o.Fenced += other.Fenced
+	o.Interrupted += other.Interrupted
+	o.StartTimeouts += other.StartTimeouts
+}
+
+// Describe lists all counts.
+func (o *Outcomes) Describe() string {
+	return fmt.Sprintf("%d held for witnesses, %d overtaken, %d fenced, %d interrupted, %d start timeouts",
+		o.HeldForWitness, o.Overtaken, o.Fenced, o.Interrupted, o.StartTimeouts)
 }
 
 // findings is the violations of one peer, with descriptions of the first ones.

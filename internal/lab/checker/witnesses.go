@@ -7,27 +7,24 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 )
 
-// maxQuorum is the number of witnesses that close the snapshot of a peer that has five or more.
-const maxQuorum = 3
-
 func (c *Checker) listWitnesses(peerIndex int) []int {
 	return slices.DeleteFunc(slices.Clone(c.plan.BootstrapPeers), func(index int) bool { return index == peerIndex })
 }
 
-func computeQuorum(witnessCount int) int { return min(witnessCount/2+1, witnessCount, maxQuorum) }
+func computeMajority(witnessCount int) int { return min(witnessCount/2+1, witnessCount) }
 
 // isObserved reports whether the checker knows what a peer's log holds.
 func (c *Checker) isObserved(peerIndex int) bool {
 	return c.plan.GetGroup(peerIndex).IsHonest() && !c.peers[peerIndex].isExcluded
 }
 
-// isWithinAssumption reports whether every quorum of a peer's witnesses had an honest one that held an order at a time.
+// isWithinAssumption reports whether every majority of a peer's witnesses had an honest one that held an order at a time.
 func (c *Checker) isWithinAssumption(peerIndex, orderIndex int, at time.Duration) bool {
 	witnesses, lackingCount := c.listWitnesses(peerIndex), 0
 	for _, witness := range witnesses {
 		lackingCount += countTrue(!c.isObserved(witness) || !c.wasHeld(witness, orderIndex, at))
 	}
-	return lackingCount < computeQuorum(len(witnesses))
+	return lackingCount < computeMajority(len(witnesses))
 }
 
 // checkConfirmations counts the orders that an entry peer confirmed before any of its witnesses had stored them.
@@ -49,50 +46,21 @@ func (e *evaluator) checkConfirmations() {
 	e.result.addFindings(&found)
 }
 
-// recovery is the allowance for a consumer whose peer began a log and could not reach enough witnesses. The zero value allows nothing.
-type recovery struct {
-	// blockedAt is the first time at which the running peer could not reach them, and closedBy its first handout on the disk.
-	blockedAt, closedBy time.Duration
-	// consumerDeadline is CatchUpTimeout after it could reach them, or scenario.Forever.
-	consumerDeadline time.Duration
+// listMajorityTimes returns when a peer can reach a majority of its witnesses that are not recovering, or all of them.
+func (e *evaluator) listMajorityTimes(peerIndex int) scenario.Intervals {
+	witnessCount := len(e.listWitnesses(peerIndex))
+	reachable, recovered := e.listWitnessTimes(peerIndex)
+	return scenario.MergeIntervals(slices.Concat(listOverlaps(recovered, computeMajority(witnessCount)), listOverlaps(reachable, witnessCount)))
 }
 
-// needsRecovery is false for a disk that starts with the history, which was not lost.
-func (e *evaluator) needsRecovery(disk diskPeriod) bool {
-	return disk.Start != -scenario.Forever || e.plan.HistoryCount == 0
+func (e *evaluator) listAnyWitnessTimes(peerIndex int) scenario.Intervals {
+	reachable, _ := e.listWitnessTimes(peerIndex)
+	return listOverlaps(reachable, min(len(e.listWitnesses(peerIndex)), 1))
 }
 
-// findRecovery returns the allowance for one disk of a peer, which is available at the given times.
-func (e *evaluator) findRecovery(peerIndex int, disk diskPeriod, available scenario.Intervals) recovery {
-	if e.isLogOnly || !e.needsRecovery(disk) {
-		return recovery{}
-	}
-	result := recovery{closedBy: scenario.Forever, consumerDeadline: scenario.Forever}
-	consumed := e.peers[peerIndex].consumed
-	if index := slices.IndexFunc(consumed, func(c consumption) bool { return c.isHandout() && disk.contains(c.at) }); index >= 0 {
-		result.closedBy = consumed[index].at
-	}
-	unblocked := scenario.MergeIntervals(append(e.listQuorumTimes(peerIndex, disk), scenario.Interval{Start: result.closedBy, End: scenario.Forever}))
-	// The order in which peers start during the warm-up allows nothing.
-	blocked := scenario.AppendIntersection(nil, available, scenario.AppendIntersection(nil, unblocked.Invert(), scenario.Intervals{{End: scenario.Forever}}))
-	if len(blocked) == 0 {
-		return recovery{}
-	}
-	result.blockedAt = blocked[0].Start
-	for _, period := range scenario.AppendIntersection(nil, available, unblocked) {
-		if period.Start+CatchUpTimeout <= period.End {
-			result.consumerDeadline = period.Start + CatchUpTimeout
-			break
-		}
-	}
-	return result
-}
-
-// listQuorumTimes returns when a peer can reach enough witnesses to close the snapshot of a disk.
-func (e *evaluator) listQuorumTimes(peerIndex int, disk diskPeriod) scenario.Intervals {
-	witnesses := e.listWitnesses(peerIndex)
-	var reachable, recovered []scenario.Intervals
-	for _, witness := range witnesses {
+// listWitnessTimes returns when a peer can reach each honest witness, and when that one is not recovering either.
+func (e *evaluator) listWitnessTimes(peerIndex int) (reachable, recovered []scenario.Intervals) {
+	for _, witness := range e.listWitnesses(peerIndex) {
 		if !e.isObserved(witness) {
 			continue
 		}
@@ -103,13 +71,10 @@ func (e *evaluator) listQuorumTimes(peerIndex int, disk diskPeriod) scenario.Int
 		}
 		reachable, recovered = append(reachable, times), append(recovered, scenario.AppendIntersection(nil, times, e.recoveringTimes[witness].Invert()))
 	}
-	if disk.Start == -scenario.Forever { // A device that has never run needs any one answer.
-		return listOverlaps(reachable, min(len(witnesses), 1))
-	}
-	return scenario.MergeIntervals(slices.Concat(listOverlaps(recovered, computeQuorum(len(witnesses))), listOverlaps(reachable, len(witnesses))))
+	return reachable, recovered
 }
 
-// findRecoveringTimes fills e.recoveringTimes. A witness on a replaced disk recovers until it can reach a quorum and has
+// findRecoveringTimes fills e.recoveringTimes. A witness on a replaced disk recovers until it can reach a majority and has
 // fetched the orders from before the replacement. Each round settles at least one more replacement.
 func (e *evaluator) findRecoveringTimes() {
 	e.recoveringTimes = map[int]scenario.Intervals{}
@@ -131,7 +96,7 @@ func (e *evaluator) findRecoveringTimes() {
 }
 
 func (e *evaluator) findRecoveryEnd(peerIndex int, disk diskPeriod) time.Duration {
-	closable := scenario.AppendIntersection(nil, e.listDiskTimes(peerIndex, disk), e.listQuorumTimes(peerIndex, disk))
+	closable := scenario.AppendIntersection(nil, e.listDiskTimes(peerIndex, disk), e.listMajorityTimes(peerIndex))
 	if len(closable) == 0 {
 		return disk.End
 	}

@@ -304,16 +304,18 @@ func TestRecordShowsWhatConsumersGotAndPeersSent(t *testing.T) {
 	record, err := runScenario(t, description, Options{})
 	requireNoError(t, err)
 	wiped := record.Peers[3]
-	if result := mergeRecords(t, record); !result.Passed || result.FindGroup("core").AuditedMessageCount == 0 || len(wiped.Headers) == 0 || len(wiped.Skips) != 2 {
-		t.Fatalf("passed: %t, wiped peer: %+v; expected a pass with audited envelopes, headers and 2 skips", result.Passed, wiped)
+	if result := mergeRecords(t, record); !result.Passed || result.FindGroup("core").AuditedMessageCount == 0 || len(wiped.Headers) == 0 || result.Fenced != 2 {
+		t.Fatalf("passed: %t, wiped peer: %+v; expected a pass with audited envelopes, headers and 2 fenced commands", result.Passed, wiped)
 	}
 	original, late := *wiped, record.End-1
 	for expected, tamper := range map[checker.Violations]func(){
 		{Repeated: 1}:           func() { wiped.Handouts = append(wiped.Handouts, Handout{OrderEvent{late, 0}, late, 1}) },
 		{Reverted: 1, Stale: 1}: func() { wiped.Handouts = append(wiped.Handouts, Handout{OrderEvent{late, 2}, late, 2}) },
-		{Skipped: 1}:            func() { wiped.Skips = []Skip{wiped.Skips[0], {wiped.Skips[1].OrderEvent, false}} },
-		{RelayedForgery: 1}:     func() { wiped.OtherEnvelopes = []SentEnvelope{{late, []byte("forged")}} },
-		{RelayedForgery: 2}:     func() { wiped.SentReports = []SentEnvelope{{late, []byte("forged")}, {late, nil}} },
+		{Skipped: 1}: func() {
+			wiped.Skips = append([]Skip{{OrderEvent{wiped.Skips[len(wiped.Skips)-1].At, 0}, checker.SkipUnreported}}, wiped.Skips...)
+		},
+		{RelayedForgery: 1}: func() { wiped.OtherEnvelopes = []SentEnvelope{{late, []byte("forged")}} },
+		{RelayedForgery: 2}: func() { wiped.SentReports = []SentEnvelope{{late, []byte("forged")}, {late, nil}} },
 	} {
 		*wiped = original
 		tamper()

@@ -10,10 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/lab/consumer"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
-	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/store"
 )
 
@@ -123,10 +121,16 @@ func (h historyLogs) prepare(orderCount int) error {
 			break
 		}
 	}
-	if err == nil {
-		err = consumer.Install(delivery.Config{Storage: log, LogEpoch: log.GetEpoch()})
-	}
 	return errors.Join(err, log.Close())
+}
+
+// readJournal returns the values in the journal of a stopped peer.
+func (h historyLogs) readJournal(directory datadir.Directory) (map[string][]byte, error) {
+	log, err := store.Open(store.Config{Directory: directory.StorePath(), Network: h.workload.Generations[0].Chain.NetworkID(), ReadOnly: true})
+	if err != nil {
+		return nil, err
+	}
+	return log.ReadJournal(), log.Close()
 }
 
 // install replaces the log of a stopped peer with a prepared one.
@@ -135,7 +139,7 @@ func (h historyLogs) install(directory datadir.Directory, orderCount int) error 
 	return errors.Join(os.RemoveAll(target), linkFiles(filepath.Join(h.getStorePath(orderCount), store.LogDirectoryName), target))
 }
 
-// installIntact is install with the prepared log's epoch marker and consumer, so that the peer detects no loss.
+// installIntact is install with the prepared log's epoch marker, so that the peer detects no loss.
 func (h historyLogs) installIntact(directory datadir.Directory, orderCount int) error {
 	target := filepath.Join(directory.StorePath(), store.StateDirectoryName)
 	markers, err := fs.Glob(os.DirFS(target), "epoch-*")
@@ -175,4 +179,12 @@ func copyStateFiles(source, target string) error {
 		}
 	}
 	return err
+}
+
+// copyDirectory replaces the directory target with a copy of source, which may be absent.
+func copyDirectory(source, target string) error {
+	if err := errors.Join(os.RemoveAll(target), os.MkdirAll(source, directoryMode)); err != nil {
+		return err
+	}
+	return os.CopyFS(target, os.DirFS(source))
 }

@@ -216,11 +216,17 @@ func (r *Record) replayPeer(runChecker *checker.Checker, signed *workload.Worklo
 	for _, handout := range peer.Handouts {
 		digest := r.findDigest(signed, handout.Order)
 		runChecker.RecordHandout(peer.Index, checker.Handout{
-			RequestedAt: handout.RequestedAt, At: handout.At, ID: digest.ID, PayloadHash: digest.PayloadHash, Attempt: handout.Attempt,
+			RequestedAt: handout.RequestedAt, At: handout.At, ID: digest.ID, PayloadHash: digest.PayloadHash,
 		})
 	}
 	for _, skip := range peer.Skips {
-		runChecker.RecordSkip(peer.Index, skip.At, r.findDigest(signed, skip.Order).ID, skip.IsReported)
+		runChecker.RecordSkip(peer.Index, skip.At, r.findDigest(signed, skip.Order).ID, skip.Reason)
+	}
+	for _, at := range peer.StartTimeouts {
+		runChecker.RecordStartTimeout(peer.Index, at)
+	}
+	for _, at := range signed.Plan.Peers[peer.Index].Exits {
+		runChecker.RecordInterruption(peer.Index, at) // A killed process cannot tell whether it was in a handout.
 	}
 	for _, envelope := range peer.OtherEnvelopes {
 		if !audit.VerifyEnvelope(signed, runChecker, envelope.Encoded) {

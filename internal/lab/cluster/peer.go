@@ -142,7 +142,7 @@ func (p *peerProcess) startDaemon() error {
 	clockOffset := scenario.ConvertSeconds(p.plan.GetGroup(p.config.PeerIndex).ClockOffsetSeconds)
 	p.daemon, err = daemon.Start(daemon.Options{
 		Directory: directory, Config: config, Logger: p.logger, Socket: p.socket, FileSystem: p.fileSystem,
-		NewCore: p.createCore, DisableAPI: true,
+		NewCore: p.createCore, DisableAPI: true, IsClockSynchronized: p.plan.GetGroup(p.config.PeerIndex).IsClockSynchronized,
 		Now: func() time.Time { return time.UnixMilli(credentials.Epoch).Add(p.clock.now() + clockOffset) },
 	})
 	return err
@@ -153,6 +153,7 @@ func (p *peerProcess) createCore(now time.Duration, config peer.Config) (*peer.P
 		config.LogEpoch, config.IsNeverRun = 0, false
 	}
 	if p.workload == nil {
+		p.installHistory(&config)
 		config.VerifySignature, config.OnBan = p.verifySignature, p.countBan
 		config.OnHeaderVerified, config.OnSend = p.observer.addHeader, p.observer.addMessage
 		return peer.New(now, config)

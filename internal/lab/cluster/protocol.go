@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/lab/consumer"
+	"marrowbasin.example/quorumcast/internal/lab/checker"
 	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
@@ -25,6 +25,8 @@ type peerConfig struct {
 	// HistoryCount is the number of entries that the log started with, and ReportedCount the number of later
 	// entries that earlier processes reported.
 	HistoryCount, ReportedCount uint64
+	// InstalledJournal is that of diskRecord.
+	InstalledJournal map[string][]byte
 	// LosesPower is true if the scenario ends this process with a power loss, and its machine keeps running.
 	LosesPower bool
 	// SkipsSync makes the peer a broken one: see Options.UnsyncedPeers.
@@ -61,14 +63,15 @@ func (s *seal) signRotation(signed *workload.Workload) {
 
 // event has one field set, besides At and Observed.
 type event struct {
-	At        time.Duration
-	Observed  observations
-	Started   *startedEvent
-	Delivered []orderDigest
-	Handout   *handoutEvent
-	Skips     []consumer.Skip
-	Published *publishedEvent
-	Usage     *processUsage
+	At              time.Duration
+	Observed        observations
+	Started         *startedEvent
+	Delivered       []orderDigest
+	Handout         *handoutEvent
+	Skips           []skipEvent
+	HasStartTimeout bool
+	Published       *publishedEvent
+	Usage           *processUsage
 }
 
 // startedEvent describes the log that a process found.
@@ -89,6 +92,11 @@ type handoutEvent struct {
 	Digest      orderDigest
 	RequestedAt time.Duration
 	Attempt     uint32
+}
+
+type skipEvent struct {
+	ID     record.OrderID
+	Reason checker.SkipReason
 }
 
 type publishedEvent struct {

@@ -8,13 +8,14 @@ import (
 	"io"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/lab/checker"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/record"
 )
 
 const (
-	recordVersion = 3
+	recordVersion = 4
 	// maxOtherEnvelopeCount bounds PeerRecord.OtherEnvelopes and SentReports. Later ones are not checked.
 	maxOtherEnvelopeCount = 1024
 	// maxRecordSize bounds a record after decompression.
@@ -55,12 +56,13 @@ type Record struct {
 
 // PeerRecord is what one peer's application observed.
 type PeerRecord struct {
-	Index      int
-	Deliveries []DeliveryBatch `json:",omitempty"`
-	Restarts   []Restart       `json:",omitempty"`
-	Headers    []OrderEvent    `json:",omitempty"`
-	Handouts   []Handout       `json:",omitempty"`
-	Skips      []Skip          `json:",omitempty"`
+	Index         int
+	Deliveries    []DeliveryBatch `json:",omitempty"`
+	Restarts      []Restart       `json:",omitempty"`
+	Headers       []OrderEvent    `json:",omitempty"`
+	Handouts      []Handout       `json:",omitempty"`
+	Skips         []Skip          `json:",omitempty"`
+	StartTimeouts []time.Duration `json:",omitempty"`
 	// OtherEnvelopes holds those of the SentEnvelopeCount distinct envelopes that differ from the published ones.
 	OtherEnvelopes    []SentEnvelope `json:",omitempty"`
 	SentEnvelopeCount int64
@@ -82,10 +84,10 @@ type Handout struct {
 	Attempt     uint32
 }
 
-// Skip is a one-shot command that a consumer passed over.
+// Skip is an order that a consumer passed over.
 type Skip struct {
 	OrderEvent
-	IsReported bool
+	Reason checker.SkipReason
 }
 
 // SentEnvelope is an envelope that a peer had sent by a time.
@@ -99,6 +101,8 @@ type SentEnvelope struct {
 type diskRecord struct {
 	HistoryCount, FirstBatch int
 	ReportedCount            uint64
+	// InstalledJournal holds the values from before the history was truncated, which a process adds to its journal.
+	InstalledJournal map[string][]byte `json:",omitempty"`
 }
 
 // DeliveryBatch holds the numbers of the orders that an application read at one time.

@@ -95,7 +95,8 @@ func (s *supervisor) run() {
 		case action.At > now:
 			err = s.waitUntil(action.At)
 		case isSnapshotNext:
-			needsSnapshot, err = false, copyStateFiles(s.getStatePath(), s.getSnapshotPath())
+			needsSnapshot, err = false, errors.Join(copyStateFiles(s.getStatePath(), s.getSnapshotPath()),
+				copyDirectory(s.getJournalPath(), s.getSnapshotPath()+journalSuffix))
 		default:
 			err = s.applyAction(action)
 		}
@@ -140,6 +141,13 @@ func (s *supervisor) getStatePath() string {
 	return filepath.Join(s.directory.StorePath(), store.StateDirectoryName)
 }
 
+func (s *supervisor) getJournalPath() string {
+	return filepath.Join(s.directory.StorePath(), store.JournalDirectoryName)
+}
+
+// journalSuffix follows getSnapshotPath in the path of the journal's copy.
+const journalSuffix = ".journal"
+
 func (s *supervisor) getSnapshotPath() string {
 	return filepath.Join(string(s.directory), "state-at-time-0")
 }
@@ -167,8 +175,7 @@ func (s *supervisor) applyAction(action scenario.Action) error {
 		}
 		return s.startProcess(action.At)
 	case scenario.ActionTruncateHistory:
-		s.startDiskRecord(action.Index)
-		return s.runner.history.installIntact(s.directory, action.Index)
+		return s.truncateHistory(action.Index)
 	case scenario.ActionPublish, scenario.ActionRotate:
 		return s.publishRecord(action)
 	}
@@ -188,6 +195,16 @@ func (s *supervisor) applyAction(action scenario.Action) error {
 	return nil
 }
 
+// truncateHistory keeps the values of the journal, but not its file, which would show that the log has lost entries.
+func (s *supervisor) truncateHistory(orderCount int) error {
+	values, err := s.runner.history.readJournal(s.directory)
+	s.startDiskRecord(orderCount)
+	s.runner.mutex.Lock()
+	s.record.Disk.InstalledJournal = values
+	s.runner.mutex.Unlock()
+	return errors.Join(err, os.RemoveAll(s.getJournalPath()), s.runner.history.installIntact(s.directory, orderCount))
+}
+
 func (s *supervisor) resetDisk(disk scenario.Disk) error {
 	switch plan := s.runner.plan; disk {
 	case scenario.DiskEmpty:
@@ -196,7 +213,8 @@ func (s *supervisor) resetDisk(disk scenario.Disk) error {
 	case scenario.DiskOld:
 		historyCount := plan.CountHeldHistory(plan.Peers[s.index].GroupIndex)
 		s.startDiskRecord(historyCount)
-		return errors.Join(s.runner.history.install(s.directory, historyCount), copyStateFiles(s.getSnapshotPath(), s.getStatePath()))
+		return errors.Join(s.runner.history.install(s.directory, historyCount), copyStateFiles(s.getSnapshotPath(), s.getStatePath()),
+			copyDirectory(s.getSnapshotPath()+journalSuffix, s.getJournalPath()))
 	}
 	return nil
 }
@@ -204,7 +222,7 @@ func (s *supervisor) resetDisk(disk scenario.Disk) error {
 func (s *supervisor) startDiskRecord(historyCount int) {
 	s.runner.mutex.Lock()
 	defer s.runner.mutex.Unlock()
-	s.record.Disk = diskRecord{HistoryCount: historyCount, FirstBatch: len(s.record.Deliveries)}
+	s.record.Disk = diskRecord{HistoryCount: historyCount, FirstBatch: len(s.record.Deliveries), InstalledJournal: s.record.Disk.InstalledJournal}
 }
 
 func (s *supervisor) startProcess(startAt time.Duration) error {
@@ -214,6 +232,7 @@ func (s *supervisor) startProcess(startAt time.Duration) error {
 	config := peerConfig{
 		Scenario: r.plan.Scenario, Layout: r.layout, TimeZero: r.clock.TimeZero, PeerIndex: s.index, Directory: string(s.directory),
 		HistoryCount: uint64(s.record.Disk.HistoryCount), ReportedCount: s.record.Disk.ReportedCount, SkipsSync: slices.Contains(r.options.UnsyncedPeers, s.index),
+		InstalledJournal: s.record.Disk.InstalledJournal,
 	}
 	if index := slices.IndexFunc(s.actions, func(action scenario.Action) bool {
 		return action.Type == scenario.ActionStop && action.Mode != scenario.StopPause
@@ -264,7 +283,10 @@ func (s *supervisor) handleEvent(p *childProcess, received *event) {
 		}
 	}
 	for _, skip := range received.Skips {
-		s.record.Skips = append(s.record.Skips, Skip{OrderEvent{at, r.findOrderNumber(orderDigest{ID: skip.ID})}, skip.IsReported})
+		s.record.Skips = append(s.record.Skips, Skip{OrderEvent{at, r.findOrderNumber(orderDigest{ID: skip.ID})}, skip.Reason})
+	}
+	if received.HasStartTimeout {
+		s.record.StartTimeouts = append(s.record.StartTimeouts, at)
 	}
 	switch handout := received.Handout; {
 	case received.Usage != nil:

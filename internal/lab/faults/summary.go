@@ -13,6 +13,8 @@ import (
 type Summary struct {
 	SeedCount, FailureCount, MissedCount int
 	Violations                           checker.Violations
+	Outcomes                             checker.Outcomes
+	OutsideAssumptionCount               int
 	kinds                                [checker.MissKindCount]kindSummary
 }
 
@@ -33,6 +35,8 @@ func (s *Summary) AddResult(result Result) {
 	if result.Report == nil {
 		return
 	}
+	s.Outcomes.Add(result.Report.Outcomes)
+	s.OutsideAssumptionCount += result.Report.OutsideAssumption
 	for kind := range checker.MissKindCount {
 		misses, total := result.Report.Misses[kind.String()], &s.kinds[kind]
 		if misses.Count == 0 {

@@ -38,6 +38,7 @@ type Peer interface {
 	HandleOrdersWritten(now time.Duration, ids []record.OrderID, err error)
 	HandleOrderRead(now time.Duration, result orderset.ReadResult)
 	HandleStateWritten(now time.Duration, name string, err error)
+	HandleJournalWritten(now time.Duration, writeCount int, err error)
 	Flush(now time.Duration, effects *peer.Effects)
 	NextDeadline() time.Duration
 }

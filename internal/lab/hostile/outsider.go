@@ -135,6 +135,7 @@ func (o *outsider) NextDeadline() time.Duration {
 
 // An outsider writes nothing.
 func (*outsider) HandleOrdersWritten(time.Duration, []record.OrderID, error) {}
+func (*outsider) HandleJournalWritten(time.Duration, int, error)             {}
 func (*outsider) HandleStateWritten(time.Duration, string, error)            {}
 
 // outsiderHost is the session.Host of an outsider, which never gets a session.

@@ -58,6 +58,8 @@ type Report struct {
 	// ViolationExamples describes the first violations.
 	ViolationExamples []string `json:"violation_examples,omitempty"`
 	OutsideAssumption int      `json:"outside_assumption"`
+	// Outcomes holds the totals of the groups.
+	checker.Outcomes
 	// Misses has one entry for each checker.MissKind.
 	Misses map[string]Misses `json:"misses"`
 	// Groups holds the honest groups.
@@ -102,6 +104,8 @@ type Group struct {
 	CatchUpDeliveredBytes int64     `json:"catch_up_delivered_bytes"`
 	SignatureCheckCount   float64   `json:"signature_check_count"` // checks of administrators' signatures
 	MaxCPUPercent         float64   `json:"cpu_percent_max"`       // the busiest 10 s of the busiest peer
+
+	checker.Outcomes
 
 	StaleCount             int     `json:"stale_count"` // peers that end behind the true head
 	Undelivered            int     `json:"undelivered"`
@@ -176,6 +180,7 @@ func Build(runner string, plan *scenario.Plan, result *checker.Result, usages []
 		summary.addUsage(groupUsages, result.Elapsed)
 		summary.addBootstrapLoad(plan, group, usages)
 		r.Groups = append(r.Groups, summary)
+		r.Add(summary.Outcomes)
 		r.Passed = r.Passed && summary.Missed == 0
 	}
 	return r
@@ -201,7 +206,7 @@ func summarizeDeliveries(plan *scenario.Plan, name string, result *checker.Group
 	peerCount := int64(len(usages))
 	summary := Group{
 		Name: name, PeerCount: len(usages), Missed: result.MissedCount, BeyondPromise: result.BeyondPromiseCount,
-		RefusedSuperseded: result.RefusedSupersededCount, Undelivered: result.UndeliveredCount,
+		RefusedSuperseded: result.RefusedSupersededCount, Undelivered: result.UndeliveredCount, Outcomes: result.Outcomes,
 		Small:          summarizeLatencies(result.Latencies[checker.ClassSmall]),
 		Large:          summarizeLatencies(result.Latencies[checker.ClassLarge]),
 		CatchUp:        summarizeLatencies(result.Latencies[checker.ClassCatchUp]),

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+
+	"marrowbasin.example/quorumcast/internal/lab/checker"
 )
 
 // maxListedMissCount limits the missed pairs that the table lists.
@@ -96,6 +98,9 @@ func (r *Report) ListFailures() []string {
 // listRemarks describes the failures, the effects of rotations, the audit of relayed data and the runner's warnings.
 func (r *Report) listRemarks() []string {
 	lines := r.ListFailures()
+	if r.Outcomes != (checker.Outcomes{}) {
+		lines = append(lines, "consumers: "+r.Describe())
+	}
 	if r.OutsideAssumption > 0 {
 		lines = append(lines, fmt.Sprintf("outside the assumption of recovery: %d repeated or reverted orders that too few witnesses held", r.OutsideAssumption))
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/lab/checker"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 )
 
@@ -19,14 +20,35 @@ func buildValveFleet(disk scenario.Disk) *scenario.Scenario {
 	return description
 }
 
-func TestConsumersActWronglyWithoutTheCoresAssessment(t *testing.T) {
+func TestConsumersActWronglyWithoutTheDecision(t *testing.T) {
 	for _, disk := range []scenario.Disk{scenario.DiskEmpty, scenario.DiskOld} {
 		requirePass(t, finishRun(t, newSimulation(t, buildValveFleet(disk), Options{})))
-		defects := map[int]Defect{4: DefectNoAssessment, 5: DefectNoAssessment, 6: DefectNoAssessment, 7: DefectNoAssessment}
+		defects := map[int]Defect{4: DefectNoDecision, 5: DefectNoDecision, 6: DefectNoDecision, 7: DefectNoDecision}
 		found := finishRun(t, newSimulation(t, buildValveFleet(disk), Options{Defects: defects})).Violations
 		if found.Reverted == 0 || found.Stale == 0 || found.Repeated == 0 {
 			t.Errorf("disk %s: %v; expected reverted, stale and repeated orders", disk, found)
 		}
+	}
+}
+
+func TestCheckerCatchesAConsumerThatIsNeverWoken(t *testing.T) {
+	description := buildFleet(3, 1, scenario.NewPublishEvent(1, "wired", 1, scenario.NewStream(1, 100)))
+	found := finishRun(t, newSimulation(t, description, Options{Defects: map[int]Defect{3: DefectNoWake}})).Violations
+	if found != (checker.Violations{Skipped: 1}) {
+		t.Errorf("%v, expected 1 skipped", found)
+	}
+}
+
+// The witnesses reveal the old journal, so no command is repeated. But a kept disk excuses no fence.
+func TestCheckerCatchesAJournalThatIsNotSynced(t *testing.T) {
+	command := scenario.NewStream(1, 100)
+	command.OneShotPercent = 100
+	description := buildFleet(3, 1, append(newRestart(40, 60, scenario.StopPowerLoss, scenario.DiskKept),
+		scenario.NewPublishEvent(1, "wired", 1, command), scenario.NewPublishEvent(50, "wired", 1, command))...)
+	requirePass(t, finishRun(t, newSimulation(t, description, Options{})))
+	found := finishRun(t, newSimulation(t, description, Options{Defects: map[int]Defect{3: DefectNoJournalSync}})).Violations
+	if found != (checker.Violations{Skipped: 1}) {
+		t.Errorf("%v, expected 1 skipped", found)
 	}
 }
 
@@ -39,7 +61,7 @@ func TestConsumersKeepTheSequenceOfASubject(t *testing.T) {
 	requirePass(t, finishRun(t, newSimulation(t, description, Options{})))
 }
 
-// The order's append takes one sync. The handout of a setpoint takes another, for the marker.
+// The order's append takes one sync. The handout takes another, for the cursor.
 func TestLatencyIncludesTheConsumersSyncs(t *testing.T) {
 	description := buildFleet(3, 1, scenario.NewPublishEvent(1, "wired", 1, scenario.NewStream(1, 100)))
 	description.Loss, description.Groups[1].FsyncMilliseconds = scenario.NewLoss(0), 1000
@@ -49,15 +71,21 @@ func TestLatencyIncludesTheConsumersSyncs(t *testing.T) {
 }
 
 // The stops fall into every sync of the command's handout and of its acknowledgement.
-func TestCommandIsNeitherRepeatedNorSkippedAtACrash(t *testing.T) {
+func TestCommandIsNeitherRepeatedNorSilentlySkippedAtACrash(t *testing.T) {
+	interruptedCount := 0
 	command := scenario.NewStream(1, 100)
 	command.OneShotPercent = 100
 	for _, mode := range []scenario.StopMode{scenario.StopKill, scenario.StopPowerLoss} {
 		for stopSeconds := 1.5; stopSeconds < 7; stopSeconds++ {
 			description := buildFleet(3, 1, append(newRestart(stopSeconds, 10, mode, scenario.DiskKept), scenario.NewPublishEvent(1, "wired", 1, command))...)
 			description.Loss, description.Groups[1].FsyncMilliseconds = scenario.NewLoss(0), 1000
-			requirePass(t, finishRun(t, newSimulation(t, description, Options{})))
+			result := finishRun(t, newSimulation(t, description, Options{}))
+			requirePass(t, result)
+			interruptedCount += result.Interrupted
 		}
+	}
+	if interruptedCount != 1 {
+		t.Errorf("%d commands were reported as interrupted, expected the one whose cursor a killed process had written", interruptedCount)
 	}
 }
 

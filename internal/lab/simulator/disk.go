@@ -10,10 +10,11 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// disk holds a peer's order log and state files. It stores an order as an index into the workload.
+// disk holds a peer's order log, state files and journal. It stores an order as an index into the workload.
 type disk struct {
 	simulation *Simulation
 	isReplaced bool
@@ -33,13 +34,15 @@ type disk struct {
 	// epoch changes with each replacement. It starts at 0 with a history, and at 1 on a device that has never run.
 	epoch uint64
 
-	state map[string][]byte
-	// stateAtTimeZero is nil until state changes after time 0.
-	stateAtTimeZero map[string][]byte
+	// state and journal hold the synced values. Their copies of time 0 are nil until they change after that.
+	state, stateAtTimeZero     map[string][]byte
+	journal, journalAtTimeZero map[string][]byte
 }
 
 type logEntry struct {
 	orderIndex int32
+	// isSettled means that the checker has been told of the order's handout or skip.
+	isSettled bool
 	// deliveredAt is on the peer's wall clock, in Unix milliseconds.
 	deliveredAt int64
 }
@@ -73,6 +76,11 @@ func (d *disk) findSequence(orderIndex int) int {
 
 func (d *disk) containsOrder(orderIndex int) bool { return d.findSequence(orderIndex) != 0 }
 
+func (d *disk) isInHistory(id record.OrderID) bool {
+	orderIndex, _, found := d.simulation.checker.FindOrder(id)
+	return found && orderIndex < d.historyCount
+}
+
 func (d *disk) containsID(id [32]byte) bool {
 	orderIndex, _, found := d.simulation.checker.FindOrder(id)
 	return found && d.containsOrder(orderIndex)
@@ -86,13 +94,19 @@ func (d *disk) appendOrder(orderIndex int, envelope []byte, deliveredAt int64) {
 	for len(d.sequences) <= orderIndex-d.historyCount {
 		d.sequences = append(d.sequences, 0)
 	}
-	d.log = append(d.log, logEntry{int32(orderIndex), deliveredAt})
+	d.log = append(d.log, logEntry{orderIndex: int32(orderIndex), deliveredAt: deliveredAt})
 	d.sequences[orderIndex-d.historyCount] = int32(d.historyCount + len(d.log))
 	if !bytes.Equal(envelope, d.simulation.workload.Orders[orderIndex].Envelope) {
 		if d.envelopes == nil {
 			d.envelopes = map[int32][]byte{}
 		}
 		d.envelopes[int32(orderIndex)] = envelope
+	}
+}
+
+func (d *disk) settleOrder(orderIndex int) {
+	if position := d.findSequence(orderIndex) - d.historyCount - 1; position >= 0 {
+		d.log[position].isSettled = true
 	}
 }
 
@@ -112,6 +126,29 @@ func (d *disk) replaceState(now time.Duration, write peer.StateWrite) {
 	d.state[write.Name] = write.Data
 }
 
+func (d *disk) commitJournal(now time.Duration, writes []wire.JournalWrite) {
+	if now >= 0 {
+		d.saveJournalOfTimeZero()
+	}
+	for _, write := range writes {
+		if d.journal[write.Key] = write.Value; len(write.Value) == 0 {
+			delete(d.journal, write.Key)
+		}
+	}
+}
+
+func (d *disk) saveJournalOfTimeZero() {
+	if d.journalAtTimeZero == nil {
+		d.journalAtTimeZero = maps.Clone(d.journal)
+	}
+}
+
+// restoreJournal makes the journal that of time 0.
+func (d *disk) restoreJournal() {
+	d.saveJournalOfTimeZero()
+	d.journal = maps.Clone(d.journalAtTimeZero)
+}
+
 // replace makes the disk an empty one, or the one of time 0, which held historyCount orders.
 func (d *disk) replace(kind scenario.Disk, historyCount int) {
 	d.truncateLog(0)
@@ -121,8 +158,10 @@ func (d *disk) replace(kind scenario.Disk, historyCount int) {
 	}
 	if d.isReplaced = true; kind == scenario.DiskOld {
 		d.historyCount, d.state = historyCount, maps.Clone(d.stateAtTimeZero)
+		d.restoreJournal()
 	} else {
-		d.historyCount, d.state = 0, map[string][]byte{}
+		d.saveJournalOfTimeZero()
+		d.historyCount, d.state, d.journal = 0, map[string][]byte{}, map[string][]byte{}
 	}
 }
 
@@ -137,7 +176,7 @@ func (d *disk) copyState() map[string][]byte {
 
 // buildIndex returns the index of the log, which shares its history with other peers.
 func (d *disk) buildIndex() *orderset.Index {
-	index := d.simulation.histories[d.historyCount].index.Clone()
+	index := d.simulation.histories[d.historyCount].Clone()
 	for _, logged := range d.log {
 		entry := orderset.NewEntry(d.simulation.workload.Orders[logged.orderIndex].Verified)
 		entry.ArrivedAt = logged.deliveredAt

@@ -37,11 +37,6 @@ type node struct {
 	process *process // nil while the peer is stopped
 	device  credentials.Device
 
-	// A machine boots at its first start, and at the first one after each power loss.
-	isPowered bool
-	bootCount int
-	bootedAt  time.Duration
-
 	startCount                                 int
 	signatureCheckCount, certificateCheckCount int64
 	socketDropCount                            int64
@@ -60,16 +55,16 @@ type node struct {
 // runUntil runs the node's events before end, and returns the time of its next event.
 func (n *node) runUntil(end time.Duration, w *worker) time.Duration {
 	for {
-		actionAt, processAt, applicationAt := scenario.Forever, scenario.Forever, scenario.Forever
+		actionAt, processAt, scanAt := scenario.Forever, scenario.Forever, scenario.Forever
 		if len(n.actions) > 0 {
 			actionAt = n.actions[0].At
 		}
 		if n.process != nil && !n.process.isPaused {
 			processAt = max(n.process.getNextTime(), n.cpu.idleAt, n.now)
-			applicationAt = max(n.process.application.getNextTime(), n.cpu.idleAt, n.now)
+			scanAt = max(n.process.getScanTime(), n.cpu.idleAt, n.now)
 		}
 		arrivalAt, downlinkAt := n.arrivals.getNextTime(), n.downlink.getNextTime()
-		next := min(actionAt, arrivalAt, downlinkAt, processAt, applicationAt)
+		next := min(actionAt, arrivalAt, downlinkAt, processAt, scanAt)
 		if next >= end {
 			return next
 		}
@@ -84,8 +79,8 @@ func (n *node) runUntil(end time.Duration, w *worker) time.Duration {
 			n.enqueueArrival(n.arrivals.pop())
 		case downlinkAt:
 			n.admitDatagram(n.downlink.pop())
-		case applicationAt:
-			n.runApplication()
+		case scanAt:
+			n.scanOrders(w)
 		default:
 			n.runProcess(w)
 			w.stepCount++
@@ -151,7 +146,6 @@ func (n *node) applyAction(action scenario.Action, w *worker) {
 		n.process.isPaused = false
 	case scenario.ActionTruncateHistory:
 		n.disk.historyCount = action.Index
-		n.installConsumer()
 	case scenario.ActionPublish, scenario.ActionRotate:
 		n.publishRecord(action, w)
 	}

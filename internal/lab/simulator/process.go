@@ -5,10 +5,11 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
-	"strconv"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/lab/consumer"
 	"marrowbasin.example/quorumcast/internal/lab/hostile"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
@@ -34,8 +35,8 @@ type process struct {
 	// core is a peer.Peer, or a hostile peer.
 	core hostile.Peer
 	// honestCore is core, or nil for a hostile peer.
-	honestCore  *peer.Peer
-	application *application // nil for a hostile peer
+	honestCore *peer.Peer
+	consumer   *consumer.Consumer // nil for a hostile peer
 	// startedAt is the origin of the core's clock.
 	startedAt time.Duration
 	isPaused  bool
@@ -51,12 +52,16 @@ type process struct {
 	// stateWrites awaits the disk. The first one is complete at stateSyncAt.
 	stateWrites []peer.StateWrite
 	stateSyncAt time.Duration
+	// journalWrites awaits the disk. The first committingCount are written, and their sync ends at journalSyncAt.
+	journalWrites   []wire.JournalWrite
+	committingCount int
+	journalSyncAt   time.Duration
 	// publishing holds the actions whose records the core has neither confirmed nor refused.
 	publishing []publication
 }
 
 func (p *process) getNextTime() time.Duration {
-	return min(p.socket.getNextTime(), p.timerAt, p.orderSyncAt, p.stateSyncAt)
+	return min(p.socket.getNextTime(), p.timerAt, p.orderSyncAt, p.stateSyncAt, p.journalSyncAt)
 }
 
 func (n *node) startProcess(diskKind scenario.Disk, w *worker) {
@@ -68,14 +73,14 @@ func (n *node) startProcess(diskKind scenario.Disk, w *worker) {
 	n.disk.unannounced = nil
 	s.checker.RecordRestart(n.index, n.now, n.disk.containsID)
 	if n.startCount == 0 {
+		if n.group.IsHonest() && s.plan.HistoryCount > 0 {
+			n.disk.journal = consumer.BuildJournal()
+		}
 		n.device = s.workload.Enroll(n.index)
 		s.cache.addCertificate(n.device.Certificate)
-		n.installConsumer()
 	}
-	if n.startCount++; !n.isPowered {
-		n.isPowered, n.bootCount, n.bootedAt = true, n.bootCount+1, n.now
-	}
-	p := &process{startedAt: n.cpu.beginWork(n.now), orderSyncAt: scenario.Forever, stateSyncAt: scenario.Forever}
+	n.startCount++
+	p := &process{startedAt: n.cpu.beginWork(n.now), orderSyncAt: scenario.Forever, stateSyncAt: scenario.Forever, journalSyncAt: scenario.Forever}
 	if err := n.createCore(p); err != nil {
 		panic(fmt.Sprintf("start %d failed: %v", n.startCount, err))
 	}
@@ -94,6 +99,9 @@ func (n *node) createCore(p *process) (err error) {
 	}
 	config.Published = n.disk.published
 	config.OnSend = n.auditMessage
+	if n.disk.historyCount > 0 {
+		config.IsInHistory = n.disk.isInHistory
+	}
 	if n.witnessLoad == nil && slices.Contains(n.simulation.plan.BootstrapPeers, n.index) {
 		n.witnessLoad = &witnessLoad{}
 	}
@@ -101,9 +109,10 @@ func (n *node) createCore(p *process) (err error) {
 		config.Interceptor = messageTracer{n}
 	}
 	config.OnHeaderVerified = func(id record.OrderID) { n.simulation.checker.RecordHeader(n.index, n.now, id) }
-	n.startApplication(p, config.State)
-	p.honestCore, err = peer.New(0, config)
-	p.core = p.honestCore
+	if p.honestCore, err = peer.New(0, config); err == nil {
+		p.core = p.honestCore
+		n.startConsumer(p)
+	}
 	return err
 }
 
@@ -115,9 +124,10 @@ func (n *node) buildConfig(startedAt time.Duration) peer.Config {
 	return peer.Config{
 		Chain: s.workload.Generations[0].Chain, Certificate: n.device.Certificate, DeviceKey: n.device.Key,
 		Bootstrap: slices.Clone(s.bootstrap), Index: n.disk.buildIndex(), State: n.disk.copyState(),
-		LogEpoch: n.disk.epoch, IsNeverRun: n.disk.epoch != 0 && !n.disk.isReplaced, HasConsumers: true,
+		LogEpoch: n.disk.epoch, IsNeverRun: n.disk.epoch != 0 && !n.disk.isReplaced, Journal: maps.Clone(n.disk.journal),
 		Clocks: witness.Clocks{
-			WallClock: func(now time.Duration) int64 { return n.readWallClock(startedAt + now) }, BootID: strconv.Itoa(n.bootCount), BootTime: startedAt - n.bootedAt,
+			WallClock:               func(now time.Duration) int64 { return n.readWallClock(startedAt + now) },
+			IsWallClockSynchronized: n.group.IsClockSynchronized,
 		},
 		Seed: s.plan.DeriveSeed(fmt.Sprintf("core/%d", n.startCount), n.index), PublicKeyCost: n.cpu.operationCost, Logger: logger,
 		VerifySignature: n.verifySignature, CipherSuite: newCipherSuite(n), Intern: s.cache.intern, DecodeCompactShards: s.cache.decodeCompactShards,
@@ -138,15 +148,15 @@ func (n *node) stopProcess(mode scenario.StopMode, w *worker) {
 		return
 	case scenario.StopKill:
 		n.disk.unannounced = p.orderWrites[:p.syncingCount]
-		if p.application != nil { // A file is renamed before the last sync of its replacement.
-			p.application.storage.commitWrites(n.now + scenario.ConvertMilliseconds(n.group.FsyncMilliseconds))
-		}
+		n.disk.commitJournal(n.now, p.journalWrites[:p.committingCount])
 	case scenario.StopPowerLoss:
 		n.disk.truncateLog(n.disk.syncedCount)
-		n.isPowered = false
+		if n.simulation.options.Defects[n.index] == DefectNoJournalSync {
+			n.disk.restoreJournal()
+		}
 	}
-	if a := p.application; a != nil && a.handout != nil {
-		n.simulation.checker.RecordInterruptedHandout(n.index, n.now, a.handout.ID)
+	if p.consumer != nil && p.consumer.IsRequesting() {
+		n.simulation.checker.RecordInterruption(n.index, n.now)
 	}
 	n.wasMisled, n.process = n.isMisled(), nil
 }
@@ -164,6 +174,9 @@ func (n *node) runProcess(w *worker) {
 		p.stateWrites, p.stateSyncAt = slices.Delete(p.stateWrites, 0, 1), scenario.Forever
 		n.disk.replaceState(n.now, write)
 		p.core.HandleStateWritten(now, write.Name, nil)
+	}
+	if p.journalSyncAt <= n.now {
+		n.finishJournalSync(now)
 	}
 	for range min(p.socket.length, maxBatchLength) {
 		d := p.socket.pop()
@@ -204,12 +217,16 @@ func (n *node) flushCore(now time.Duration, w *worker) {
 	if p.stateWrites = append(p.stateWrites, effects.StateWrites...); len(p.stateWrites) > 0 && p.stateSyncAt == scenario.Forever {
 		p.stateSyncAt = n.cpu.idleAt + stateSyncCount*syncTime
 	}
+	if p.journalWrites = append(p.journalWrites, effects.JournalWrites...); len(p.journalWrites) > 0 && p.committingCount == 0 {
+		p.committingCount, p.journalSyncAt = len(p.journalWrites), n.cpu.idleAt+syncTime
+	}
 	needsFlush := false
 	for _, result := range effects.PublishResults {
 		needsFlush = n.advancePublication(now, result, w) || needsFlush
 	}
-	if effects.IsEligibilityChanged {
-		n.wakeApplication(true)
+	if p.consumer != nil {
+		isWoken := effects.IsEligibilityChanged && n.simulation.options.Defects[n.index] != DefectNoWake
+		needsFlush = p.consumer.Run(now, isWoken) || needsFlush
 	}
 	effects.Reset()
 	p.checkInvariants()
@@ -245,7 +262,6 @@ func (n *node) finishOrderSync(now time.Duration) {
 	p := n.process
 	writes := p.orderWrites[:p.syncingCount]
 	n.deliverOrders(writes)
-	n.wakeApplication(false)
 	n.cpu.countOrderSync()
 	ids := make([]record.OrderID, len(writes))
 	for index, write := range writes {
@@ -253,6 +269,18 @@ func (n *node) finishOrderSync(now time.Duration) {
 	}
 	p.orderWrites, p.syncingCount, p.orderSyncAt = slices.Clone(p.orderWrites[p.syncingCount:]), 0, scenario.Forever
 	p.core.HandleOrdersWritten(now, ids, nil)
+	for _, id := range ids {
+		n.announceOrder(now, id)
+	}
+}
+
+func (n *node) finishJournalSync(now time.Duration) {
+	p := n.process
+	writeCount := p.committingCount
+	n.disk.commitJournal(n.now, p.journalWrites[:writeCount])
+	n.cpu.countOrderSync()
+	p.journalWrites, p.committingCount, p.journalSyncAt = slices.Clone(p.journalWrites[writeCount:]), 0, scenario.Forever
+	p.core.HandleJournalWritten(now, writeCount, nil)
 }
 
 // deliverOrders syncs writes to the log. Unlike the real store, it does

@@ -24,8 +24,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
-	"marrowbasin.example/quorumcast/internal/node/delivery"
-	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -57,8 +55,12 @@ const (
 	DefectNoVerification
 	// DefectWrongPieces changes a byte of each piece that the peer encodes.
 	DefectWrongPieces
-	// DefectNoAssessment hides from the consumer what the core knows about an order.
-	DefectNoAssessment
+	// DefectNoDecision hands out each order as soon as it is in the log.
+	DefectNoDecision
+	// DefectNoWake never tells the consumer that an order is due.
+	DefectNoWake
+	// DefectNoJournalSync loses every write of the journal since time 0 at a power loss.
+	DefectNoJournalSync
 )
 
 // Options configures a simulation. Only Defects affects the report.
@@ -88,7 +90,7 @@ type Simulation struct {
 	censusAt  time.Duration
 	bootstrap []netip.AddrPort
 	// histories has an element for each number of history orders that a disk can start with.
-	histories map[int]*history
+	histories map[int]*orderset.Index
 	// forgeryCount counts the forged messages and orders that honest peers have sent and stored.
 	forgeryCount atomic.Int64
 	// reportVerdicts memoizes audit.VerifyReport by the SHA-256 of its argument.
@@ -100,12 +102,6 @@ type Simulation struct {
 	now          time.Duration
 	actions      []scenario.Action // those that no node has yet
 	warnings     []string
-}
-
-// history is what the peers whose logs start with the same orders share.
-type history struct {
-	index   *orderset.Index
-	summary *delivery.Summary
 }
 
 // Run simulates a scenario to its end. An error means that the scenario is invalid, that a peer panicked
@@ -141,7 +137,7 @@ func New(plan *scenario.Plan, options Options) *Simulation {
 			simulation: s, index: index, group: group, now: plan.Start, access: netmodel.NewAccess(plan, index),
 			extraLookahead: minDelays[plan.Peers[index].GroupIndex] - s.windowLength,
 			cpu:            processor{operationCost: scenario.ConvertMilliseconds(group.VerifyMilliseconds), idleAt: plan.Start},
-			disk:           disk{simulation: s, historyCount: plan.HistoryCount, epoch: firstEpoch, state: map[string][]byte{}},
+			disk:           disk{simulation: s, historyCount: plan.HistoryCount, epoch: firstEpoch, state: map[string][]byte{}, journal: map[string][]byte{}},
 		})
 	}
 	s.attachLoggers()
@@ -150,20 +146,20 @@ func New(plan *scenario.Plan, options Options) *Simulation {
 }
 
 func (s *Simulation) buildHistories() {
-	entries, storeEntries := make([]orderset.Entry, s.plan.HistoryCount), make([]store.Entry, s.plan.HistoryCount)
+	entries := make([]orderset.Entry, s.plan.HistoryCount)
 	for index := range entries {
 		order := s.workload.Orders[index].Verified
-		entries[index], storeEntries[index] = orderset.NewEntry(order), newStoreEntry(order, uint64(index+1))
-		entries[index].ArrivedAt = storeEntries[index].DeliveredAt
+		entries[index] = orderset.NewEntry(order)
+		entries[index].ArrivedAt = order.Header().IssuedAt
 	}
 	counts := []int{0, len(entries)}
 	for groupIndex := range s.plan.Scenario.Groups {
 		counts = append(counts, s.plan.CountHeldHistory(groupIndex))
 	}
-	s.histories = map[int]*history{}
+	s.histories = map[int]*orderset.Index{}
 	for _, count := range counts {
 		if s.histories[count] == nil {
-			s.histories[count] = &history{orderset.NewIndex(entries[:count]), delivery.NewSummary(storeEntries[:count])}
+			s.histories[count] = orderset.NewIndex(entries[:count])
 		}
 	}
 }

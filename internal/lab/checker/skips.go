@@ -1,0 +1,112 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+)
+
+const (
+	// fenceMargin is how long after a start on an empty or old disk a new one-shot command may still be fenced.
+	fenceMargin = 10 * time.Second
+	// lowerOrderTimeout is how long a command must wait for a lower order that its peer knows of.
+	lowerOrderTimeout = 10 * time.Second
+	// skipTimeout is how long a run goes on after a deadline, to tell a late order from a skipped one.
+	skipTimeout = 5 * time.Minute
+)
+
+// collectSkips adds the skips on one disk to e.progress, and gives each interruption to the first command that claims it.
+func (e *evaluator) collectSkips(peerIndex int, disk diskPeriod) {
+	interruptions := slices.Clone(e.peers[peerIndex].interruptions)
+	for _, skipped := range e.peers[peerIndex].skips {
+		p, order := &e.progress[skipped.orderIndex], &e.plan.Orders[skipped.orderIndex]
+		if !disk.contains(skipped.at) || p.handedAt != scenario.Forever || p.skippedAt != scenario.Forever {
+			continue
+		}
+		if p.skippedAt, p.skipReason = skipped.at, skipped.reason; p.skipReason != SkipInterrupted || !order.IsOneShot {
+			continue
+		}
+		for index, at := range slices.Backward(interruptions) {
+			if at >= max(order.At, disk.Start) && at <= skipped.at {
+				p.selectedAt, interruptions = at, slices.Delete(interruptions, index, index+1)
+				break
+			}
+		}
+	}
+}
+
+// isSkipRight judges the skip of an order that was neither superseded nor expired. A receipt cannot always tell which
+// of two commands kept an order from running, so either of their reasons reports it.
+func (e *evaluator) isSkipRight(peerIndex int, disk diskPeriod, orderIndex int) bool {
+	switch p := &e.progress[orderIndex]; p.skipReason {
+	case SkipInterrupted:
+		return p.selectedAt != scenario.Forever
+	case SkipFenced, SkipOvertaken:
+		return e.isFenceable(disk, orderIndex) || slices.ContainsFunc(e.higherCommands[orderIndex], func(command int32) bool {
+			return e.isFenceable(disk, int(command)) && e.plan.Orders[command].At <= p.skippedAt
+		}) || e.isRightlyOvertaken(peerIndex, disk, orderIndex)
+	}
+	return false
+}
+
+// isFenceable reports whether an order is a command that a peer may assume to have run before its present disk.
+func (e *evaluator) isFenceable(disk diskPeriod, orderIndex int) bool {
+	order := &e.plan.Orders[orderIndex]
+	return order.IsOneShot && disk.fencedAt != -scenario.Forever && order.At <= disk.fencedAt+fenceMargin
+}
+
+// isRightlyOvertaken judges the first higher command that the peer selected. It had to wait for the order unless that
+// was ready too late, or its source did not name it. A peer verifies a named header before it stores the command.
+func (e *evaluator) isRightlyOvertaken(peerIndex int, disk diskPeriod, orderIndex int) bool {
+	p := &e.progress[orderIndex]
+	var command *progress
+	for _, index := range e.higherCommands[orderIndex] {
+		if higher := &e.progress[index]; higher.selectedAt <= p.skippedAt && (command == nil || higher.selectedAt < command.selectedAt) {
+			command = higher
+		}
+	}
+	if command == nil {
+		return false
+	}
+	waitEnd := min(command.loggedAt, command.selectedAt) + lowerOrderTimeout
+	if p.loggedAt > waitEnd || p.loggedAt >= command.selectedAt && !e.wasHeaderKnown(peerIndex, disk, orderIndex, command.selectedAt) {
+		return true
+	}
+	// An order that waits for the witnesses is not ready. The command may not miss its own deadline for it.
+	wait := e.findWait(peerIndex, disk, orderIndex, command.selectedAt)
+	return wait.blockedAt <= command.selectedAt && command.selectedAt < wait.consumerDeadline && min(command.handedAt, p.skippedAt) >= waitEnd
+}
+
+// checkSkip counts an order that the consumer did not get: as a right skip if it was reported, or else as a violation.
+func (e *evaluator) checkSkip(peerIndex int, disk diskPeriod, o *obligation, isRefused bool, group *GroupResult) {
+	order := &e.plan.Orders[o.orderIndex]
+	if e.isLogOnly || o.handedAt != scenario.Forever {
+		return
+	}
+	switch verdict := o.computeVerdict(e.now); {
+	case o.skippedAt != scenario.Forever && o.skipReason == SkipUnreported:
+		e.found.add(&e.found.Skipped, "skipped: peer %d skipped order %d at %v without reporting it", peerIndex, o.orderIndex, o.skippedAt)
+	case isRefused:
+	case o.isSkipWrong:
+		e.found.add(&e.found.Skipped, "skipped: peer %d skipped order %d, published at %v, as %v at %v",
+			peerIndex, o.orderIndex, order.At, o.skipReason, o.skippedAt)
+	case o.arrivedAt != scenario.Forever && o.skippedAt != scenario.Forever:
+		group.countSkip(o.skipReason)
+	case !verdict.isMissed || disk.End != scenario.Forever:
+	case o.loggedAt == scenario.Forever && (!order.IsOneShot || e.isFenceable(disk, o.orderIndex)):
+		// The consumer is not at fault, and the pair counts as missed.
+	case min(e.findSupersedingTime(o.orderIndex), order.GetExpiry()) <= min(e.now, verdict.last.deadline+skipTimeout):
+	case e.now <= verdict.last.deadline+skipTimeout && o.windows[len(o.windows)-1].End > e.now:
+		e.pendingCount++
+	default:
+		e.found.add(&e.found.Skipped, "skipped: peer %d never got order %d, published at %v; in its log: %t",
+			peerIndex, o.orderIndex, order.At, o.loggedAt != scenario.Forever)
+	}
+}
+
+func (g *GroupResult) countSkip(reason SkipReason) {
+	g.Overtaken += countTrue(reason == SkipOvertaken)
+	g.Fenced += countTrue(reason == SkipFenced)
+	g.Interrupted += countTrue(reason == SkipInterrupted)
+}

@@ -53,6 +53,7 @@ func (s *session) resetTopicsIfDue() {
 		s.isResetDue, s.earliestResetTime = false, time.Now().Add(minResetInterval)
 		for _, topic := range s.topics {
 			topic.resetContent()
+			topic.retriedID = "" // The subscriber's result may have cancelled the retry.
 		}
 	}
 }
@@ -70,7 +71,11 @@ func (s *session) usesDeletions() bool {
 
 func (s *session) attemptDelivery(delivery *client.Delivery) client.Acknowledgement {
 	acknowledgement := client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt}
-	delay := s.getTopic(delivery.Subject).getOrderBackoff(delivery.ID)
+	topic := s.getTopic(delivery.Subject)
+	if topic.retriedID = ""; topic.retainedID != delivery.ID {
+		topic.retainedID = "" // It is no longer at the cursor.
+	}
+	delay := topic.getOrderBackoff(delivery.ID)
 	failure := delay.failure
 	if acknowledgement.Blocked = delay.hasEndedConnection && delay.isActive(); !acknowledgement.Blocked {
 		failure = s.forwardOrder(delivery)
@@ -80,6 +85,7 @@ func (s *session) attemptDelivery(delivery *client.Delivery) client.Acknowledgem
 	} else if failure != nil {
 		acknowledgement.Result, acknowledgement.Reason, acknowledgement.Retry = client.ResultFailed, failure.Error(), true
 		acknowledgement.Undelivered = acknowledgement.Blocked || !errors.Is(failure, errUnanswered)
+		topic.retriedID = delivery.ID
 	}
 	return acknowledgement
 }

@@ -26,6 +26,8 @@ type topicState struct {
 	// orderBackoff applies only to the order failedID, so that a new order of the subject is tried at once.
 	failedID                      string
 	orderBackoff, deletionBackoff backoff
+	// retriedID is the last order that the bridge has asked the daemon to retry, and so does not repeat by itself.
+	retriedID string
 }
 
 // resetContent keeps only the backoffs.
@@ -44,12 +46,13 @@ func (t *topicState) getOrderBackoff(id string) *backoff {
 // needsRepetition reports whether the setpoint at the cursor must be published now.
 func (t *topicState) needsRepetition(status *client.SubjectStatus) bool {
 	return status.State == client.SubjectAcknowledged && (t.sentID != status.ID || t.sentFence != status.Fence) &&
-		(t.failedID != status.ID || !t.orderBackoff.isActive())
+		t.retriedID != status.ID && (t.failedID != status.ID || !t.orderBackoff.isActive())
 }
 
 // needsDeletion reports whether the broker may retain anything but a valid setpoint at the cursor, and a deletion is due.
+// While the daemon cannot judge that setpoint, as during its start, it stays only if this connection has written it.
 func (t *topicState) needsDeletion(status *client.SubjectStatus) bool {
-	isCurrent := status.State != client.SubjectVoid && t.retainedID != "" && t.retainedID == status.ID
+	isCurrent := t.retainedID != "" && (status.State == client.SubjectPending || status.State != client.SubjectVoid && t.retainedID == status.ID)
 	return !t.isEmpty && !isCurrent && !t.deletionBackoff.isActive()
 }
 

@@ -32,7 +32,6 @@ type Consumer struct {
 	client  *Client
 	path    string
 	options ConsumerOptions
-	isNew   bool
 
 	// reopenMutex serializes calls of reopen.
 	reopenMutex sync.Mutex
@@ -54,9 +53,6 @@ type handout struct {
 	opening opening
 }
 
-// IsNew reports whether the name had no consumer before Client.OpenConsumer.
-func (c *Consumer) IsNew() bool { return c.isNew }
-
 // HasRetained reports whether this or an earlier opening of the consumer had ConsumerOptions.HasRetained.
 func (c *Consumer) HasRetained() bool { return c.options.HasRetained }
 
@@ -64,7 +60,7 @@ func (c *Consumer) HasRetained() bool { return c.options.HasRetained }
 // CodeConsumerReplaced from then on. It waits while the daemon is down, and refuses one that is older than this package.
 func (c *Client) OpenConsumer(ctx context.Context, name string, options ConsumerOptions) (*Consumer, error) {
 	var status ConsumerStatus
-	path, isNew := getConsumerPath(name), false
+	path := getConsumerPath(name)
 	err := c.retryWhileUnavailable(ctx, func() error {
 		if err := c.checkConsumerSupport(ctx); err != nil {
 			return err
@@ -73,16 +69,15 @@ func (c *Client) OpenConsumer(ctx context.Context, name string, options Consumer
 		if err != nil {
 			return err
 		}
-		index := slices.IndexFunc(consumers, func(other ConsumerStatus) bool { return other.Name == name })
-		isNew = isNew || index < 0 // An earlier iteration may have created it.
-		options.HasRetained = options.HasRetained || index >= 0 && consumers[index].Options.HasRetained
+		options.HasRetained = options.HasRetained ||
+			slices.ContainsFunc(consumers, func(other ConsumerStatus) bool { return other.Name == name && other.Options.HasRetained })
 		return c.Call(ctx, http.MethodPut, path, options, &status)
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &Consumer{
-		client: c, path: path, options: options, isNew: isNew, opening: opening{epoch: status.Epoch}, handouts: map[string]handout{},
+		client: c, path: path, options: options, opening: opening{epoch: status.Epoch}, handouts: map[string]handout{},
 	}, nil
 }
 

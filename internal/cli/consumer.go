@@ -104,7 +104,6 @@ func newConsumerExecCommand() *cobra.Command {
 			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
 				options.Command, options.Output, options.ErrorOutput = arguments, command.OutOrStdout(), command.ErrOrStderr()
 				options.DataDirectory, options.ConsumerName, options.Logger = flags.dataDirectory, flags.name, logger
-				options.IsNewName = consumer.IsNew()
 				return exec.Run(ctx, consumer, options)
 			})
 		},

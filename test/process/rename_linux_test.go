@@ -13,11 +13,11 @@ func TestNewNameWaitsForHandlerOfStoppingProcess(t *testing.T) {
 	t.Parallel()
 	c, runningPath := startCluster(t, 2), filepath.Join(t.TempDir(), "running")
 	previous := c.startConsumer("exec", "sh", "-c", `touch "$0"; echo moving; while [ -e "$0" ]; do sleep 0.05; done`, runningPath)
-	c.publishText("intake", "open")
+	c.publishCurrentSetpoint("intake", "open")
 	previous.waitForOutput("moving")
 	requireSuccess(t, previous.command.Process.Signal(syscall.SIGTERM))
 	previous.waitForOutput("consumer is stopping")
-	c.publishText("intake", "close")
+	c.publishCurrentSetpoint("intake", "close")
 	renamed := c.startConsumer("exec", "--name", "renamed", "sh", "-c", `[ -e "$0" ] && echo "handler: overlaps" || echo "handler: alone"`, runningPath)
 	renamed.waitForOutput("consumer started")
 	time.Sleep(2 * time.Second) // Without the wait, the handler starts within this time.
@@ -27,38 +27,28 @@ func TestNewNameWaitsForHandlerOfStoppingProcess(t *testing.T) {
 	}
 }
 
-func TestNewSerialNameWaitsForHandlerOfAnotherSubject(t *testing.T) {
+func TestStoppingBridgeDelaysOnlyItsOwnSubjectsAtAnotherConsumer(t *testing.T) {
 	t.Parallel()
-	c, runningPath := startCluster(t, 2), filepath.Join(t.TempDir(), "running")
-	previous := c.startConsumer("exec", "--concurrency", "1", "sh", "-c", `touch "$0"; echo moving; while [ -e "$0" ]; do sleep 0.05; done`, runningPath)
-	c.publishText("intake", "open")
-	previous.waitForOutput("moving")
-	requireSuccess(t, previous.command.Process.Signal(syscall.SIGTERM))
-	previous.waitForOutput("consumer is stopping")
-	c.publishText("pump", "stop")
-	renamed := c.startConsumer("exec", "--name", "renamed", "--concurrency", "1", "--subject", "pump",
-		"sh", "-c", `[ -e "$0" ] && echo "handler: overlaps" || echo "handler: alone"`, runningPath)
-	renamed.waitForOutput("consumer started")
-	time.Sleep(2 * time.Second) // Without the wait, the handler starts within this time.
-	requireSuccess(t, os.Remove(runningPath))
-	if renamed.waitForOutput("handler: "); strings.Contains(renamed.output.String(), "overlaps") {
-		t.Error("the handler of pump ran beside the previous name's handler of intake")
+	for _, concurrency := range []string{"1", "16"} {
+		t.Run("concurrency "+concurrency, func(t *testing.T) {
+			t.Parallel()
+			c, runningPath := startCluster(t, 2), filepath.Join(t.TempDir(), "running")
+			stopping := c.startConsumer("exec", "--concurrency", concurrency, "--timeout", "1h",
+				"sh", "-c", `touch "$0"; echo moving; while [ -e "$0" ]; do sleep 0.05; done`, runningPath)
+			c.publishCurrentSetpoint("valve", "open")
+			stopping.waitForOutput("moving")
+			requireSuccess(t, stopping.command.Process.Signal(syscall.SIGTERM))
+			stopping.waitForOutput("consumer is stopping")
+			bridge := c.startConsumer("exec", "--name", "other", "--concurrency", concurrency,
+				"sh", "-c", `if [ -e "$0" ]; then echo "$(cat) during"; else echo "$(cat) after"; fi`, runningPath)
+			bridge.waitForOutput("a process that is stopping")
+			c.publishCurrentCommand("valve", "flush")
+			c.publishCurrentCommand("siren", "sound")
+			c.publishCurrentSetpoint("pump", "stop")
+			bridge.waitForOutput("sound during")
+			bridge.waitForOutput("stop during")
+			requireSuccess(t, os.Remove(runningPath))
+			bridge.waitForOutput("flush after")
+		})
 	}
-}
-
-func TestExistingSerialNameWaitsForNoOtherName(t *testing.T) {
-	t.Parallel()
-	c, runningPath := startCluster(t, 2), filepath.Join(t.TempDir(), "running")
-	arguments := []string{"--name", "siren", "--concurrency", "1", "--subject", "siren", "echo", "handler: sounding"}
-	siren := c.startConsumer("exec", arguments...)
-	siren.waitForOutput("consumer started")
-	_ = siren.endWithSignal(syscall.SIGTERM)
-	other := c.startConsumer("exec", "--concurrency", "1", "--timeout", "1h", "sh", "-c", `touch "$0"; echo moving; while [ -e "$0" ]; do sleep 0.05; done`, runningPath)
-	c.publishText("intake", "open")
-	other.waitForOutput("moving")
-	requireSuccess(t, other.command.Process.Signal(syscall.SIGTERM))
-	other.waitForOutput("consumer is stopping")
-	c.publishText("siren", "sound")
-	c.startConsumer("exec", arguments...).waitForOutput("handler: sounding")
-	requireSuccess(t, os.Remove(runningPath))
 }

@@ -34,8 +34,6 @@ const (
 type Options struct {
 	// DataDirectory and ConsumerName identify the consumer among the processes of this machine.
 	DataDirectory, ConsumerName string
-	// IsNewName means that this process has created the consumer, which may be the result of a rename.
-	IsNewName bool
 	// Command is the executable and its arguments. No shell is involved.
 	Command []string
 	// Timeout limits one attempt. The handler's process group is then killed.
@@ -173,7 +171,7 @@ func (r *runner) returnOrder(ctx context.Context, delivery client.Delivery) erro
 }
 
 // failBlockedOrder asks for a retry whatever Options.MaxAttempts is, since no handler has run. With returnOrder,
-// the peer would offer delivery again at once, and no later command of another subject.
+// the peer would offer delivery again at once, and report nothing.
 func (r *runner) failBlockedOrder(ctx context.Context, delivery client.Delivery) error {
 	reason := fmt.Sprint(startFailurePrefix, errSubjectBlocked)
 	r.options.Logger.Error("attempt failed", "order_id", delivery.ID, "subject", delivery.Subject, "attempt", delivery.Attempt, "reason", reason)

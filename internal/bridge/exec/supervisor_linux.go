@@ -59,8 +59,6 @@ const (
 	stoppingSubjectLockBase = 1 << 32
 	processLockBase         = 2 << 32
 	stoppingProcessLockBase = 3 << 32
-	// stoppingSerialLockOffset is locked by each stopping process whose Options.Concurrency is 1.
-	stoppingSerialLockOffset = 4 << 32
 	// Each consumer has attemptLockCount bytes, and locks one for each subject that may have a process.
 	attemptLockBase  = 1 << 60
 	attemptLockCount = 1 << 28
@@ -115,7 +113,6 @@ func startSupervisor(ctx context.Context, options Options) (*supervisor, error) 
 
 // lockConsumer need not test and lock atomically: of two processes that pass the test together, the peer serves only one.
 // If only the previous watchdog remains, it waits as long as for an attempt, and then leaves the rest to hasInheritedProcess.
-// A serial process with a new name also waits for each serial one that is stopping, since that may be its earlier name.
 func (s *supervisor) lockConsumer(ctx context.Context, options Options) error {
 	logWait := sync.OnceFunc(func() {
 		options.Logger.Warn("waiting for the previous process of this consumer and its handlers to end")
@@ -125,8 +122,7 @@ func (s *supervisor) lockConsumer(ctx context.Context, options Options) error {
 		if s.isLocked(processLockBase+s.consumerOffset, 1) || !s.isLocked(s.getAttemptLockBase(), attemptLockCount) {
 			exitTime = time.Now()
 		}
-		isReleased := !s.isLocked(s.consumerOffset, 1) || !s.isSerial && time.Since(exitTime)-killTimeout > options.Timeout
-		if isReleased && (!s.isSerial || !options.IsNewName || !s.isLocked(stoppingSerialLockOffset, 1)) {
+		if !s.isLocked(s.consumerOffset, 1) || !s.isSerial && time.Since(exitTime)-killTimeout > options.Timeout {
 			return errors.Join(setLock(s.privateDirectory, processLockBase+s.consumerOffset, true), setLock(s.directory, s.consumerOffset, true))
 		}
 		logWait()
@@ -240,7 +236,6 @@ func (s *supervisor) lockSubjects() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isStopping = true
-	_ = setLock(s.privateDirectory, stoppingSerialLockOffset, s.isSerial)
 	for subject := range s.attempts {
 		s.updateSubjectLocks(subject)
 	}

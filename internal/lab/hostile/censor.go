@@ -1,8 +1,10 @@
 package hostile
 
 import (
+	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
@@ -15,7 +17,7 @@ import (
 // One in censoredDivisor orders is censored.
 const censoredDivisor = 4
 
-// censor serves perfectly, except that no offer, digest, listing, successor claim or confirmation reveals a censored
+// censor serves perfectly, except that no offer, digest, listing, head, successor claim or confirmation reveals a censored
 // order. Its core does fetch those orders, from other censors too, so it stays current and relays every checkpoint.
 type censor struct {
 	*attacker
@@ -88,6 +90,15 @@ func (c *censor) filterOutgoing(_ time.Duration, l *link.Link, message *link.Mes
 		digest.Until = max(c.getAdmittedIndex().FindNewestIssuedAt(), digest.From)
 		digest.DescribeIndex(c.getAdmittedIndex())
 		message.Body = digest.Encode()
+	case heads.KindPage:
+		page, _ := heads.DecodePage(message.Body)
+		page.Heads = slices.DeleteFunc(page.Heads, func(head heads.Head) bool { return c.isCensored(head.Rank.ID.Prefix()) })
+		if len(page.Heads) == 0 && page.Outcome == heads.OutcomeTruncated {
+			page.Outcome = heads.OutcomeComplete
+		}
+		message.Body = page.Encode()
+	case heads.KindOffer:
+		return false
 	}
 	return true
 }
@@ -104,7 +115,7 @@ func (c *censor) nameAdmittedSuccessors(l *link.Link, message *link.Message) {
 		prefixes = append(prefixes, successor.ID.Prefix())
 	}
 	if len(prefixes) > 0 {
-		wrapMessage(message, prefixes)
+		wrapMessage(message, prefixes, nil)
 	}
 }
 

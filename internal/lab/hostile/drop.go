@@ -3,6 +3,7 @@ package hostile
 import (
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -14,6 +15,8 @@ type drop struct{ *attacker }
 func (d *drop) filterIncoming(_ time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
 	if kind == reconcile.KindDigest {
 		d.echoDigest(l, body)
+	} else if kind == heads.KindRequest {
+		d.confirmHeads(l, body)
 	}
 	return kind.Protocol() == wire.KindOverlay
 }
@@ -29,5 +32,13 @@ func (a *attacker) echoDigest(l *link.Link, body []byte) {
 	if digest, err := reconcile.DecodeDigest(body); err == nil && digest.Stage != reconcile.StageFinal {
 		digest.Stage = reconcile.StageFinal
 		a.sendMessage(l, link.Message{Kind: reconcile.KindDigest, Priority: link.PriorityOrder, Body: digest.Encode()})
+	}
+}
+
+// confirmHeads claims to have exactly the heads of the sender of the request in body.
+func (a *attacker) confirmHeads(l *link.Link, body []byte) {
+	if request, err := heads.DecodeRequest(body); err == nil {
+		page := heads.Page{Salt: request.Salt, Outcome: heads.OutcomeEqual}
+		a.sendMessage(l, link.Message{Kind: heads.KindPage, Priority: link.PriorityOrder, Body: page.Encode()})
 	}
 }

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 )
 
 // leech asks each victim in turn for its largest orders, for the list of all its orders, for every piece of recent
-// live orders, for headers and for eager pushes. It never asks a neighbor to send less, and it reconnects to get fresh budgets.
+// live orders, for headers, for heads and for eager pushes. It never asks a neighbor to send less, and it reconnects to get fresh budgets.
 type leech struct {
 	*attacker
 	stepCount int
@@ -84,10 +86,14 @@ func (e *leech) buildRequest(now time.Duration) (message link.Message, found boo
 	return link.Message{Kind: transfer.KindRequest, Body: request.Encode()}, len(request.Items) > 0
 }
 
-// buildWitnessRequests asks for what is served outside package transfer and ahead of its traffic: the longest listing
-// for a recovery, and the largest envelopes as the headers of successors.
+// buildWitnessRequests asks for what is served outside package transfer and ahead of its traffic: the longest page of heads,
+// the fleet's and its own in turn, and the largest envelopes as the headers of successors.
 func (e *leech) buildWitnessRequests(now time.Duration) []link.Message {
-	var messages []link.Message
+	request := heads.Request{
+		Salt: leechSalt, Scope: heads.Scope{IsFleet: e.stepCount%8 == 3, Before: e.workload.GetIssuedAt(now - e.timeZero)},
+		Bound: record.MaxRank, Limit: heads.MaxPageLength,
+	}
+	messages := []link.Message{{Kind: heads.KindRequest, Body: request.Encode()}}
 	for range leechHeaderCount {
 		if order := e.drawHeldOrder(now, func(order *workload.Order) int { return len(order.Envelope) }); order != nil {
 			messages = append(messages, link.Message{Kind: successor.KindHeaderRequest, Body: binary.BigEndian.AppendUint64(nil, order.ID.Prefix())})

@@ -2,14 +2,17 @@ package hostile
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -21,6 +24,8 @@ const (
 	inventedOfferCount = 32
 	// maxSuccessorCount is the most successors that one message can name.
 	maxSuccessorCount = 32
+	// maxLowerCount is the same for the lower orders of a command.
+	maxLowerCount = 3
 	// inventedOrderCount is by how much a false digest exceeds the true count.
 	inventedOrderCount = 5000
 )
@@ -62,6 +67,9 @@ func (e *lie) filterIncoming(now time.Duration, l *link.Link, kind wire.Kind, bo
 		if query, err := reconcile.DecodeQuery(body); err == nil {
 			e.sendAnswer(l, e.inventAnswer(&query))
 		}
+		return false
+	case kind == heads.KindRequest:
+		e.answerHeadsRequest(now, l, body)
 		return false
 	case kind.Protocol() == wire.KindWitness:
 		return !e.answerAsWitness(now, l, kind, body)
@@ -120,7 +128,7 @@ func (e *lie) claimSuccessors(now time.Duration, state *linkState, offer transfe
 		successors[index] = e.random.Uint64()
 	}
 	message := transfer.EnvelopePart{Offer: offer, Index: 1, LastIndex: 1}.BuildMessage()
-	wrapMessage(&message, successors)
+	wrapMessage(&message, successors, nil)
 	return e.sendUnrequested(now, state, message)
 }
 
@@ -133,10 +141,32 @@ func (e *lie) claimInventedOrders(now time.Duration, state *linkState) {
 		}
 		messages = append(messages, message)
 	}
+	copy(messages, e.inventRankClaims(now, state))
 	if !e.echoesDigests && !state.isStandby {
 		messages = append(messages, e.inventDigest(now))
 	}
 	e.sendUnrequested(now, state, messages...)
+}
+
+// inventRankClaims offers the newest live command behind invented lower orders, for which a victim that has only its header
+// then waits. It also offers invented heads to a witness. The messages replace as many invented offers.
+func (e *lie) inventRankClaims(now time.Duration, state *linkState) (messages []link.Message) {
+	for _, order := range slices.Backward(e.listLiveOrders(now)) {
+		if order.Verified != nil && order.Verified.Header().OneShot && !state.isStandby {
+			message, lowerOrders := buildOffer(transfer.Offer{Prefix: order.ID.Prefix(), Age: falseAge}), make([]uint64, maxLowerCount)
+			for index := range lowerOrders {
+				lowerOrders[index] = e.random.Uint64()
+			}
+			wrapMessage(&message, nil, lowerOrders)
+			messages = append(messages, message)
+			break
+		}
+	}
+	if slices.Contains(e.plan.BootstrapPeers, state.victimIndex) {
+		const headCount = 2
+		messages = append(messages, link.Message{Kind: heads.KindOffer, Body: heads.AppendHeads(nil, e.inventHeads(now, record.MaxRank, headCount))})
+	}
+	return messages
 }
 
 // inventDigest claims more and newer orders than anybody holds.

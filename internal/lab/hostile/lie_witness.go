@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -22,7 +23,7 @@ const (
 
 // answerAsWitness answers a question of package witness at once, and reports whether kind is one. It confirms the
 // storage of every record. If the victim takes it for a witness, it also states a time at which every command has
-// expired, and that no order is older than the victim's log.
+// expired.
 func (e *lie) answerAsWitness(now time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
 	reader, reply := wire.NewReader(body), link.Message{Copies: 1}
 	switch kind {
@@ -36,6 +37,30 @@ func (e *lie) answerAsWitness(now time.Duration, l *link.Link, kind wire.Kind, b
 	}
 	e.sendMessage(l, reply)
 	return true
+}
+
+// answerHeadsRequest tells half of the victims that they have every head. The others get invented heads without end.
+func (e *lie) answerHeadsRequest(now time.Duration, l *link.Link, body []byte) {
+	if e.selectMode(e.links.Get(l), 2) == 0 {
+		e.confirmHeads(l, body)
+	} else if request, err := heads.DecodeRequest(body); err == nil {
+		page := heads.Page{Salt: request.Salt, Outcome: heads.OutcomeTruncated, Heads: e.inventHeads(now, request.Bound, request.Limit)}
+		e.sendMessage(l, link.Message{Kind: heads.KindPage, Priority: link.PriorityOrder, Body: page.Encode()})
+	}
+}
+
+// inventHeads returns count heads that descend from the present, or from bound if that is lower.
+func (e *lie) inventHeads(now time.Duration, bound record.Rank, count int) (invented []heads.Head) {
+	rank := record.Rank{Generation: e.core.Chain().Generation(), Version: e.workload.GetIssuedAt(now - e.timeZero)}
+	if rank.IsAbove(bound) {
+		rank = bound
+	}
+	for range count {
+		rank.Version--
+		binary.BigEndian.PutUint64(rank.ID[:], e.random.Uint64())
+		invented = append(invented, heads.Head{Rank: rank, IssuedAt: rank.Version, PayloadSize: 1000})
+	}
+	return invented
 }
 
 func (e *lie) recordStandby(_ time.Duration, l *link.Link, kind wire.Kind, _ []byte) {

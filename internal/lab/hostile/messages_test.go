@@ -12,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/simulator"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
@@ -166,6 +167,14 @@ func TestLyingWitnessFalsifiesEveryAnswer(t *testing.T) {
 	s.Events = append(s.Events, stop, start, scenario.NewPublishEvent(20, "victim", 60, scenario.NewStream(12, 128)))
 	s.Groups[0].SeedCount, s.Groups[hostileGroup].SeedCount = 1, 2
 	c := captureMessages(t, s, firstVictim+1, firstVictim+2, firstVictim+3)
+	c.requireMessage(t, "a claim that an empty disk has every head", heads.KindPage, func(m receivedMessage) bool {
+		page, err := heads.DecodePage(m.body)
+		return err == nil && page.Outcome == heads.OutcomeEqual
+	})
+	c.requireMessage(t, "a page of invented heads", heads.KindPage, func(m receivedMessage) bool {
+		page, err := heads.DecodePage(m.body)
+		return err == nil && len(page.Heads) > 0 && !c.isRealOrder(page.Heads[0].Rank.ID.Prefix())
+	})
 	c.requireMessage(t, "a time in the next year", witness.KindTime, func(m receivedMessage) bool {
 		return int64(wire.NewReader(m.body[8:]).Uint64()) > c.GetIssuedAt(365*24*time.Hour)
 	})
@@ -194,7 +203,7 @@ func TestForgeCorruptsWhatALeafCannotCheckAtOnce(t *testing.T) {
 func TestLeechAsksEveryService(t *testing.T) {
 	t.Parallel()
 	c := captureMessages(t, newScenario(scenario.BehaviorLeech))
-	for _, kind := range []wire.Kind{transfer.KindRequest, reconcile.KindQuery, successor.KindHeaderRequest} {
+	for _, kind := range []wire.Kind{transfer.KindRequest, reconcile.KindQuery, heads.KindRequest, successor.KindHeaderRequest} {
 		if count := len(c.messages[kind]); count < durationSeconds/2 {
 			t.Errorf("%d messages of kind %#x, expected at least %d", count, kind, durationSeconds/2)
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
@@ -41,7 +42,7 @@ func (s *stall) filterOutgoing(now time.Duration, l *link.Link, message *link.Me
 	switch {
 	case state == nil:
 		return true
-	case !carriesOrderData(message.Kind) && message.Kind != reconcile.KindAnswer:
+	case !carriesOrderData(message.Kind) && message.Kind != reconcile.KindAnswer && message.Kind != heads.KindPage:
 		return message.Kind != transfer.KindOffer
 	case s.selectMode(state, serialVictimInterval) != 0 && message.ExpiresAt != 0 &&
 		(l.GetRemoteAccess().IsSlow() || s.isCatchUp(now, message)):

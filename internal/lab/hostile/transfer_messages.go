@@ -3,6 +3,7 @@ package hostile
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
@@ -56,10 +57,10 @@ func (a *attacker) listLiveOrders(now time.Duration) []workload.Order {
 	return a.workload.Orders[a.countPublishedOrders(now-liveDeadline):a.countPublishedOrders(now)]
 }
 
-// wrapMessage makes message claim that its order has the successors with the given ID prefixes.
-func wrapMessage(message *link.Message, successors []uint64) {
-	wrapper := []byte{byte(len(successors))}
-	for _, prefix := range successors {
+// wrapMessage makes message claim that its order has the successors and the lower orders with the given ID prefixes.
+func wrapMessage(message *link.Message, successors, lowerOrders []uint64) {
+	wrapper := binary.AppendUvarint(nil, uint64(len(successors)+(maxSuccessorCount+1)*len(lowerOrders)))
+	for _, prefix := range slices.Concat(successors, lowerOrders) {
 		wrapper = binary.BigEndian.AppendUint64(wrapper, prefix)
 	}
 	message.Kind, message.Body = successor.KindSuperseded, append(append(wrapper, byte(message.Kind)), message.Body...)

@@ -47,6 +47,8 @@ type PublishResult struct {
 	Status    PublishStatus `json:"status"`
 	// SupersededBy is the ID of a later order of the same subject, for StatusSuperseded and StatusPossiblySuperseded.
 	SupersededBy string `json:"superseded_by,omitempty"`
+	// TimeUnknown means that the peer could not check the order's issue time, because it does not know the time.
+	TimeUnknown bool `json:"time_unknown,omitempty"`
 	// VersionToExceed and Reason are those of Effect.
 	VersionToExceed int64  `json:"version_to_exceed,omitempty"`
 	Reason          string `json:"reason,omitempty"`

@@ -62,8 +62,6 @@ type Order struct {
 	// Recovered is true for the backlog after an empty or restored disk: this
 	// device may have acted on the order before.
 	Recovered bool `json:"recovered"`
-	// Fenced is true for a command that may have run before a discontinuity, and for a setpoint that such a command withholds.
-	Fenced bool `json:"fenced,omitempty"`
 	// Held is empty, or says why nothing may act on the order yet: HeldRecovery,
 	// HeldUnsealed, HeldPublication, HeldClock, HeldBacklog or HeldRepair. A Consumer never receives such an entry.
 	Held string `json:"held,omitempty"`
@@ -135,6 +133,8 @@ type ConsumerOptions struct {
 	OneShotRetry string `json:"one_shot_retry,omitempty"`
 	// AwaitsResult means that the consumer forwards orders to an actuator. While that has reported no result, no other consumer's makes the device applied.
 	AwaitsResult bool `json:"awaits_result,omitempty"`
+	// Display declares that the consumer moves no equipment, so that the device can be applied without its result.
+	Display bool `json:"display,omitempty"`
 	// HasRetained is only stored and returned. With it, the MQTT bridge remembers that the broker may hold its retained messages.
 	HasRetained bool `json:"has_retained,omitempty"`
 }
@@ -178,6 +178,9 @@ type ConsumerStatus struct {
 	// FailedCommandCount and SkippedCommandCount are the one-shot commands in FailedCount and SkippedCount.
 	FailedCommandCount  uint64 `json:"failed_command_count"`
 	SkippedCommandCount uint64 `json:"skipped_command_count"`
+	// OvertakenCount is the orders with OutcomeOvertaken, and FencedCount the reports with OutcomeFenced.
+	OvertakenCount uint64 `json:"overtaken_count"`
+	FencedCount    uint64 `json:"fenced_count"`
 	// Connected is true while a process waits for an order, and for up to 2 minutes while it works on one.
 	Connected bool `json:"connected"`
 	// IdleSeconds is the time since the consumer's last request, or since the start of the daemon.

@@ -27,6 +27,7 @@ func newConsumerMQTTCommand() *cobra.Command {
 				return err
 			}
 			flags.options.HasRetained = options.Retain
+			flags.options.Display = !flags.options.AwaitsResult
 			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
 				options.TopicPrefix, options.Logger = mqtt.ExpandTopicPrefix(options.TopicPrefix, flags.certificate.Name), logger
 				options.ClientID = cmp.Or(options.ClientID, mqtt.DeriveClientID(options.TopicPrefix, flags.options.Subjects))

@@ -131,7 +131,7 @@ func formatOrder(order client.Order) string {
 		{order.Version > order.IssuedAt.UnixMilli(), fmt.Sprint("version ", order.Version)},
 		{!order.Targeted, "for other groups"}, {order.Superseded, "superseded"},
 		{order.Expired, "expired"}, {order.ExpiryUnknown, "expiry unknown"}, {order.Held != "", "held: " + order.Held},
-		{order.Recovered, "recovered"}, {order.Fenced, "fenced"}, {order.Unavailable != "", "payload " + order.Unavailable},
+		{order.Recovered, "recovered"}, {order.Unavailable != "", "payload " + order.Unavailable},
 	} {
 		if flag.isSet {
 			fmt.Fprintf(&line, " [%s]", flag.label)

@@ -13,6 +13,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/delivery"
+	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/record"
@@ -38,6 +39,8 @@ type Peer interface {
 	// Confirm returns once other peers have the records, or their transfer makes no more progress.
 	Confirm(context.Context, []record.Hash) ([]client.PublishStatus, error)
 	FindEffect(record.Hash) client.Effect
+	// ListHeads returns the headers of the heads of every target, by subject and then by ascending rank.
+	ListHeads(subjectPatterns []string) []store.Entry
 	GetStatus() client.Status
 	IsRecovering() bool
 	// FindGapUntil returns the value of client.GapUntilHeader, or the zero value.
@@ -91,6 +94,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) htt
 	addStream("GET /v1/events", s.serveEvents, "after")
 	newRequestClass(slotTimeout)("POST /v1/surveys", s.newSurveyEndpoint())
 	addLogRead("GET /v1/current", s.serveCurrentOrders, "subject")
+	addLogRead("GET /v1/heads", s.serveHeads, "subject")
 	add("GET /v1/consumers", s.serveConsumerList)
 	add("PUT /v1/consumers/{name}", s.serveConsumerOpen)
 	add("DELETE /v1/consumers/{name}", s.serveConsumerDelete)

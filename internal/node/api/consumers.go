@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/osutil/unixsocket"
 )
 
 // The time for which a request for the next order waits, in seconds.
@@ -26,10 +25,11 @@ func (s *server) serveConsumerOpen(writer http.ResponseWriter, request *http.Req
 	if err := readJSON(request, &options); err != nil {
 		return err
 	}
-	if options == nil {
-		options = new(s.consumers.GetOptions(request.PathValue("name")))
+	open := s.consumers.Resume
+	if options != nil {
+		open = func(name string) (client.ConsumerStatus, error) { return s.consumers.Open(name, *options) }
 	}
-	status, err := s.consumers.Open(request.PathValue("name"), *options)
+	status, err := open(request.PathValue("name"))
 	if err != nil {
 		return err
 	}
@@ -44,12 +44,11 @@ func (s *server) serveConsumerDelete(writer http.ResponseWriter, request *http.R
 	return nil
 }
 
+// serveConsumerShutdown accepts a report that no decision needs: a consumer shows its presence by its requests.
 func (s *server) serveConsumerShutdown(writer http.ResponseWriter, request *http.Request) error {
-	epoch, err := getIntegerParameter(request, "epoch", 0)
-	if err != nil {
+	if _, err := getIntegerParameter(request, "epoch", 0); err != nil {
 		return err
 	}
-	s.consumers.SetProcess(request.PathValue("name"), epoch, nil)
 	writer.WriteHeader(http.StatusNoContent)
 	return nil
 }
@@ -64,7 +63,6 @@ func (s *server) serveConsumerNext(writer http.ResponseWriter, request *http.Req
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(min(waitSeconds, maxWaitSeconds))*time.Second)
 	defer cancel()
-	s.consumers.SetProcess(request.PathValue("name"), epoch, unixsocket.WatchPeer(getConnection(request).Conn))
 	delivery, isFound, err := s.consumers.Next(ctx, request.PathValue("name"), epoch, request.URL.Query()["busy_subject"]...)
 	if err != nil {
 		return err
@@ -78,7 +76,7 @@ func (s *server) serveConsumerNext(writer http.ResponseWriter, request *http.Req
 	if http.NewResponseController(writer).Flush() == nil {
 		_ = json.NewEncoder(writer).Encode(delivery) // The client may have read any part of it.
 	} else {
-		_ = s.consumers.WithdrawDelivery(request.PathValue("name"), delivery) // After a failure, the attempt counts.
+		_ = s.consumers.Withdraw(request.PathValue("name"), delivery) // After a failure, the attempt counts.
 	}
 	return nil
 }
@@ -144,6 +142,11 @@ func (p *metricsPage) addConsumers(consumers []client.ConsumerStatus) {
 		p.addSample(float64(consumer.AppliedCount), "consumer", consumer.Name, "result", string(client.ResultApplied))
 		p.addSample(float64(consumer.FailedCount), "consumer", consumer.Name, "result", client.OutcomeFailed)
 		p.addSample(float64(consumer.SkippedCount), "consumer", consumer.Name, "result", client.OutcomeSkipped)
+	}
+	p.startFamily("consumer_reported_skips_total", "Orders that a higher command overtook, and reports of fenced commands.")
+	for _, consumer := range consumers {
+		p.addSample(float64(consumer.OvertakenCount), "consumer", consumer.Name, "reason", client.OutcomeOvertaken)
+		p.addSample(float64(consumer.FencedCount), "consumer", consumer.Name, "reason", client.OutcomeFenced)
 	}
 	p.startFamily("consumer_missed_commands_total", "One-shot commands that the consumer failed or skipped.")
 	for _, consumer := range consumers {

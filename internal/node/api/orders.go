@@ -81,6 +81,12 @@ func (s *server) serveCurrentOrders(writer http.ResponseWriter, request *http.Re
 	return nil
 }
 
+func (s *server) serveHeads(writer http.ResponseWriter, request *http.Request) error {
+	heads := s.log.ReadKnownOrders(s.peer.ListHeads(request.URL.Query()["subject"]))
+	writeOrderLines(writer, s.limitMemory(request, heads), math.MaxUint64)
+	return nil
+}
+
 // hasLaterOrders reports whether each of subjectPatterns names one subject, whose element of orders was not issued before gapUntil.
 func hasLaterOrders(subjectPatterns []string, orders iter.Seq[client.Order], gapUntil client.Timestamp) bool {
 	if len(subjectPatterns) == 0 || strings.Contains(strings.Join(subjectPatterns, ""), "*") {

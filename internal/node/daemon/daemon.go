@@ -137,17 +137,14 @@ func (d *Daemon) start() (err error) {
 	if err != nil {
 		return fmt.Errorf("start the peer in %s: %w", d.options.Directory, err)
 	}
-	d.log.SetAbandonedOrders(core.ListAbandonedOrders())
-	d.log.SetDiscounts(core.GetDiscounts())
 	timer, err := newEventTimer()
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(d.ctx, timer.close)
 	d.loop = newEventLoop(core, socket, timer, d.writer, d.options.LossPercent)
-	d.loop.wakeConsumers = d.wakeConsumers
-	d.log.SetRestoredBaseRunID(core.GetRestoredBaseRunID())
-	d.log.SetRestoreEpoch(core.GetRestoreEpoch())
+	d.log = delivery.NewLog(d.store, d.loop.inspectCore)
+	d.loop.wakeConsumers, d.consumers = d.log.Wake, delivery.NewConsumers(d.ctx, d.log, d.store.ReadJournal(), d.Call)
 	d.loop.setThreadCount, d.loop.isOperator = d.options.SetThreadCount, d.identity.Certificate.Operator
 	if err := d.startServers(); err != nil {
 		return err
@@ -184,7 +181,7 @@ func (d *Daemon) openStore() (states map[string][]byte, err error) {
 		return nil, err
 	}
 	d.rebuildAbandonedState(states)
-	return states, d.openDelivery(states)
+	return states, nil
 }
 
 func formatStoreOwner(certificate *record.Certificate) string {
@@ -215,7 +212,7 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
 		ContactEntries: d.listContactEntries(nil), WitnessPins: d.options.Config.WitnessFingerprints,
 		Published: listPublishedOrders(d.store), LogEpoch: d.store.GetEpoch(), IsNeverRun: d.store.IsNeverRun(), Clocks: d.getClocks(),
-		Index: buildIndex(d.store), State: states, Journal: d.store.ReadJournal(), FindResult: d.findResult, Version: version.Get(),
+		Index: buildIndex(d.store), State: states, Journal: d.store.ReadJournal(), Version: version.Get(),
 		HasDiskCap:      d.options.Config.Storage.MaxMiB > 0,
 		FindDiskFailure: d.findDiskFailure, IsBranchUnknown: d.branchError != nil,
 		PublicKeyCost: measurePublicKeyCost(d.identity.DeviceKey), Logger: d.options.Logger,
@@ -270,6 +267,10 @@ func (d *Daemon) notify(message string) {
 func (d *Daemon) Close() error {
 	d.closeOnce.Do(func() {
 		if d.loop != nil {
+			select { // A command whose cursor is on disk would otherwise be reported without having run.
+			case <-d.consumers.Close():
+			case <-time.After(drainTimeout):
+			}
 			d.loop.shutDown()
 		}
 		d.cancel(errShuttingDown)
@@ -277,11 +278,6 @@ func (d *Daemon) Close() error {
 			d.closeError = d.socket.Close()
 		}
 		d.goroutines.Wait()
-		if d.consumers != nil {
-			if err := d.consumers.ReleaseReservations(); err != nil {
-				d.options.Logger.Warn("cannot save the consumers; the next order of each may start at attempt 2", "error", err)
-			}
-		}
 		if d.store != nil {
 			d.closeError = errors.Join(d.closeError, d.store.Close())
 		}

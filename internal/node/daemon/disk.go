@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/node/store"
-	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/record"
@@ -162,15 +161,9 @@ func (d *Daemon) writeState(write peer.StateWrite, failedWrites map[string]peer.
 	return err
 }
 
-// reportStateWritten tells the core, which puts a chain into use once it is written. The log learns of a change
-// of branch in the same call, so before the pin is confirmed.
+// reportStateWritten tells the core, which puts a chain into use once it is written.
 func (d *Daemon) reportStateWritten(name string, err error) {
-	d.Call(func(now time.Duration, core *peer.Peer) {
-		previous := core.Chain()
-		if core.HandleStateWritten(now, name, err); core.Chain() != previous || name == chain.AbandonedStateName {
-			d.log.SetAbandonedOrders(core.ListAbandonedOrders())
-		}
-	})
+	d.Call(func(now time.Duration, core *peer.Peer) { core.HandleStateWritten(now, name, err) })
 }
 
 func listOrderIDs(writes []orderset.Write) []record.OrderID {
@@ -210,7 +203,10 @@ func (d *Daemon) appendOrders(writes []orderset.Write) error {
 		orders[index].IsAwaited = !orders[index].Published // The core takes a pruned order from a neighbor only on request.
 	}
 	entries, err := d.store.Append(d.options.Now(), orders)
-	d.Call(func(now time.Duration, core *peer.Peer) { core.HandleOrdersWritten(now, ids, markDiskError(err)) })
+	d.Call(func(now time.Duration, core *peer.Peer) {
+		core.HandleOrdersWritten(now, ids, markDiskError(err))
+		d.log.HandleAppendReported()
+	})
 	if err != nil {
 		d.options.Logger.Error("orders are not delivered because the disk failed", "order_count", len(orders), "error", err)
 	}
@@ -237,7 +233,8 @@ func (d *Daemon) pruneLog() {
 		d.Call(func(_ time.Duration, core *peer.Peer) { ids = core.ListUnconfirmedOrders() })
 		return ids
 	})
-	windowStart := d.computePruningStart()
+	var windowStart int64
+	d.Call(func(now time.Duration, core *peer.Peer) { windowStart = core.GetPruningStart(now) })
 	entries, err := d.store.Prune(windowStart, func(id record.OrderID) bool {
 		return slices.Contains(listUnconfirmed(), id)
 	})

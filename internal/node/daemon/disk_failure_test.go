@@ -84,7 +84,7 @@ func TestPeerWithALostPinRelaysButHandsOutNothing(t *testing.T) {
 	requireSuccess(t, os.WriteFile(filepath.Join(gateway.Directory.StorePath(), "state", "fork.state"), make([]byte, 80), 0o600))
 	station := enrollPeer(t, 2, gateway.start()).start()
 	station.waitForStatus("the relayed order", func(status client.Status) bool { return status.OrderCount == 1 })
-	if _, isFound, err := gateway.consumers.TakeNext(actuatorName, 0); isFound || err != nil || !hasProblem(gateway.GetStatus(), "pin_damaged") {
+	if _, isFound, err := gateway.takeNext(actuatorName); isFound || err != nil || !hasProblem(gateway.GetStatus(), "pin_damaged") {
 		t.Errorf("order found %t, error %v, status %+v; expected no order and the problem", isFound, err, gateway.GetStatus())
 	}
 }

@@ -14,11 +14,13 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/node/store"
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -235,10 +237,13 @@ func checkFixtureConsumers(p *testPeer, expected fixtureContent) {
 	failedIndex := slices.IndexFunc(expected.Orders, func(order client.Order) bool { return order.Subject == "pumps/schedule" })
 	failedID, err := record.ParseOrderID(cmp.Or(expected.FailedOrder, expected.Orders[failedIndex].ID))
 	requireSuccess(p.t, err)
-	if result, reason := p.consumers.FindResult(failedID, p.assessOrder); result != eligibility.OutcomeFailed || reason != "gate: torque limit" {
+	var result survey.State
+	var reason string
+	p.Call(func(now time.Duration, core *peer.Peer) { result, reason = core.Actuators().GetReceipt(now, failedID) })
+	if result != survey.StateFailed || reason != "gate: torque limit" {
 		p.t.Errorf("outcome %d, reason %q, expected the saved failure", result, reason)
 	}
-	delivery, isFound, err := p.consumers.TakeNext("gate", 0)
+	delivery, isFound, err := p.takeNext("gate")
 	if p.GetStatus().Recovering { // No witness has answered the restored copy.
 		if isFound || err != nil {
 			p.t.Errorf("delivery of entry %d, error %v, expected none during the recovery", delivery.Sequence, err)

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"os"
@@ -127,4 +128,11 @@ func hasProblem(status client.Status, code client.ProblemCode) bool {
 // newOrder returns an order that was issued offset after credentials.Epoch.
 func newOrder(subject string, offset time.Duration, payload []byte) credentials.Order {
 	return network.NewOrder(subject, credentials.Epoch+offset.Milliseconds(), payload)
+}
+
+// takeNext returns the order that is due to the consumer now, if there is one.
+func (p *testPeer) takeNext(name string) (client.Delivery, bool, error) {
+	ctx, cancel := context.WithCancel(p.t.Context())
+	cancel()
+	return p.consumers.Next(ctx, name, 0)
 }

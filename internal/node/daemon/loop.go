@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/probe"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
@@ -74,6 +75,13 @@ func (l *eventLoop) call(use func(now time.Duration, core *peer.Peer)) {
 	defer l.mutex.Unlock()
 	use(time.Since(l.origin), l.core)
 	l.performEffects()
+}
+
+// inspectCore is call for a function without side effects.
+func (l *eventLoop) inspectCore(inspect func(now time.Duration, core delivery.Core)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	inspect(time.Since(l.origin), l.core)
 }
 
 // receivePackets returns when the socket is closed or fails.

@@ -2,10 +2,18 @@ package daemon
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/node/delivery"
+	"marrowbasin.example/quorumcast/internal/protocol/actuator"
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/fence"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // ReadOrdersOffline is client.Client.ReadOrders without a daemon. It changes no
@@ -28,12 +36,21 @@ func scanOrdersOffline(directory datadir.Directory, afterCursor string, yield fu
 	if err != nil {
 		return err
 	}
-	log := snapshot.newLog(getTrustedClock(config, time.Now))
+	core, err := newOfflineCore(snapshot, config.Clock.Trusted)
+	if err != nil {
+		return err
+	}
+	log := delivery.NewLog(snapshot.Store, func(inspect func(time.Duration, delivery.Core)) { inspect(0, core) })
 	afterSequence, err := log.ResolveCursor(afterCursor)
 	if err != nil {
 		return err
 	}
 	for order := range log.ReadOrders(afterSequence) {
+		if order.Held != client.HeldUnsealed && order.Held != client.HeldRepair { // The other holds are those of a running peer.
+			if order.Held = ""; core.evidence.IsFenceOpen {
+				order.Held = client.HeldRecovery
+			}
+		}
 		if !yield(order, nil) {
 			break
 		}
@@ -41,10 +58,57 @@ func scanOrdersOffline(directory datadir.Directory, afterCursor string, yield fu
 	return nil
 }
 
-// getTrustedClock returns nil unless config declares the clock correct.
-func getTrustedClock(config datadir.Config, clock func() time.Time) func() time.Time {
-	if !config.Clock.Trusted {
-		return nil
+// offlineCore is the delivery.Core and the actuator.Device of a Snapshot. It knows only the orders in the log.
+type offlineCore struct {
+	snapshot  *Snapshot
+	evidence  decision.Evidence
+	actuators *actuator.Set
+}
+
+func newOfflineCore(snapshot *Snapshot, isClockTrusted bool) (core *offlineCore, err error) {
+	core = &offlineCore{snapshot: snapshot, evidence: decision.Evidence{IsFenceOpen: snapshot.IsRecovering()}}
+	if saved, err := fence.DecodeState(snapshot.journal[fence.JournalKey]); err == nil && saved.LogEpoch == snapshot.Store.GetEpoch() {
+		core.evidence.Fence = saved.Fence
+	} else if core.evidence.IsFenceOpen {
+		core.evidence.Fence.Time = decision.Undated
 	}
-	return clock
+	if now := time.Now().UnixMilli(); isClockTrusted {
+		core.evidence.Time = decision.Time{IsKnown: true, Earliest: now, Latest: now, PassedThrough: now}
+	}
+	core.actuators, err = actuator.New(0, actuator.Config{Device: core, Targets: snapshot.Certificate.ListTargets()})
+	return core, err
+}
+
+func (c *offlineCore) Actuators() *actuator.Set                    { return c.actuators }
+func (c *offlineCore) GetEvidence(time.Duration) decision.Evidence { return c.evidence }
+func (c *offlineCore) DateStart(time.Duration) (int64, bool)       { return 0, false }
+
+func (c *offlineCore) ListSubjects() iter.Seq[string] { return func(func(string) bool) {} } // Only a consumer needs them.
+
+func (c *offlineCore) ListOrders(subject string) iter.Seq[actuator.Order] {
+	return func(yield func(actuator.Order) bool) {
+		targets, getValidity := c.snapshot.Certificate.ListTargets(), c.snapshot.Authority.GetValidity
+		for _, entry := range slices.Backward(c.snapshot.index.ListCurrent(orderset.NewSubject(subject), targets, record.MaxRank, getValidity)) {
+			if !yield(c.describeEntry(entry)) {
+				return
+			}
+		}
+	}
+}
+
+func (c *offlineCore) FindOrder(id record.OrderID) (actuator.Order, bool) {
+	if entry, isKnown := c.snapshot.index.Find(id); isKnown {
+		return c.describeEntry(&entry), true
+	}
+	return actuator.Order{}, false
+}
+
+func (c *offlineCore) IsInvalid(rank record.Rank) bool {
+	entry, isKnown := c.snapshot.index.Find(rank.ID)
+	return !isKnown || c.snapshot.Authority.GetValidity(&entry) == orderset.Invalid
+}
+
+func (c *offlineCore) describeEntry(entry *orderset.Entry) actuator.Order {
+	order := peer.KnownOrder{Entry: *entry, Validity: c.snapshot.Authority.GetValidity(entry), IsComplete: !entry.Damaged && !entry.Pruned}
+	return actuator.Order{Order: order.ToDecisionOrder(), Subject: entry.Subject.String(), Targets: entry.Targets}
 }

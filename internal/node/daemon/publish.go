@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
@@ -29,38 +32,73 @@ func (d *Daemon) Publish(ctx context.Context, file *record.File) (client.Publish
 func (d *Daemon) PublishRotation(ctx context.Context, file *record.File, options chain.RotationOptions) (client.PublishResult, error) {
 	// The core accepts a damaged or pruned order like a new one.
 	_, isDelivered := d.store.FindEntry(record.OrderID(file.ID()))
-	isDuplicate, err := d.submit(ctx, func(now time.Duration, core *peer.Peer, token uint64) {
+	accepted, err := d.submit(ctx, func(now time.Duration, core *peer.Peer, token uint64) {
 		core.PublishRotation(now, token, file, options)
 	})
 	if err != nil {
 		d.options.Logger.Warn("record not published", "type", file.Type().String(), "id", file.ID().String(), "error", err)
 		return client.PublishResult{}, err
 	}
-	result := client.PublishResult{Type: file.Type().String(), ID: file.ID().String(), Duplicate: isDuplicate || isDelivered}
+	result := client.PublishResult{Type: file.Type().String(), ID: file.ID().String(), Duplicate: accepted.Duplicate || isDelivered}
+	result.TimeUnknown = accepted.IsTimeUnknown
 	result.ApplyEffect(client.StatusLocal, d.FindEffect(file.ID()))
 	return result, nil
 }
 
 // FindEffect returns what keeps consumers from acting on a record now. That is nothing unless it is a stored order.
-func (d *Daemon) FindEffect(id record.Hash) client.Effect {
-	var successor record.OrderID
-	var isCovered, isValidByClocks bool
-	d.Call(func(now time.Duration, core *peer.Peer) {
-		successor, isCovered = core.FindSuccessor(now, record.OrderID(id))
-		// A later issue time may expire the order here, but not at stations that know more clocks.
-		isValidByClocks = core.IsValidByClocks(now, record.OrderID(id))
-	})
-	order, _ := d.log.GetOrder(id.String())
-	isPossiblyExpired := isValidByClocks && d.log.FindNewestIssuedAt()-record.MaxClockSkew.Milliseconds() >= order.ExpiresAt.UnixMilli()
-	switch {
-	case isCovered:
-		return client.Effect{Status: client.StatusSuperseded, SupersededBy: successor.String()}
-	case order.Expired && !isValidByClocks:
-		return client.Effect{Status: client.StatusExpired}
-	case successor != (record.OrderID{}):
-		return client.Effect{Status: client.StatusPossiblySuperseded, SupersededBy: successor.String(), PossiblyExpired: isPossiblyExpired}
+func (d *Daemon) FindEffect(id record.Hash) (effect client.Effect) {
+	if _, isStored := d.store.FindEntry(record.OrderID(id)); isStored {
+		d.Call(func(now time.Duration, core *peer.Peer) { effect = findEffect(now, core, record.OrderID(id)) })
 	}
-	return client.Effect{PossiblyExpired: isPossiblyExpired}
+	return effect
+}
+
+func findEffect(now time.Duration, core *peer.Peer, id record.OrderID) (effect client.Effect) {
+	order, isKnown := core.FindOrder(id)
+	if !isKnown {
+		return client.Effect{Status: client.StatusUnavailable, Reason: "it is of a branch that this peer has left by a pin"}
+	}
+	successor, isSuperseded := core.FindSuccessor(now, id)
+	command, isOutranked := core.FindHigherCommand(id)
+	assessment, _ := core.Actuators().AssessOrder(now, id, actuator.Options{})
+	switch higher := cmp.Or(successor, command); {
+	case isSuperseded:
+		effect.Status, effect.SupersededBy = client.StatusSuperseded, successor.String()
+	case assessment.IsExpired:
+		return client.Effect{Status: client.StatusExpired}
+	case order.Validity == orderset.Invalid:
+		return client.Effect{Status: client.StatusUnavailable, Reason: "the seal of its generation does not list it"}
+	case isOutranked:
+		effect.Status, effect.SupersededBy = client.StatusOutranked, command.String()
+	case order.IssuedAt < core.OrderSet().WindowStart() && !core.IsHeadKept(id):
+		return client.Effect{Status: client.StatusUnavailable,
+			Reason: "it is older than the retention window, and only an operator's peer or a witness keeps such an order for other devices"}
+	case higher != record.OrderID{}:
+		effect.Status, effect.SupersededBy = client.StatusPossiblySuperseded, higher.String()
+	}
+	if effect.SupersededBy != "" {
+		effect.VersionToExceed = core.ListHigherOrders(&order.Entry)[0].Rank().Version
+	}
+	return effect
+}
+
+// ListHeads returns the heads of every target whose subjects match subjectPatterns, by subject and then by ascending rank.
+// The entries have only the fields of a header.
+func (d *Daemon) ListHeads(subjectPatterns []string) (entries []store.Entry) {
+	var heads []peer.KnownOrder
+	if !slices.Equal(subjectPatterns, []string{""}) { // A client probes the endpoint with this pattern, which matches no order.
+		d.Call(func(_ time.Duration, core *peer.Peer) { heads = core.ListHeads(orderset.AllTargets) })
+	}
+	for index := range heads {
+		if head := &heads[index]; actuator.MatchesSubject(subjectPatterns, head.Subject.String()) {
+			entries = append(entries, store.Entry{
+				ID: head.ID, Generation: head.Generation, Version: head.Version, IssuedAt: head.IssuedAt, ExpiresAt: head.ExpiresAt,
+				Subject: head.Subject.String(), TargetGroups: head.Targets.List(), OneShot: head.OneShot, Tombstone: head.Tombstone,
+			})
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b store.Entry) int { return cmp.Compare(a.Subject, b.Subject) })
+	return entries
 }
 
 // Confirm waits until other peers have the records, or their transfer makes no more progress.
@@ -97,16 +135,16 @@ func (d *Daemon) PinChain(ctx context.Context, chain *record.Chain) error {
 }
 
 // submit calls start with a new token, and waits for the core's PublishResult.
-func (d *Daemon) submit(ctx context.Context, start func(now time.Duration, core *peer.Peer, token uint64)) (isDuplicate bool, err error) {
+func (d *Daemon) submit(ctx context.Context, start func(now time.Duration, core *peer.Peer, token uint64)) (result peer.PublishResult, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, publishTimeout, fmt.Errorf("timeout after %s", publishTimeout))
 	defer cancel()
 	results, err := d.collectResults(ctx, 1, func(now time.Duration, core *peer.Peer, token uint64, _ int) { start(now, core, token) })
 	if err != nil {
-		return false, fmt.Errorf("the record is not confirmed on disk: %w; publish it again, here or at another peer", err)
+		return result, fmt.Errorf("the record is not confirmed on disk: %w; publish it again, here or at another peer", err)
 	} else if results[0].Err != nil {
-		return false, classifyPublishError(results[0].Err)
+		return result, classifyPublishError(results[0].Err)
 	}
-	return results[0].Duplicate, nil
+	return results[0], nil
 }
 
 // collectResults calls start count times, each with a new token, and waits for the core's PublishResults.

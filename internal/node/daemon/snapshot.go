@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/node/datadir"
-	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/protocol/fence"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -24,11 +22,9 @@ type Snapshot struct {
 	// and saves nothing.
 	Authority *chain.Synchronizer
 
-	isRecovering bool
-	discounts    orderset.Discounts
 	abandonedIDs map[record.OrderID]bool
 	index        *orderset.Index
-	history      witness.SavedHistory
+	journal      map[string][]byte
 }
 
 // OpenSnapshot changes no file and does not read the device key. The caller
@@ -55,8 +51,6 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 		return nil, errors.Join(err, orderStore.Close())
 	}
 	index, ignore := buildIndex(orderStore), func(time.Duration) {}
-	discounts := orderset.DecodeDiscounts(states[orderset.DiscountsStateName])
-	index.SetDiscounts(discounts)
 	authority := chain.New(0, chain.Config{
 		Chain: enrolled, Certificate: certificate, Index: index, State: states, IsLeaf: func() bool { return true },
 		IsDialing: func() bool { return false }, SaveState: func(string, []byte) {}, OnChainChanged: ignore, OnSealChanged: ignore,
@@ -66,16 +60,17 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 		index.Remove(id)
 		abandonedIDs[id] = true
 	}
-	hasStarted := !orderStore.IsNeverRun() || orderStore.LastSequence() > 0 || states[witness.SnapshotStateName] != nil
-	history := witness.LoadSavedHistory(orderStore.GetEpoch(), orderStore.IsNeverRun(), states)
-	return &Snapshot{certificate, orderStore, authority, hasStarted && witness.IsRecoveryUnfinished(orderStore.GetEpoch(), states), discounts, abandonedIDs, index, history}, nil
+	return &Snapshot{certificate, orderStore, authority, abandonedIDs, index, orderStore.ReadJournal()}, nil
 }
 
 // Close releases the log.
 func (s *Snapshot) Close() { _ = s.Store.Close() } // Read-only, so nothing can be lost.
 
 // IsRecovering reports whether the log is new, wiped or restored, and may still lack orders of the network.
-func (s *Snapshot) IsRecovering() bool { return s.isRecovering }
+func (s *Snapshot) IsRecovering() bool {
+	hasStarted := !s.Store.IsNeverRun() || s.Store.LastSequence() > 0 || s.journal[fence.JournalKey] != nil
+	return hasStarted && fence.IsRecoveryPending(s.Store.GetEpoch(), s.journal)
+}
 
 // IsAbandoned reports whether the order is of a branch that a pin abandoned. ReadOrder cannot verify such an order.
 func (s *Snapshot) IsAbandoned(id record.OrderID) bool { return s.abandonedIDs[id] }
@@ -83,31 +78,13 @@ func (s *Snapshot) IsAbandoned(id record.OrderID) bool { return s.abandonedIDs[i
 // Chain returns the peer's current chain.
 func (s *Snapshot) Chain() *record.Chain { return s.Authority.Chain() }
 
-// assessOrder is an eligibility.Assessor that knows what is saved, and has no witness's clock. It uses Authority.
-func (s *Snapshot) assessOrder(id record.OrderID, _ []string) eligibility.Assessment {
-	assessment := eligibility.Assessment{Expiry: eligibility.ExpiryUnknown}
-	if entry, isHeld := s.index.Find(id); isHeld {
-		assessment.History, assessment.Hold = s.history.AssessHistory(&entry)
-		if assessment.Hold == eligibility.HoldNone && s.Authority.IsOmittedFromSeal(&entry) {
-			assessment.Hold = eligibility.HoldUnsealed
-		}
-	}
-	return assessment
+// FindNewestIssuedAt returns the highest issue time of an order that is not abandoned, or 0.
+func (s *Snapshot) FindNewestIssuedAt() int64 { return s.index.FindHighestIssuedAt() }
+
+// GetWindowStart returns the issue time before which the peer keeps only heads. A postdated order does not move it.
+func (s *Snapshot) GetWindowStart() int64 {
+	return orderset.ComputeWindowStart(min(s.FindNewestIssuedAt(), time.Now().UnixMilli()))
 }
-
-// newLog returns the applications' view of the log. trustedClock may be nil.
-func (s *Snapshot) newLog(trustedClock func() time.Time) *delivery.Log {
-	log := delivery.NewLog(delivery.Config{Storage: s.Store, Targets: s.Certificate.ListTargets(), TrustedClock: trustedClock, Assess: s.assessOrder})
-	log.SetAbandonedOrders(s.Authority.ListAbandonedOrders())
-	log.SetDiscounts(s.discounts)
-	return log
-}
-
-// FindNewestIssuedAt is delivery.Log.FindNewestIssuedAt. Each call scans the entries.
-func (s *Snapshot) FindNewestIssuedAt() int64 { return s.newLog(nil).FindNewestIssuedAt() }
-
-// GetWindowStart returns the issue time before which the peer refuses orders.
-func (s *Snapshot) GetWindowStart() int64 { return orderset.ComputeWindowStart(s.FindNewestIssuedAt()) }
 
 // ReadOrder returns the signed record of a delivered order. Its error matches
 // store.ErrPruned if the body has been deleted, and store.ErrDamaged if the chain does not verify the stored copy.

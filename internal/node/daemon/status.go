@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
@@ -41,7 +42,8 @@ func (d *Daemon) GetStatus() client.Status {
 		},
 		Neighbors: make([]client.Neighbor, len(core.Neighbors)),
 	}
-	describeWitnesses(&status, &core.Witnesses, len(d.consumers.List()) > 0)
+	consumers := d.consumers.List()
+	describeWitnesses(&status, &core.Witnesses, len(consumers) > 0)
 	describeOverdueOrders(&status, core.OverdueOrders)
 	status.DeviceFingerprint = certificate.ComputeFingerprint().String()
 	status.Checkpoint = &client.CheckpointStatus{
@@ -51,7 +53,7 @@ func (d *Daemon) GetStatus() client.Status {
 	status.Problems = append(status.Problems, listCheckpointProblems(&core, uptime)...)
 	status.Problems = append(status.Problems, listCatchUpProblems(core.CatchUp)...)
 	status.Problems = append(status.Problems, d.listStartProblems()...)
-	status.Problems = append(status.Problems, d.consumers.ListProblems()...)
+	status.Problems = append(status.Problems, delivery.ListProblems(consumers)...)
 	d.addUnsealedReports(&status, core.Chain.Reports)
 	status.Healthy = len(status.Problems) == 0
 	if entry, isFound := d.store.GetEntry(storage.EntryCount); isFound {

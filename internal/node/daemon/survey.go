@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/record"
@@ -25,11 +24,6 @@ var receiptStates = [...]client.ReceiptState{
 	survey.StateApplied: client.ReceiptApplied, survey.StateFailed: client.ReceiptFailed,
 	survey.StateSkipped: client.ReceiptSkipped, survey.StateHeld: client.ReceiptHeld,
 	survey.StatePending: client.ReceiptPending, survey.StateUntargeted: client.ReceiptUntargeted,
-}
-
-var outcomeStates = [...]survey.State{
-	eligibility.OutcomeStored: survey.StateStored, eligibility.OutcomeApplied: survey.StateApplied, eligibility.OutcomeFailed: survey.StateFailed,
-	eligibility.OutcomeSkipped: survey.StateSkipped, eligibility.OutcomeHeld: survey.StateHeld, eligibility.OutcomePending: survey.StatePending,
 }
 
 // RunSurvey reports updates until the survey ends, ctx ends or report returns
@@ -101,17 +95,4 @@ func describeReceipt(serial uint32, receipt *survey.Receipt, chain *record.Chain
 		}
 	}
 	return described
-}
-
-// findResult is the core's peer.Config.FindResult.
-func (d *Daemon) findResult(id record.OrderID, assess eligibility.Assessor) (survey.State, string) {
-	entry, isFound := d.store.FindEntry(id)
-	if !isFound {
-		return survey.StateMissing, ""
-	}
-	outcome, reason := d.consumers.FindResult(id, assess)
-	if header := (record.Header{TargetGroups: entry.TargetGroups}); outcome == eligibility.OutcomeStored && !header.Targets(d.identity.Certificate.ListTargets()) {
-		return survey.StateUntargeted, ""
-	}
-	return outcomeStates[outcome], reason
 }

@@ -3,142 +3,220 @@ package delivery
 import (
 	"context"
 	"encoding/json"
-	"maps"
-	"regexp"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/actuator"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
-const (
-	// maxConsumerCount bounds the consumers of one peer; Open refuses more.
-	maxConsumerCount = 64
-	// stateNamePrefix precedes a consumer's name in the name of its state file.
-	stateNamePrefix = "consumer."
-	// maxConsumerNameLength leaves room for stateNamePrefix in a file name.
-	maxConsumerNameLength = 64
-)
+// unreadableRetryDelay is how long a request passes over a subject whose payload it could not read. The core learns of
+// the damage within that time.
+const unreadableRetryDelay = time.Second
 
-var consumerNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_.-]*$`)
-
-// Consumers is the set of named durable consumers of a Log. A change is on disk before the call that makes it returns.
-//
-// The lock order is changeMutex, the core (in Config.Assess), then either mutex or Log.mutex, then the store.
+// Consumers serves the requests of the named consumers. A change is on disk before the call that makes it returns.
 type Consumers struct {
-	log *Log
+	// ctx ends when the core's callbacks can no longer be expected.
+	ctx      context.Context
+	log      *Log
+	callCore func(use func(now time.Duration, core *peer.Peer))
+	// handouts counts the handouts that await the disk.
+	handouts sync.WaitGroup
 
-	// changeMutex serializes changes and guards tombstones. It is held during disk writes, never while a client is awaited.
-	changeMutex sync.Mutex
-	tombstones  tombstones
+	// The lock of the core guards the remaining fields.
+	isClosed   bool
+	observers  map[string]*observer
+	activities map[string]*activity
+	// deletedNames has the consumers that were deleted since the start. Any other missing one was lost with the store.
+	deletedNames map[string]bool
+}
 
-	// mutex guards the fields below and is never held during I/O.
-	mutex sync.Mutex
-	// states holds values that are replaced, never modified.
-	states     map[string]*consumerState
-	activities map[string]activity
-	wakeCount  uint64
-	// changed is closed to wake the waiting calls of Next. It is nil if none has asked for it.
-	changed chan struct{}
+var errClosed = errors.New("the daemon is shutting down")
+
+// NewConsumers returns the consumers of the core that callCore locks. journal is its peer.Config.Journal.
+func NewConsumers(ctx context.Context, log *Log, journal map[string][]byte, callCore func(func(time.Duration, *peer.Peer))) *Consumers {
+	return &Consumers{
+		ctx: ctx, log: log, callCore: callCore, observers: loadObservers(log, journal),
+		activities: map[string]*activity{}, deletedNames: map[string]bool{},
+	}
+}
+
+// Close refuses further handouts. The returned channel is closed once those in progress are on disk and released.
+func (c *Consumers) Close() <-chan struct{} {
+	c.callCore(func(time.Duration, *peer.Peer) { c.isClosed = true })
+	released := make(chan struct{})
+	go func() {
+		c.handouts.Wait()
+		close(released)
+	}()
+	return released
+}
+
+// Changed is Log.Changed.
+func (c *Consumers) Changed() <-chan struct{} { return c.log.Changed() }
+
+// ConvertOptions returns the options of the core's actuator for those of the API. An observer has one that matches no
+// subject, which gives it its name and its epochs.
+func ConvertOptions(options client.ConsumerOptions) actuator.Options {
+	encoded, _ := json.Marshal(options) // The API has decoded every field from JSON.
+	converted := actuator.Options{
+		Subjects: options.Subjects, Groups: options.Groups, IncludesExpired: options.IncludeExpired, IncludesFenced: options.IncludeRecovered,
+		RetriesCommands: options.OneShotRetry == client.OneShotRetryAlways, StartsAtEnd: options.StartAtEnd,
+		RetryDelay:   time.Duration(options.RetryDelaySeconds * float64(time.Second)),
+		AwaitsResult: options.AwaitsResult, IsDisplay: options.Display, DriverData: string(encoded),
+	}
+	if options.IncludeSuperseded {
+		converted.Subjects, converted.IsDisplay = []string{""}, true
+	}
+	return converted
+}
+
+// decodeOptions is the inverse of ConvertOptions.
+func decodeOptions(stored actuator.Options) (options client.ConsumerOptions) {
+	_ = json.Unmarshal([]byte(stored.DriverData), &options) // An actuator that the lab has installed has the default options.
+	return options
+}
+
+func validateOptions(options *client.ConsumerOptions) error {
+	if retry := options.OneShotRetry; retry != "" && retry != client.OneShotRetryNever && retry != client.OneShotRetryAlways {
+		return client.NewError(client.CodeInvalidRequest, `one_shot_retry is %.40q, expected "never", "always" or none`, retry)
+	}
+	if seconds, limit := options.RetryDelaySeconds, actuator.MaxRetryDelay.Seconds(); seconds < 0 || seconds > limit {
+		return client.NewError(client.CodeInvalidRequest, "retry_delay_s is %g, expected 0 to %g", seconds, limit)
+	}
+	if options.Display && options.AwaitsResult {
+		return client.NewError(client.CodeInvalidRequest, "display and awaits_result exclude each other")
+	}
+	return nil
+}
+
+// awaitCore calls start with the core locked, and waits until it or a later callback of the core has called finish.
+func (c *Consumers) awaitCore(start func(now time.Duration, core *peer.Peer, finish func(error))) error {
+	result := make(chan error, 1)
+	c.callCore(func(now time.Duration, core *peer.Peer) { start(now, core, func(err error) { result <- err }) })
+	select {
+	case err := <-result:
+		return convertError(err)
+	case <-c.ctx.Done():
+		if len(result) > 0 {
+			return convertError(<-result)
+		}
+		return errClosed
+	}
+}
+
+func convertError(err error) error {
+	switch {
+	case errors.Is(err, actuator.ErrNotFound):
+		return client.NewError(client.CodeNotFound, "%v", err)
+	case errors.Is(err, actuator.ErrReplaced):
+		return client.NewError(client.CodeConsumerReplaced, "%v", err)
+	case errors.Is(err, actuator.ErrInvalidRequest):
+		return client.NewError(client.CodeInvalidRequest, "%v", err)
+	}
+	return err
+}
+
+// awaitConsumer is awaitCore for a request of one consumer. An epoch of 0 is not checked.
+func (c *Consumers) awaitConsumer(name string, epoch uint64, start func(time.Duration, *peer.Peer, func(error))) error {
+	return c.awaitCore(func(now time.Duration, core *peer.Peer, finish func(error)) {
+		_, err := core.Actuators().GetRevision(now, name, epoch)
+		if err == nil {
+			start(now, core, finish)
+			return
+		}
+		refusal, _ := errors.AsType[*client.Error](convertError(err))
+		refusal.Reopen = epoch != 0 && !c.deletedNames[name] && !c.wasOpenedAfter(core, name, epoch)
+		finish(refusal)
+	})
+}
+
+// wasOpenedAfter reports whether another process has replaced the one with epoch. Otherwise the store has lost that epoch.
+func (c *Consumers) wasOpenedAfter(core *peer.Peer, name string, epoch uint64) bool {
+	_, presentEpoch, err := core.Actuators().GetOptions(name)
+	return err == nil && (presentEpoch > epoch || c.getActivity(name).isOpenedSinceStart)
 }
 
 // Open creates a consumer, or replaces the options of an existing one, and starts a new epoch.
 func (c *Consumers) Open(name string, options client.ConsumerOptions) (client.ConsumerStatus, error) {
-	if err := c.validateOptions(name, &options); err != nil {
-		return client.ConsumerStatus{}, err
-	}
-	c.changeMutex.Lock()
-	defer c.changeMutex.Unlock()
-	state, err := c.copyState(name, 0)
-	isNew := err != nil
-	if isNew {
-		if len(c.copyStates()) >= maxConsumerCount {
-			return client.ConsumerStatus{}, client.NewError(client.CodeInvalidRequest,
-				"this peer has %d consumers, which is the limit; delete one first", maxConsumerCount)
+	return c.openConsumer(name, &options)
+}
+
+// Resume is Open with the consumer's present options, or with the default ones if it does not exist.
+func (c *Consumers) Resume(name string) (client.ConsumerStatus, error) { return c.openConsumer(name, nil) }
+
+func (c *Consumers) openConsumer(name string, options *client.ConsumerOptions) (status client.ConsumerStatus, err error) {
+	var epoch uint64
+	err = c.awaitCore(func(now time.Duration, core *peer.Peer, finish func(error)) {
+		previous, previousEpoch, _ := core.Actuators().GetOptions(name)
+		if options == nil {
+			options = new(decodeOptions(previous))
 		}
-		state = c.createState(name, &options)
-	}
-	state.Options, state.Epoch, state.EpochGap = options, state.Epoch+state.EpochGap+1, 0
-	state = c.log.updateView(state)
-	state.handedSinceStart, state.HasImageAttempts = nil, false
-	c.log.interruptAttempts(state)
-	c.log.reserveEntry(state, state.Position+1, 1)
-	if err := c.saveState(name, state); err != nil {
-		return client.ConsumerStatus{}, err
-	}
-	if isNew { // A process that only ever opens its consumer does not serve it.
-		c.recordRequest(name, 0)
-	}
-	c.Wake() // Refuses the waiting calls of the previous epoch.
-	return c.describeState(name, state), nil
-}
-
-// GetOptions returns the options of a consumer, or the default ones if it does not exist.
-func (c *Consumers) GetOptions(name string) (options client.ConsumerOptions) {
-	if state := c.copyStates()[name]; state != nil {
-		options = state.Options
-	}
-	return options
-}
-
-func (c *Consumers) validateOptions(name string, options *client.ConsumerOptions) error {
-	if len(name) > maxConsumerNameLength || !consumerNamePattern.MatchString(name) {
-		return client.NewError(client.CodeInvalidRequest,
-			"consumer name %.80q must have 1 to %d lowercase letters, digits, '_', '.' or '-'", name, maxConsumerNameLength)
-	}
-	deviceGroups := slices.DeleteFunc(slices.Clone(c.log.config.Targets), record.IsDeviceTarget)
-	for _, group := range options.Groups {
-		if !slices.Contains(deviceGroups, group) {
-			return client.NewError(client.CodeInvalidRequest, "group %q is not one of this device's groups %q", group, deviceGroups)
+		if err := validateOptions(options); err != nil {
+			finish(err)
+			return
 		}
-	}
-	if retry := options.OneShotRetry; retry != "" && retry != client.OneShotRetryNever && retry != client.OneShotRetryAlways {
-		return client.NewError(client.CodeInvalidRequest, `one_shot_retry is %.40q, expected "never", "always" or none`, retry)
-	}
-	if seconds := options.RetryDelaySeconds; seconds < 0 || seconds > maxRetryDelay.Seconds() {
-		return client.NewError(client.CodeInvalidRequest, "retry_delay_s is %g, expected 0 to %g", seconds, maxRetryDelay.Seconds())
-	}
-	return nil
-}
-
-// Delete removes a consumer with its position and results.
-func (c *Consumers) Delete(name string) error {
-	c.changeMutex.Lock()
-	defer c.changeMutex.Unlock()
-	state, err := c.copyState(name, 0)
+		core.Actuators().Open(now, name, ConvertOptions(*options), func(newEpoch uint64, err error) {
+			epoch = newEpoch
+			finish(err)
+		})
+		if _, presentEpoch, _ := core.Actuators().GetOptions(name); presentEpoch != previousEpoch {
+			c.recordOpening(now, name, previousEpoch == 0)
+			c.openObserver(now, core, name, options, previousEpoch == 0)
+		}
+	})
 	if err != nil {
-		return err
+		return status, err
 	}
-	if err := c.tombstones.removeState(c.log, name, state); err != nil {
-		return err
-	}
-	c.mutex.Lock()
-	delete(c.states, name)
-	c.mutex.Unlock()
-	c.recordRequest(name, 0)
-	c.Wake()
-	return nil
+	c.callCore(func(now time.Duration, core *peer.Peer) { status, err = c.describeConsumer(now, core, name) })
+	status.Epoch = epoch
+	return status, convertError(err)
 }
 
-// Next is TakeNext, but if there is no order, it waits for one until ctx ends.
+// Delete removes a consumer with its cursors and results.
+func (c *Consumers) Delete(name string) error {
+	return c.awaitConsumer(name, 0, func(now time.Duration, core *peer.Peer, finish func(error)) {
+		c.deletedNames[name] = true
+		delete(c.activities, name)
+		c.deleteObserver(core, name)
+		core.Actuators().Delete(now, name, finish)
+	})
+}
+
+// Next returns the consumer's next order, or false if there is none before ctx ends. An epoch of 0 is not checked.
+// Each of busySubjects counts as having a running order. The caller must Withdraw an order that the consumer cannot get.
 func (c *Consumers) Next(ctx context.Context, name string, epoch uint64, busySubjects ...string) (client.Delivery, bool, error) {
-	c.recordRequest(name, 1)
-	defer c.recordRequest(name, -1)
+	defer c.recordWaitingCall(name)()
+	var unreadableSubjects []string
 	for {
-		consumersChanged, logChanged := c.Changed(), c.log.store.Changed()
-		if delivery, isFound, err := c.TakeNext(name, epoch, busySubjects...); isFound || err != nil {
-			return delivery, isFound, err
+		changed := c.log.Changed()
+		handout, retryDelay, err := c.takeNext(name, epoch, slices.Concat(busySubjects, unreadableSubjects))
+		if err != nil {
+			return client.Delivery{}, false, err
 		}
-		var timeout <-chan time.Time
-		if deadline, exists := c.FindDeadline(name); exists {
-			timeout = time.After(deadline - c.log.config.Clock())
+		if handout != nil {
+			delivery := c.buildDelivery(name, handout)
+			if delivery.Unavailable == "" {
+				return delivery, true, nil
+			}
+			unreadableSubjects = append(unreadableSubjects, delivery.Subject)
+			if err := c.Withdraw(name, delivery); err != nil {
+				return client.Delivery{}, false, err
+			}
+			continue
+		}
+		if len(unreadableSubjects) > 0 {
+			retryDelay = min(retryDelay, unreadableRetryDelay)
 		}
 		select {
-		case <-logChanged:
-		case <-consumersChanged:
-		case <-timeout:
+		case <-changed:
+		case <-time.After(retryDelay):
+			unreadableSubjects = nil
 		case <-ctx.Done():
 		}
 		if ctx.Err() != nil { // An order must not be handed to a client that has left.
@@ -147,225 +225,84 @@ func (c *Consumers) Next(ctx context.Context, name string, epoch uint64, busySub
 	}
 }
 
-// TakeNext returns the consumer's next order, or false if there is none. One may become available after a change of
-// the log, after Wake or Acknowledge, and at the time of FindDeadline. An epoch of 0 is not checked.
-// Each of busySubjects counts as having a running order.
-func (c *Consumers) TakeNext(name string, epoch uint64, busySubjects ...string) (client.Delivery, bool, error) {
-	c.changeMutex.Lock()
-	defer c.changeMutex.Unlock()
-	state, err := c.copyState(name, epoch)
+// takeNext returns a handout that is on disk. Without one, Log.Wake or the end of retryDelay may change that.
+func (c *Consumers) takeNext(name string, epoch uint64, busySubjects []string) (*actuator.Handout, time.Duration, error) {
+	var handout *actuator.Handout
+	retryDelay, isCounted := wire.Never, false
+	err := c.awaitConsumer(name, epoch, func(now time.Duration, core *peer.Peer, finish func(error)) {
+		if c.isClosed {
+			finish(errClosed)
+			return
+		}
+		c.handouts.Add(1)
+		isCounted = true
+		onDone := func(taken *actuator.Handout, err error) {
+			handout = taken
+			finish(err)
+		}
+		if reader := c.findObserver(now, core, name); reader != nil {
+			retryDelay = reader.takeNext(busySubjects, onDone) - now
+		} else {
+			core.Actuators().TakeNext(now, name, epoch, busySubjects, onDone)
+		}
+	})
+	if isCounted {
+		c.handouts.Done()
+	}
 	if err != nil {
-		return client.Delivery{}, false, err
+		return nil, 0, err
 	}
-	c.recordRequest(name, 0)
-	state.isRescanDue, state.busySubjects = state.isRescanDue || state.hasDamagedEntry, busySubjects
-	c.log.discardResolvedSuspects(state)
-	search := selection{log: c.log, state: state}
-	for {
-		isFound := search.selectNext()
-		switch {
-		case search.state.isSaveDue:
-			err = c.saveState(name, search.state)
-		case search.delivery.Sequence > search.state.markedThrough:
-			// Without the marker, the loss of this entry would start no recovery, and its predecessor could follow it.
-			err = c.log.store.SyncMarker()
-		}
-		if err != nil && isFound {
-			return client.Delivery{}, false, err
-		}
-		// A successor may have become known during the sync.
-		if isFound && search.decideEntry(search.delivery.Sequence).action != actionDeliver {
-			search.withdrawDelivery()
-			continue
-		}
-		c.setState(name, search.state)
-		if onHandout := c.log.config.OnHandout; isFound && onHandout != nil {
-			onHandout(search.delivery.OneShot)
-		}
-		return search.delivery, isFound, nil
-	}
+	return handout, retryDelay, nil
 }
 
-// FindDeadline returns the time of Config.Clock at which to repeat a TakeNext that found nothing, if there is one.
-func (c *Consumers) FindDeadline(name string) (deadline time.Duration, exists bool) {
-	c.mutex.Lock()
-	state := c.states[name]
-	c.mutex.Unlock()
-	if state == nil {
-		return 0, false
+// buildDelivery reads the payload of handout. The result has Unavailable set if that fails.
+func (c *Consumers) buildDelivery(name string, handout *actuator.Handout) client.Delivery {
+	var options actuator.Options
+	c.log.inspectCore(func(_ time.Duration, core Core) { options, _, _ = core.Actuators().GetOptions(name) })
+	entry, _ := c.log.store.FindEntry(handout.Rank.ID)
+	entry.ID, entry.Subject = handout.Rank.ID, handout.Subject
+	delivery := client.Delivery{
+		Order: c.log.readOrder(entry, options), Attempt: handout.Attempt, BlockedCount: handout.BlockedCount, Fence: handout.FenceTime,
 	}
-	sequence, deadline := state.findNextRetry()
-	exists = sequence != 0
-	limitDeadline := func(isDue bool, limit time.Duration) {
-		if isDue && (!exists || limit < deadline) {
-			deadline, exists = limit, true
-		}
+	delivery.Held = "" // The flags are those for a reader without a cursor, which may wait for orders that this consumer has passed.
+	if handout.ExpiresIn > 0 {
+		delivery.ExpiresInSeconds = new(handout.ExpiresIn.Seconds())
 	}
-	now := c.log.config.Clock()
-	limitDeadline(state.isRescanDue, state.rescanBudget.ReadyAt(now, 0))
-	limitDeadline(state.HasImageAttempts, idleTimeout)
-	limitDeadline(len(state.AwaitingCatchUp) > 0, now+catchUpPollInterval)
-	return deadline, exists
+	return delivery
+}
+
+// Withdraw undoes a handout of which the application has received nothing, unless another has followed it.
+func (c *Consumers) Withdraw(name string, delivery client.Delivery) error {
+	return c.Acknowledge(name, 0, client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultUnstarted})
 }
 
 // Acknowledge reports on an order that was handed out. An epoch of 0 is not checked.
-func (c *Consumers) Acknowledge(name string, epoch uint64, acknowledgement client.Acknowledgement) error {
-	result := acknowledgement.Result
-	if !slices.Contains([]client.Result{client.ResultNone, client.ResultApplied, client.ResultFailed, client.ResultRunning, client.ResultDismissed, client.ResultUnstarted}, result) {
-		return client.NewError(client.CodeInvalidRequest, `result is %.40q, expected "applied", "failed", "running", "unstarted", "dismissed" or none`, result)
-	} else if (acknowledgement.Retry || acknowledgement.Undelivered) && result != client.ResultFailed {
-		return client.NewError(client.CodeInvalidRequest, `retry or undelivered requires the result "failed", not %q`, result)
-	}
-	if acknowledgement.Blocked && !acknowledgement.Undelivered {
-		return client.NewError(client.CodeInvalidRequest, "blocked requires undelivered")
-	}
-	entry, err := c.log.findEntry(acknowledgement.ID)
+func (c *Consumers) Acknowledge(name string, epoch uint64, body client.Acknowledgement) error {
+	id, err := c.log.ResolveOrderID(body.ID)
 	if err != nil {
 		return err
 	}
-	c.changeMutex.Lock()
-	defer c.changeMutex.Unlock()
-	state, err := c.copyState(name, epoch)
-	if err != nil {
-		return err
+	acknowledgement := actuator.Acknowledgement{
+		ID: id, Attempt: body.Attempt, Response: actuator.Response(body.Result), Reason: body.Reason,
+		IsRetryRequested: body.Retry, IsUndelivered: body.Undelivered, IsBlocked: body.Blocked,
 	}
-	if acknowledgement.Result != client.ResultDismissed && !state.hasPassed(entry.Sequence) { // Others come from operators and subscribers.
-		c.recordRequest(name, 0)
-	}
-	if result == client.ResultDismissed {
-		state = c.log.applyUnreadEntries(state, c.log.config.Assess)
-	}
-	if err := c.log.applyAcknowledgement(state, entry, acknowledgement, epoch != 0); err != nil {
-		return err
-	}
-	c.log.recordMarker(state, entry, acknowledgement)
-	c.log.reserveNext(state)
-	defer c.signalChange() // A call of Next may wait for the subject, or need a new deadline.
-	return c.saveState(name, state)
-}
-
-// WithdrawDelivery undoes a handout of which the application has received nothing, unless another has followed it.
-func (c *Consumers) WithdrawDelivery(name string, delivery client.Delivery) error {
-	c.changeMutex.Lock()
-	defer c.changeMutex.Unlock()
-	state, err := c.copyState(name, 0)
-	if err != nil || state.Outstanding != delivery.Sequence || state.Attempt != delivery.Attempt {
-		return err
-	}
-	state.withdrawOutstanding()
-	defer c.signalChange()
-	return c.saveState(name, state)
-}
-
-// Wake makes the consumers assess their held orders again. Call it after peer.Effects.IsEligibilityChanged.
-func (c *Consumers) Wake() {
-	c.mutex.Lock()
-	c.wakeCount++
-	c.mutex.Unlock()
-	c.signalChange()
-}
-
-func (c *Consumers) signalChange() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.changed != nil {
-		close(c.changed)
-		c.changed = nil
-	}
-}
-
-// Changed returns a channel that is closed at the next Wake or Acknowledge.
-func (c *Consumers) Changed() <-chan struct{} {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.changed == nil {
-		c.changed = make(chan struct{})
-	}
-	return c.changed
-}
-
-func (c *Consumers) getActivity(name string) activity {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.activities[name]
-}
-
-// recordRequest notes a request of a consumer, and adds waitingCallDelta to the number of its calls of Next.
-func (c *Consumers) recordRequest(name string, waitingCallDelta int) {
-	now := c.log.config.Clock()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if count := c.activities[name].waitingCallCount + waitingCallDelta; count > 0 || c.states[name] != nil {
-		c.activities[name] = activity{waitingCallCount: count, lastRequestTime: now, isProcessAlive: c.activities[name].isProcessAlive}
-	} else {
-		delete(c.activities, name)
-	}
-}
-
-// copyStates returns the present states, which must not be modified.
-func (c *Consumers) copyStates() map[string]*consumerState {
-	c.mutex.Lock()
-	states := maps.Clone(c.states)
-	c.mutex.Unlock()
-	for name, state := range states {
-		states[name] = c.refreshState(name, state)
-	}
-	return states
-}
-
-// refreshState returns state under the present view, and keeps the result unless state was replaced meanwhile.
-func (c *Consumers) refreshState(name string, state *consumerState) *consumerState {
-	updated := c.log.updateView(c.log.applyRestoreEpoch(state))
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.states[name] == state {
-		c.states[name] = updated
-	}
-	return updated
-}
-
-// copyState returns a modifiable copy of a consumer's state.
-func (c *Consumers) copyState(name string, epoch uint64) (*consumerState, error) {
-	c.mutex.Lock()
-	state, wakeCount := c.states[name], c.wakeCount
-	c.mutex.Unlock()
-	if state == nil {
-		return nil, client.NewError(client.CodeNotFound, "consumer %.80q does not exist; open it first", name)
-	}
-	if epoch != 0 && epoch != state.Epoch {
-		return nil, client.NewError(client.CodeConsumerReplaced,
-			"consumer %q was opened by another process (epoch %d, now %d); give each process its own name", name, epoch, state.Epoch)
-	}
-	state = c.refreshState(name, state).clone()
-	if state.wakeCount != wakeCount {
-		state.wakeCount, state.isRescanDue = wakeCount, true
-	}
-	return state, nil
-}
-
-func (c *Consumers) saveState(name string, state *consumerState) error {
-	state.LogEpoch, state.Anchors = c.log.config.LogEpoch, c.log.listAnchors(state.Position)
-	state.IsPastReopeningPeriod = state.IsPastReopeningPeriod || c.log.config.Clock() >= reopeningPeriod
-	encoded, err := json.Marshal(state)
-	if err != nil {
-		return err
-	}
-	lastSequence := c.log.store.LastSequence()
-	if err := c.log.store.WriteState(stateNamePrefix+name, encoded); err != nil {
-		// The disk may hold either state, so neither's reservation may be used.
-		if previous := c.copyStates()[name]; previous != nil {
-			c.setState(name, previous.cloneWithoutReservation())
+	err = c.awaitConsumer(name, epoch, func(now time.Duration, core *peer.Peer, finish func(error)) {
+		if epoch != 0 || body.Result == client.ResultRunning { // Others may come from operators and subscribers.
+			c.getActivity(name).lastRequestAt = now
 		}
-		state.Reservation = nil
-		return err
-	}
-	state.markedThrough, state.isSaveDue = lastSequence, false
-	c.setState(name, state)
-	return nil
+		if reader := c.findObserver(now, core, name); reader != nil {
+			reader.acknowledge(&acknowledgement, finish)
+		} else {
+			core.Actuators().Acknowledge(now, name, epoch, acknowledgement, finish)
+		}
+	})
+	return c.classifyAcknowledgementError(id, err)
 }
 
-func (c *Consumers) setState(name string, state *consumerState) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.states[name] = state
+// classifyAcknowledgementError gives the refusal of an order that the log lacks the code of a missing order.
+func (c *Consumers) classifyAcknowledgementError(id record.OrderID, err error) error {
+	if _, isStored := c.log.store.FindEntry(id); !isStored && client.HasCode(err, client.CodeInvalidRequest) {
+		return client.NewError(client.CodeNotFound, "order %s is not in this peer's log", id)
+	}
+	return err
 }

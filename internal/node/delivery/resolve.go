@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -27,7 +26,7 @@ func (l *Log) ResolveOrderID(text string) (record.OrderID, error) {
 	leadingBytes, _ := hex.DecodeString(digits[:len(digits)&^1]) // The pattern has checked the digits.
 	var matches []record.OrderID
 	for entry := range l.iterateEntries(0) {
-		if entry.State != store.StateLost && bytes.HasPrefix(entry.ID[:], leadingBytes) && strings.HasPrefix(entry.ID.String(), digits) {
+		if bytes.HasPrefix(entry.ID[:], leadingBytes) && strings.HasPrefix(entry.ID.String(), digits) {
 			matches = append(matches, entry.ID)
 		}
 	}

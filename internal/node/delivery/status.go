@@ -3,210 +3,214 @@ package delivery
 import (
 	"cmp"
 	"fmt"
-	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/node/store"
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/protocol/actuator"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
 )
 
+// A consumer is dead if an order waits for it or has expired unread, and it has made no request for idleTimeout, or for
+// attemptTimeout while it works on an order. The latter is twice the default timeout of a handler.
 const (
-	// A consumer is dead if an order waits for it or has lapsed unread, and it has made no request for idleTimeout, or for attemptTimeout
-	// while it works on an order. The latter is twice the default timeout of a handler.
 	idleTimeout    = 30 * time.Second
 	attemptTimeout = 2 * time.Minute
-	// commandReportPeriod is how long a failed or skipped one-shot command is unresolved. It is measured
-	// between the newest issue times at the report and now, which needs no clock and survives restarts.
-	commandReportPeriod = 24 * time.Hour
 )
 
 // activity tells whether a process serves a consumer.
 type activity struct {
-	waitingCallCount int
-	lastRequestTime  time.Duration
-	// isProcessAlive is nil, or the argument of Consumers.SetProcess.
-	isProcessAlive func() bool
+	waitingCallCount   int
+	lastRequestAt      time.Duration
+	isOpenedSinceStart bool
+	// revisionPrefix keeps the core's revisions, which restart with each daemon and each new consumer, from repeating.
+	revisionPrefix uint64
+}
+
+// getActivity requires that the consumer exists.
+func (c *Consumers) getActivity(name string) *activity {
+	if c.activities[name] == nil {
+		c.activities[name] = &activity{revisionPrefix: rand.Uint64()}
+	}
+	return c.activities[name]
+}
+
+func (c *Consumers) recordOpening(now time.Duration, name string, isNew bool) {
+	current := c.getActivity(name)
+	if current.isOpenedSinceStart = true; isNew { // A process that only ever opens its consumer does not serve it.
+		current.lastRequestAt = now
+	}
+	delete(c.deletedNames, name)
+}
+
+// recordWaitingCall counts a call of Next until the returned function is called.
+func (c *Consumers) recordWaitingCall(name string) (endCall func()) {
+	current := new(activity)
+	c.log.inspectCore(func(_ time.Duration, core Core) {
+		if _, _, err := core.Actuators().GetOptions(name); err == nil {
+			current = c.getActivity(name)
+		}
+		current.waitingCallCount++
+	})
+	return func() {
+		c.log.inspectCore(func(now time.Duration, _ Core) {
+			current.waitingCallCount, current.lastRequestAt = current.waitingCallCount-1, now
+		})
+	}
 }
 
 // List returns every consumer, sorted by name.
 func (c *Consumers) List() []client.ConsumerStatus {
-	states := c.copyStates()
-	statuses := make([]client.ConsumerStatus, 0, len(states))
-	for _, name := range slices.Sorted(maps.Keys(states)) {
-		statuses = append(statuses, c.describeState(name, states[name]))
-	}
+	statuses := []client.ConsumerStatus{}
+	c.callCore(func(now time.Duration, core *peer.Peer) {
+		for _, name := range core.Actuators().ListNames() {
+			status, _ := c.describeConsumer(now, core, name) // The name exists.
+			statuses = append(statuses, status)
+		}
+	})
 	return statuses
 }
 
-func (c *Consumers) describeState(name string, state *consumerState) client.ConsumerStatus {
-	state = c.log.applyUnreadEntries(state, c.log.config.Assess)
-	current, unread := c.getActivity(name), c.log.assessUnread(state)
-	var idleDuration time.Duration
-	if current.waitingCallCount == 0 {
-		idleDuration = c.log.config.Clock() - current.lastRequestTime
+func (c *Consumers) describeConsumer(now time.Duration, core *peer.Peer, name string) (client.ConsumerStatus, error) {
+	state, err := core.Actuators().GetStatus(now, name)
+	if err != nil {
+		return client.ConsumerStatus{}, err
 	}
-	isWorking := (state.Outstanding != 0 || len(state.Running) > 0) && idleDuration < attemptTimeout
+	heldCounts := map[string]uint64{}
+	for status, count := range state.HeldCounts {
+		heldCounts[heldReasons[status]] = uint64(count)
+	}
+	if reader := c.findObserver(now, core, name); reader != nil {
+		reader.addCounts(&state, heldCounts)
+	}
+	var idleDuration time.Duration
+	current := c.getActivity(name)
+	if current.waitingCallCount == 0 {
+		idleDuration = now - current.lastRequestAt
+	}
 	status := client.ConsumerStatus{
-		Name: name, Options: state.Options, Epoch: state.Epoch,
-		UnreadCount:  c.log.store.LastSequence() - state.Position + state.Deferred.countElements() + min(state.Outstanding, 1),
-		WaitingCount: min(unread.waitingCount, client.MaxWaitingCount), RunningCount: state.Running.countElements(), RetryingCount: uint64(len(state.retryTimes)),
+		Name: name, Options: decodeOptions(state.Options), Epoch: state.Epoch, HeldCounts: heldCounts,
+		UnreadCount: uint64(state.UnreadCount), WaitingCount: min(uint64(state.WaitingCount), client.MaxWaitingCount),
+		RunningCount: uint64(state.RunningCount), RetryingCount: uint64(state.RetryingCount),
 		AppliedCount: state.AppliedCount, FailedCount: state.FailedCount, SkippedCount: state.SkippedCount,
 		FailedCommandCount: state.FailedCommandCount, SkippedCommandCount: state.SkippedCommandCount,
-		Connected: current.waitingCallCount > 0 || isWorking, IdleSeconds: uint64(idleDuration / time.Second),
-		Unresolved: slices.Concat(c.log.listUnresolved(state), c.log.listReversed(state), c.log.listSuspects(state), c.log.listCrashLoops(state), unread.skippedOrders),
+		OvertakenCount: state.OvertakenCount, FencedCount: state.FencedCount,
+		Connected:   current.waitingCallCount > 0 || state.AttemptCount > 0 && idleDuration < attemptTimeout,
+		IdleSeconds: uint64(idleDuration / time.Second),
 	}
-	status.Dead = (status.WaitingCount > 0 || unread.hasMissedOrder) && !status.Connected && idleDuration >= idleTimeout
-	return status
-}
-
-// unreadOrders is what a consumer would find if it read the rest of the log now.
-type unreadOrders struct {
-	// waitingCount counts the orders that wait for nothing but the consumer. It is exact up to client.MaxWaitingCount.
-	waitingCount uint64
-	// hasMissedOrder means that an order has expired or was pruned.
-	hasMissedOrder bool
-	skippedOrders  []client.UnresolvedOrder
-}
-
-func (l *Log) assessUnread(state *consumerState) unreadOrders {
-	result := unreadOrders{waitingCount: min(state.Outstanding, 1) + state.Running.countElements()}
-	unread := slices.Clip(state.Deferred)
-	if lastSequence := l.store.LastSequence(); state.Position < lastSequence {
-		unread = append(unread, [2]uint64{state.Position + 1, lastSequence})
+	status.Dead = (state.WaitingCount > 0 || state.HasMissedOrder) && !status.Connected && idleDuration >= idleTimeout
+	for _, order := range state.Unresolved {
+		status.Unresolved = append(status.Unresolved, describeUnresolved(order))
 	}
-	for sequence := range unread.iterateElements() {
-		entry, _ := l.store.GetEntry(sequence)
-		if state.Running.contains(sequence) || result.waitingCount >= client.MaxWaitingCount && !l.isRecent(entry) {
-			continue
-		}
-		decided := l.decideEntry(state, sequence, l.config.Assess)
-		switch {
-		case decided.Hold == eligibility.HoldSnapshotOpen:
-			return result
-		case decided.action == actionDeliver:
-			result.waitingCount++
-		case decided.action == actionSkip && l.isSkipReported(decided) && !state.Failed.contains(sequence):
-			result.skippedOrders = append(result.skippedOrders, describeUnresolved(entry, client.OutcomeSkipped, decided.skipReason))
-		}
-		result.hasMissedOrder = result.hasMissedOrder || decided.hasLapsed()
+	return status, nil
+}
+
+// reports has the outcome and the explanation of each reason that is neither a failure nor an ordinary skip.
+var reports = map[actuator.Reason]struct{ outcome, explanation string }{
+	actuator.ReasonFenced: {client.OutcomeFenced, "this command is from before a fence, so it does not run and withholds " +
+		"earlier setpoints; check the equipment, and issue the order that should hold"},
+	actuator.ReasonOvertaken:  {client.OutcomeOvertaken, "a higher command of its subject was handed out first"},
+	actuator.ReasonUnverified: {client.OutcomeUnverified, "no success was recorded before the upgrade; check the equipment"},
+	actuator.ReasonNoResult:   {client.OutcomeNoResult, "it was forwarded, and no result has followed"},
+}
+
+func describeUnresolved(order actuator.UnresolvedOrder) client.UnresolvedOrder {
+	described := client.UnresolvedOrder{
+		ID: order.ID.String(), Subject: order.Subject, OneShot: order.IsCommand,
+		Outcome: cmp.Or(reports[order.Reason].outcome, client.OutcomeSkipped),
+		Reason:  cmp.Or(reports[order.Reason].explanation, string(order.Reason)),
 	}
-	return result
-}
-
-// listUnresolved omits superseded setpoints, failed ones that have expired, and the commands and expired setpoints that are not recent.
-func (l *Log) listUnresolved(state *consumerState) (unresolved []client.UnresolvedOrder) {
-	for sequence := range state.Unresolved.iterateElements() {
-		entry, _ := l.store.GetEntry(sequence)
-		isFailed := state.Failed.contains(sequence)
-		isOld := state.hasPassed(sequence) && !l.isReportRecent(state, entry)
-		if entry.OneShot && isOld {
-			continue
-		}
-		switch decided := l.decideEntry(state, sequence, l.config.Assess); {
-		case decided.action == actionIgnore || !entry.OneShot && (decided.isSuperseded() || isFailed && decided.isExpired):
-		case !isFailed && isOld && decided.isExpired:
-		case isFailed:
-			unresolved = append(unresolved, describeUnresolved(entry, client.OutcomeFailed, state.findFailureReason(sequence)))
-		default:
-			reason := cmp.Or(findReason(state.SkippedCommands, sequence), decided.skipReason, ReasonPassed)
-			unresolved = append(unresolved, describeUnresolved(entry, client.OutcomeSkipped, reason))
-		}
+	if order.Reason.IsFailure() {
+		described.Outcome = client.OutcomeFailed
 	}
-	return unresolved
-}
-
-// listReversed omits superseded setpoints, and the commands and expired setpoints that are not recent.
-func (l *Log) listReversed(state *consumerState) (unresolved []client.UnresolvedOrder) {
-	for _, subject := range slices.Sorted(maps.Keys(state.Reversals)) {
-		entry, isFound := l.store.GetEntry(state.getReversal(subject).Reported)
-		if !isFound || !state.isReversed(entry) {
-			continue
-		}
-		decided := l.decideEntry(state, entry.Sequence, l.config.Assess)
-		if decided.action != actionIgnore && !decided.isSuperseded() && (l.isReportRecent(state, entry) || !entry.OneShot && !decided.isExpired) {
-			reason := ReasonReversed
-			if !state.hasResult(entry.Sequence) {
-				reason = ReasonPossiblyReversed
-			}
-			unresolved = append(unresolved, describeUnresolved(entry, client.OutcomeReversed, reason))
-		}
+	if order.Reason == actuator.ReasonFailed {
+		described.Reason = order.Detail
 	}
-	return unresolved
+	return described
 }
 
-func (l *Log) listCrashLoops(state *consumerState) (unresolved []client.UnresolvedOrder) {
-	for _, sequence := range slices.Sorted(maps.Keys(state.interruptionCounts)) {
-		if state.interruptionCounts[sequence] >= crashLoopLength && !state.Failed.contains(sequence) {
-			entry, _ := l.store.GetEntry(sequence)
-			unresolved = append(unresolved, describeUnresolved(entry, client.OutcomeFailed, reasonCrashLoop))
-		}
-	}
-	return unresolved
+var outcomeProblems = []struct {
+	outcome     string
+	code        client.ProblemCode
+	description string
+}{
+	{client.OutcomeFailed, client.ProblemOrderFailed, "failed"}, {client.OutcomeSkipped, client.ProblemCommandSkipped, "skipped"},
+	{client.OutcomeFenced, client.ProblemOrderFenced, "is fenced"}, {client.OutcomeOvertaken, client.ProblemOrderOvertaken, "was overtaken"},
+	{client.OutcomeUnverified, client.ProblemOrderUnverified, "is unverified"},
+	{client.OutcomeNoResult, client.ProblemResultMissing, "has no result"},
 }
 
-func describeUnresolved(entry store.Entry, outcome, reason string) client.UnresolvedOrder {
-	return client.UnresolvedOrder{ID: entry.ID.String(), Subject: entry.Subject, OneShot: entry.OneShot, Outcome: outcome, Reason: reason}
-}
-
-func (d *decision) hasLapsed() bool {
-	return d.skipReason == ReasonExpired || d.skipReason == ReasonPruned
-}
-
-// isSkipReported selects the skips that leave an actuator in another state than the administrators ordered.
-func (l *Log) isSkipReported(skipped decision) bool {
-	switch skipped.skipReason {
-	case ReasonFollowedByCommand, ReasonFollowedByOrder, ReasonUncertain, ReasonPruned: // These orders are still in force.
-		return true
-	}
-	return (skipped.entry.OneShot || skipped.hasLapsed()) && l.isRecent(skipped.entry)
-}
-
-// isRecent measures the age of an order from its expiry, if it has one.
-func (l *Log) isRecent(entry store.Entry) bool {
-	return l.FindNewestIssuedAt()-max(entry.IssuedAt, entry.ExpiresAt) < commandReportPeriod.Milliseconds()
-}
-
-// recordReportTime starts the commandReportPeriod of a command, and discards the times of periods that have ended.
-func (l *Log) recordReportTime(state *consumerState, entry store.Entry) {
-	if now := l.FindNewestIssuedAt(); entry.OneShot {
-		maps.DeleteFunc(state.ReportTimes, func(_ uint64, reportTime int64) bool { return now-reportTime >= commandReportPeriod.Milliseconds() })
-		state.ReportTimes[entry.Sequence] = now
-	}
-}
-
-// isReportRecent uses the issue time of a command whose report has no time.
-func (l *Log) isReportRecent(state *consumerState, entry store.Entry) bool {
-	if !entry.OneShot {
-		return l.isRecent(entry)
-	}
-	return l.FindNewestIssuedAt()-max(entry.IssuedAt, state.ReportTimes[entry.Sequence]) < commandReportPeriod.Milliseconds()
-}
-
-// ListProblems returns at most one problem of each code for each consumer.
-func (c *Consumers) ListProblems() (problems []client.Problem) {
-	for _, consumer := range c.List() {
+// ListProblems returns at most one problem of each code for each of consumers.
+func ListProblems(consumers []client.ConsumerStatus) (problems []client.Problem) {
+	for _, consumer := range consumers {
 		if consumer.Dead {
 			problems = append(problems, client.Problem{Code: client.ProblemConsumerDead, Message: fmt.Sprintf(
 				"consumer %q has made no request for %d s although it has unread orders; start its process, or run 'quorumcast consumer delete'",
 				consumer.Name, consumer.IdleSeconds)})
 		}
-		problems = appendUnresolvedProblem(problems, consumer, client.OutcomeFailed, client.ProblemOrderFailed)
-		problems = appendUnresolvedProblem(problems, consumer, client.OutcomeSkipped, client.ProblemCommandSkipped)
-		problems = appendUnresolvedProblem(problems, consumer, client.OutcomeReversed, client.ProblemOrderReversed)
-		problems = appendUnresolvedProblem(problems, consumer, client.OutcomeSuspect, client.ProblemOrderSuspect)
+		for _, kind := range outcomeProblems {
+			orders := slices.DeleteFunc(slices.Clone(consumer.Unresolved), func(order client.UnresolvedOrder) bool {
+				return order.Outcome != kind.outcome
+			})
+			if len(orders) > 0 {
+				last := orders[len(orders)-1]
+				problems = append(problems, client.Problem{Code: kind.code, Message: fmt.Sprintf(
+					"consumer %q: order %s of subject %q %s: %q (%d in all); see 'quorumcast consumer list'",
+					consumer.Name, last.ID, last.Subject, kind.description, last.Reason, len(orders))})
+			}
+		}
 	}
 	return problems
 }
 
-func appendUnresolvedProblem(problems []client.Problem, consumer client.ConsumerStatus, outcome string, code client.ProblemCode) []client.Problem {
-	orders := slices.DeleteFunc(slices.Clone(consumer.Unresolved), func(order client.UnresolvedOrder) bool { return order.Outcome != outcome })
-	if len(orders) == 0 {
-		return problems
+// ListSubjects describes the subjects of a consumer, unless knownRevision is the present one. An epoch of 0 is not checked.
+func (c *Consumers) ListSubjects(name string, epoch uint64, knownRevision string) (list client.SubjectList, err error) {
+	err = c.awaitConsumer(name, epoch, func(now time.Duration, core *peer.Peer, finish func(error)) {
+		revision, err := core.Actuators().GetRevision(now, name, epoch)
+		var states []actuator.SubjectState
+		if list.Revision = fmt.Sprintf("%x-%d", c.getActivity(name).revisionPrefix, revision); list.Revision != knownRevision {
+			states, err = core.Actuators().ListSubjects(now, name, epoch)
+			list.Subjects = make([]client.SubjectStatus, len(states))
+		}
+		for index := range states {
+			list.Subjects[index] = describeSubject(&states[index])
+		}
+		finish(err)
+	})
+	return list, err
+}
+
+// GetSubject describes one subject of a consumer, with its order. An epoch of 0 is not checked.
+func (c *Consumers) GetSubject(name string, epoch uint64, subject string) (client.SubjectList, error) {
+	var state actuator.SubjectState
+	var exists bool
+	err := c.awaitConsumer(name, epoch, func(now time.Duration, core *peer.Peer, finish func(error)) {
+		var err error
+		state, exists, err = core.Actuators().GetSubject(now, name, epoch, subject)
+		finish(err)
+	})
+	if !exists {
+		return client.SubjectList{}, err
 	}
-	last := orders[len(orders)-1]
-	return append(problems, client.Problem{Code: code, Message: fmt.Sprintf(
-		"consumer %q: order %s of subject %q %s: %q (%d in all); see 'quorumcast consumer list'",
-		consumer.Name, last.ID, last.Subject, outcome, last.Reason, len(orders))})
+	status := describeSubject(&state)
+	if state.Setpoint != nil {
+		if status.Delivery = new(c.buildDelivery(name, state.Setpoint)); status.Delivery.Unavailable != "" {
+			status.State, status.Delivery = client.SubjectPending, nil
+		}
+	}
+	return client.SubjectList{Subjects: []client.SubjectStatus{status}}, nil
+}
+
+func describeSubject(state *actuator.SubjectState) client.SubjectStatus {
+	status := client.SubjectStatus{Subject: state.Subject, Fence: state.FenceTime}
+	switch {
+	case state.Setpoint != nil:
+		status.State, status.ID, status.Rank = client.SubjectAcknowledged, state.Setpoint.Rank.ID.String(), state.Setpoint.Rank.String()
+	case state.IsUndecided:
+		status.State = client.SubjectPending
+	default:
+		status.State, status.HasPredecessor = client.SubjectVoid, true
+	}
+	return status
 }

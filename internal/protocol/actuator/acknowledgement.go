@@ -48,7 +48,8 @@ type Acknowledgement struct {
 	IsRetryRequested, IsUndelivered, IsBlocked bool
 }
 
-func (k *Acknowledgement) validate() error {
+// Validate returns the ErrInvalidRequest with which Set.Acknowledge refuses k for any order.
+func (k *Acknowledgement) Validate() error {
 	switch k.Response {
 	case ResponseNone, ResponseApplied, ResponseFailed, ResponseRunning, ResponseUnstarted, ResponseDismissed:
 	default:
@@ -69,7 +70,7 @@ func (k *Acknowledgement) validate() error {
 func (s *Set) Acknowledge(now time.Duration, name string, epoch uint64, acknowledgement Acknowledgement, onDone func(error)) {
 	s.refresh(now)
 	a, err := s.findActuator(name, epoch)
-	if err = cmp.Or(acknowledgement.validate(), err); err == nil {
+	if err = cmp.Or(acknowledgement.Validate(), err); err == nil {
 		err = s.applyAcknowledgement(a, &acknowledgement, epoch != 0)
 	}
 	if err != nil {
@@ -165,7 +166,7 @@ func (s *Set) recordResponse(a *actuator, subject string, k *Acknowledgement, is
 	w := s.materializeWatch(a, subject)
 	w.interruptionCount, s.modifyCursor(a, subject).Result = 0, decision.ResultFinal
 	if k.IsRetryRequested && !result.IsDismissed && (!cursor.IsCommand || k.IsUndelivered || a.Options.RetriesCommands) {
-		w.retryAt, a.cursors[subject].Result = s.now+computeRetryDelay(&a.Options, cursor.Attempt), decision.ResultRetry
+		w.retryAt, a.cursors[subject].Result = s.now+ComputeRetryDelay(&a.Options, cursor.Attempt), decision.ResultRetry
 	}
 }
 
@@ -215,7 +216,8 @@ func (s *Set) findSkip(a *actuator, subject string, id record.OrderID) (Reason, 
 	return reason, isSkipped
 }
 
-func computeRetryDelay(options *Options, attempt uint32) time.Duration {
+// ComputeRetryDelay returns the delay after the failure of attempt.
+func ComputeRetryDelay(options *Options, attempt uint32) time.Duration {
 	delay := cmp.Or(options.RetryDelay, defaultRetryDelay)
 	for ; attempt > 1 && delay < maxBackoff; attempt-- {
 		delay = min(2*delay, maxBackoff)

@@ -29,6 +29,9 @@ func (s *Set) buildView(options *Options) view {
 	})}
 }
 
+// ListTargets returns the device's targets that a reader with options obeys.
+func (s *Set) ListTargets(options Options) []string { return s.buildView(&options).Targets }
+
 func (v *view) isEqual(other view) bool {
 	return slices.Equal(v.Subjects, other.Subjects) && slices.Equal(v.Targets, other.Targets)
 }

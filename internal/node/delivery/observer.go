@@ -1,0 +1,329 @@
+package delivery
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/actuator"
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+const (
+	observerKeyPrefix = "o/"
+	// maxPendingCount bounds ObserverState.Pending. At that length, an observer reads no further entry.
+	maxPendingCount = 256
+	// maxScanLength is the number of entries that an observer examines before it releases the core.
+	maxScanLength = 1024
+)
+
+// ObserverState is what the journal holds for a consumer with include_superseded, which reads the log in sequence.
+type ObserverState struct {
+	// Cursor is that of the last entry that it has examined, or empty.
+	Cursor string `json:"cursor,omitempty"`
+	// Pending has the examined entries that are held, in progress or await a retry, by ascending sequence.
+	Pending  []PendingEntry    `json:"pending,omitempty"`
+	Counters actuator.Counters `json:"counters"`
+}
+
+// PendingEntry is an entry that an observer has neither acknowledged nor skipped.
+type PendingEntry struct {
+	Sequence uint64 `json:"sequence"`
+	// Attempt is the number of handouts that may have taken effect.
+	Attempt uint32 `json:"attempt,omitempty"`
+	// IsOutstanding means that the last handout has no result, and IsRunning that it was acknowledged as running.
+	IsOutstanding bool `json:"outstanding,omitempty"`
+	IsRunning     bool `json:"running,omitempty"`
+	retryAt       time.Duration
+}
+
+// EncodeObserver returns the journal write of an observer.
+func EncodeObserver(name string, state ObserverState) wire.JournalWrite {
+	encoded, _ := json.Marshal(state) // Its fields are numbers and strings.
+	return wire.JournalWrite{Key: observerKeyPrefix + name, Value: encoded}
+}
+
+type observer struct {
+	ObserverState
+	// position is the sequence of Cursor.
+	position uint64
+}
+
+// loadObservers returns an observer to the beginning if its cursor is from another log. A fence then flags that backlog.
+func loadObservers(log *Log, journal map[string][]byte) map[string]*observer {
+	observers := map[string]*observer{}
+	for key, value := range journal {
+		name, isObserver := strings.CutPrefix(key, observerKeyPrefix)
+		if !isObserver {
+			continue
+		}
+		o := new(observer)
+		err := json.Unmarshal(value, &o.ObserverState)
+		if err == nil {
+			o.position, err = log.ResolveCursor(o.Cursor)
+		}
+		if err != nil {
+			o.Cursor, o.Pending = "", nil
+		}
+		observers[name] = o
+	}
+	return observers
+}
+
+// openObserver follows the opening of any consumer. An actuator that becomes an observer continues at the end of the log.
+func (c *Consumers) openObserver(now time.Duration, core *peer.Peer, name string, options *client.ConsumerOptions, isNew bool) {
+	if !options.IncludeSuperseded {
+		c.deleteObserver(core, name)
+		return
+	}
+	isCreated := c.observers[name] == nil
+	r := c.findObserver(now, core, name)
+	if isCreated && (options.StartAtEnd || !isNew) {
+		for sequence := c.log.reportedSequence.Load(); sequence > 0 && r.position == 0; sequence-- {
+			if entry, _ := c.log.store.GetEntry(sequence); entry.State != store.StateLost {
+				r.position, r.Cursor = sequence, entry.Cursor()
+			}
+		}
+	}
+	for index := range r.Pending {
+		r.Pending[index].IsRunning = false
+	}
+	r.save(func(error) {})
+}
+
+func (c *Consumers) deleteObserver(core *peer.Peer, name string) {
+	if c.observers[name] != nil {
+		delete(c.observers, name)
+		core.WriteJournal(nil, wire.JournalWrite{Key: observerKeyPrefix + name})
+	}
+}
+
+// observerRequest is an observer during one call of the core.
+type observerRequest struct {
+	*observer
+	log     *Log
+	core    *peer.Peer
+	now     time.Duration
+	name    string
+	options client.ConsumerOptions
+	// stored is ConvertOptions(options).
+	stored actuator.Options
+	// reviewAt is the time at which an examined entry may become due by itself.
+	reviewAt time.Duration
+	// scanLength counts the entries that this call has examined.
+	scanLength int
+	// isChanged means that the state needs a write, even without a handout.
+	isChanged bool
+}
+
+// findObserver returns nil unless the consumer is an observer.
+func (c *Consumers) findObserver(now time.Duration, core *peer.Peer, name string) *observerRequest {
+	stored, _, _ := core.Actuators().GetOptions(name)
+	options := decodeOptions(stored)
+	if !options.IncludeSuperseded {
+		return nil
+	}
+	if c.observers[name] == nil {
+		c.observers[name] = new(observer)
+	}
+	return &observerRequest{
+		observer: c.observers[name], log: c.log, core: core, now: now, name: name, options: options, stored: stored, reviewAt: wire.Never,
+	}
+}
+
+func (r *observerRequest) save(onDone func(error)) {
+	r.core.WriteJournal(func(_ time.Duration, err error) { onDone(err) }, EncodeObserver(r.name, r.ObserverState))
+}
+
+// takeNext is actuator.Set.TakeNext for an observer. It returns the time at which to ask again if no order is due.
+func (r *observerRequest) takeNext(busySubjects []string, onDone func(*actuator.Handout, error)) time.Duration {
+	evidence := r.core.GetEvidence(r.now)
+	if !evidence.IsStartAwaited {
+		for index := 0; index < len(r.Pending) || r.appendNextEntry(); index++ {
+			entry, _ := r.log.store.GetEntry(r.Pending[index].Sequence)
+			if r.Pending[index].IsRunning || slices.Contains(busySubjects, entry.Subject) {
+				busySubjects = append(busySubjects, entry.Subject)
+				continue
+			}
+			switch order := r.describeEntry(&entry); {
+			case r.isFinished(&r.Pending[index], &order, &evidence):
+				r.finishEntry(index, &entry, actuator.ResponseNone)
+				index--
+			case order.Held != "" || entry.State == store.StateDamaged || r.awaitsFenceDate(&order, &evidence):
+			case r.now < r.Pending[index].retryAt:
+				r.reviewAt = min(r.reviewAt, r.Pending[index].retryAt)
+			default:
+				r.startHandout(&r.Pending[index], &entry, &order, &evidence, onDone)
+				return r.now
+			}
+		}
+	}
+	if r.isChanged {
+		r.save(func(error) {})
+	}
+	onDone(nil, nil)
+	return r.reviewAt
+}
+
+// appendNextEntry moves the next entry that matches the filters to Pending, and reports whether there was one.
+func (r *observerRequest) appendNextEntry() bool {
+	for entry := range r.log.iterateEntries(r.position) {
+		if len(r.Pending) >= maxPendingCount || entry.Sequence > r.log.reportedSequence.Load() {
+			break
+		}
+		if r.scanLength++; r.scanLength > maxScanLength {
+			r.reviewAt = r.now
+			break
+		}
+		if r.position, r.Cursor = entry.Sequence, entry.Cursor(); r.matchesEntry(&entry) {
+			r.Pending = append(r.Pending, PendingEntry{Sequence: entry.Sequence})
+			return true
+		}
+	}
+	return false
+}
+
+func (r *observerRequest) matchesEntry(entry *store.Entry) bool {
+	return actuator.MatchesSubject(r.options.Subjects, entry.Subject) && isTargeted(r.core, entry, r.stored)
+}
+
+func (r *observerRequest) describeEntry(entry *store.Entry) client.Order {
+	order, reviewAt := describeOrder(r.now, r.core, entry, r.stored)
+	if r.reviewAt = min(r.reviewAt, reviewAt); entry.State == store.StatePruned || entry.State == store.StateLost {
+		order.Unavailable = client.PayloadPruned
+	}
+	return order
+}
+
+// isBacklog selects the orders from before a fence that only include_recovered admits.
+func (r *observerRequest) isBacklog(order *client.Order) bool {
+	return order.Recovered && !r.options.IncludeRecovered && (order.OneShot || order.Superseded)
+}
+
+func (r *observerRequest) awaitsFenceDate(order *client.Order, evidence *decision.Evidence) bool {
+	return r.isBacklog(order) && evidence.Fence.Time == decision.Undated
+}
+
+// isFinished reports whether the observer will not get the order, or not again.
+func (r *observerRequest) isFinished(pending *PendingEntry, order *client.Order, evidence *decision.Evidence) bool {
+	isRetry := pending.retryAt != 0
+	return !order.Targeted || order.Unavailable != "" || order.Expired && !r.options.IncludeExpired ||
+		r.isBacklog(order) && !r.awaitsFenceDate(order, evidence) ||
+		isRetry && order.Superseded || pending.IsOutstanding && order.OneShot && !r.stored.RetriesCommands
+}
+
+// finishEntry removes an element of Pending. Without a response, it counts as failed if it has had an attempt, or else as skipped.
+func (r *observerRequest) finishEntry(index int, entry *store.Entry, response actuator.Response) {
+	counters, commandCount := &r.Counters, uint64(0)
+	if entry.OneShot {
+		commandCount = 1
+	}
+	switch {
+	case response == actuator.ResponseApplied:
+		counters.AppliedCount++
+	case response != actuator.ResponseNone || r.Pending[index].Attempt > 0:
+		counters.FailedCount, counters.FailedCommandCount = counters.FailedCount+1, counters.FailedCommandCount+commandCount
+	default:
+		counters.SkippedCount, counters.SkippedCommandCount = counters.SkippedCount+1, counters.SkippedCommandCount+commandCount
+	}
+	r.Pending, r.isChanged = slices.Delete(r.Pending, index, index+1), true
+}
+
+func (r *observerRequest) startHandout(
+	pending *PendingEntry, entry *store.Entry, order *client.Order, evidence *decision.Evidence, onDone func(*actuator.Handout, error),
+) {
+	previous := *pending
+	if pending.Attempt, pending.IsOutstanding, pending.retryAt = pending.Attempt+1, true, 0; order.Recovered {
+		pending.Attempt = max(pending.Attempt, 2)
+	}
+	handout := &actuator.Handout{Rank: entry.Rank(), Subject: entry.Subject, Attempt: pending.Attempt, IsCommand: entry.OneShot}
+	if evidence.Fence.Time != decision.Undated {
+		handout.FenceTime = evidence.Fence.Time
+	}
+	if entry.ExpiresAt != 0 && evidence.Time.IsKnown {
+		handout.ExpiresIn = time.UnixMilli(entry.ExpiresAt).Sub(time.UnixMilli(evidence.Time.Latest))
+	}
+	r.save(func(err error) {
+		if index := r.findPending(entry.Sequence); err != nil && index >= 0 {
+			r.Pending[index] = previous
+		}
+		onDone(handout, err)
+	})
+}
+
+func (r *observerRequest) findPending(sequence uint64) int {
+	return slices.IndexFunc(r.Pending, func(pending PendingEntry) bool { return pending.Sequence == sequence })
+}
+
+// acknowledge is actuator.Set.Acknowledge for an observer, which keeps no result of an order that it has passed.
+func (r *observerRequest) acknowledge(k *actuator.Acknowledgement, onDone func(error)) {
+	entry, isStored := r.log.store.FindEntry(k.ID)
+	index := r.findPending(entry.Sequence)
+	if err := k.Validate(); err != nil {
+		onDone(err)
+		return
+	} else if !isStored || entry.Sequence > r.position {
+		onDone(client.NewError(client.CodeInvalidRequest, "order %s has not been handed to this consumer yet", k.ID))
+		return
+	}
+	isRepetition := index < 0 || !r.Pending[index].IsOutstanding || k.Attempt != 0 && k.Attempt < r.Pending[index].Attempt
+	if index >= 0 && (!isRepetition || k.Response == actuator.ResponseDismissed) {
+		r.applyResponse(index, &entry, k)
+		r.log.Wake()
+	}
+	r.save(onDone)
+}
+
+func (r *observerRequest) applyResponse(index int, entry *store.Entry, k *actuator.Acknowledgement) {
+	pending := &r.Pending[index]
+	switch {
+	case k.Response == actuator.ResponseRunning:
+		pending.IsRunning = true
+	case k.Response == actuator.ResponseUnstarted:
+		*pending = PendingEntry{Sequence: pending.Sequence, Attempt: max(pending.Attempt, 1) - 1}
+	case k.IsRetryRequested && (!entry.OneShot || k.IsUndelivered || r.stored.RetriesCommands):
+		retryAt := r.now + actuator.ComputeRetryDelay(&r.stored, pending.Attempt)
+		*pending = PendingEntry{Sequence: pending.Sequence, Attempt: pending.Attempt, retryAt: retryAt}
+	case k.Response == actuator.ResponseNone:
+		r.Pending = slices.Delete(r.Pending, index, index+1)
+	default:
+		r.finishEntry(index, entry, k.Response)
+	}
+}
+
+// addCounts completes the status of the observer's actuator, which has no orders.
+func (r *observerRequest) addCounts(status *actuator.Status, heldCounts map[string]uint64) {
+	status.AppliedCount, status.FailedCount = status.AppliedCount+r.Counters.AppliedCount, status.FailedCount+r.Counters.FailedCount
+	status.SkippedCount += r.Counters.SkippedCount
+	status.FailedCommandCount += r.Counters.FailedCommandCount
+	status.SkippedCommandCount += r.Counters.SkippedCommandCount
+	status.UnreadCount = len(r.Pending) + int(r.log.store.LastSequence()-r.position)
+	for _, pending := range r.Pending {
+		entry, _ := r.log.store.GetEntry(pending.Sequence)
+		if held := r.describeEntry(&entry).Held; held != "" && !pending.IsOutstanding {
+			heldCounts[held]++
+			continue
+		}
+		status.WaitingCount++
+		status.AttemptCount += countIf(pending.IsOutstanding)
+		status.RunningCount += countIf(pending.IsRunning)
+		status.RetryingCount += countIf(pending.retryAt != 0)
+	}
+	for entry := range r.log.iterateEntries(r.position) {
+		if status.WaitingCount += countIf(r.matchesEntry(&entry)); status.WaitingCount >= client.MaxWaitingCount {
+			break
+		}
+	}
+}
+
+func countIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}

@@ -109,7 +109,7 @@ func (c *censor) nameAdmittedSuccessors(l *link.Link, message *link.Message) {
 	if message.OrderPrefix = 0; !isHeld {
 		return
 	}
-	successors, _ := c.admitted.ListCoveringSuccessors(&entry, l.Certificate().ListTargets(), func(*orderset.Entry) bool { return true })
+	successors := c.admitted.ListSuccessors(&entry, l.Certificate().ListTargets(), c.core.OrderSet().GetValidity)
 	var prefixes []uint64
 	for _, successor := range successors {
 		prefixes = append(prefixes, successor.ID.Prefix())

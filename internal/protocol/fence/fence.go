@@ -1,2 +1,378 @@
-// Package fence follows a device's starts and discontinuities.
+// Package fence follows a device's starts and discontinuities: the bounded wait of a start, the date of a fence, and how
+// far the heads of the witnesses have passed. Package decision applies the result to the cursors.
+//
+// The package does no I/O and is not safe for concurrent use. docs/decision.md states the rules.
 package fence
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// A start waits for at least MinWaitTime, and at most MaxWaitTime, from its first link.
+	MinWaitTime = 10 * time.Second
+	MaxWaitTime = 20 * time.Second
+	// A device without configured witnesses needs minNeighborCount answers until neighborSettleTime has passed, in which
+	// its former neighbors notice its restart.
+	minNeighborCount   = 3
+	neighborSettleTime = 30 * time.Second
+)
+
+// ErrNotRecovering is the result of Close if nothing waits for the witnesses' heads.
+var ErrNotRecovering = errors.New("this peer is not recovering")
+
+// Clock dates starts.
+type Clock interface {
+	DateStart(at time.Duration) (unixMilliseconds int64, isKnown bool)
+}
+
+// Config is what a Tracker knows at the start of the program.
+type Config struct {
+	Clock Clock
+	// Saved is the journal's value of JournalKey.
+	Saved    []byte
+	LogEpoch uint64
+	// IsNeverRun means that the device had no log before LogEpoch.
+	IsNeverRun bool
+}
+
+// Scope is what a device asks its witnesses for. A change voids their earlier answers.
+type Scope struct {
+	// Before is the fence time, or 0. The witness also supplies the highest orders that were issued before it.
+	Before int64
+	// IsFleet asks for the heads of all targets, and for the tokens.
+	IsFleet bool
+	// Round distinguishes two requests that are otherwise equal.
+	Round int
+}
+
+// Answer is what one witness has supplied for the current Scope.
+type Answer struct {
+	// PassedRank is the rank down to which the device has verified all heads of that witness.
+	PassedRank record.Rank
+	IsDone     bool
+	// IsRecovering means that the witness has lost its disk too, or is new.
+	IsRecovering bool
+}
+
+// Witnesses describes the device's witnesses.
+type Witnesses struct {
+	Count int
+	// AreNeighbors means that none is configured.
+	AreNeighbors bool
+}
+
+// Inputs are the facts that other packages own.
+type Inputs struct {
+	Witnesses
+	Answers []Answer
+	// IsConfirmed means that a majority has stored the token of this start.
+	IsConfirmed bool
+	// IsChainAwaited means that the peer still compares its chain head.
+	IsChainAwaited bool
+	// IsCaughtUp means that the log has the orders of the neighbors, and that the copied tokens are on disk.
+	IsCaughtUp bool
+	// IsFleetCopied means that the neighbors have supplied their heads; see NeedsFleet.
+	IsFleetCopied bool
+	// IsLogEmpty means that the device knows of no order or rotation.
+	IsLogEmpty bool
+	// WaitTime is the length of a start's wait on this link.
+	WaitTime time.Duration
+}
+
+// Tracker is the state of a device's latest start and fence.
+type Tracker struct {
+	clock Clock
+	state State
+
+	// startedAt is the latest start. Its wait began at waitBeganAt, and ended at waitEndedAt unless that is wire.Never.
+	startedAt, waitBeganAt, waitEndedAt  time.Duration
+	hasLinked, hasEvidence, isFirstStart bool
+	timeoutCount                         int
+
+	// fencedAt is the start that dates the fence, or wire.Never once a later one has begun. minDate is the previous fence's.
+	fencedAt time.Duration
+	minDate  int64
+	// isPassed means that enough witnesses have supplied all their heads. Until then, they have down to passedRank.
+	isPassed   bool
+	passedRank record.Rank
+	// hasBacklog means that the fence has passed, and that the log has then caught up.
+	hasBacklog bool
+
+	// The witnesses have been asked for the current scope since askedAt.
+	round      int
+	askedAt    time.Duration
+	needsFleet bool
+}
+
+// New begins a start, and a fence if the disk is new, restored or damaged.
+func New(now time.Duration, config Config) *Tracker {
+	saved, err := DecodeState(config.Saved)
+	if err != nil {
+		saved = State{}
+	}
+	t := &Tracker{clock: config.Clock, state: saved, passedRank: record.MaxRank}
+	t.isPassed, t.hasBacklog = !saved.IsRecovering, !saved.IsRecovering
+	t.BeginStart(now)
+	if err != nil || saved.LogEpoch != config.LogEpoch {
+		t.state.LogEpoch = config.LogEpoch
+		t.beginFence(now, config.IsNeverRun && len(config.Saved) == 0)
+	}
+	return t
+}
+
+// BeginStart follows a suspension or a forward step of the clock.
+func (t *Tracker) BeginStart(now time.Duration) {
+	t.startedAt, t.waitBeganAt, t.waitEndedAt, t.fencedAt = now, now, wire.Never, wire.Never
+	t.hasEvidence, t.isFirstStart = false, false
+	if t.state.Fence.Time == decision.Undated {
+		t.fencedAt = now
+	}
+	t.RenewScope(now)
+}
+
+// HandleFirstLink renews the wait after a time without links, since old orders can arrive only now.
+// It prolongs a running wait only once.
+func (t *Tracker) HandleFirstLink(now time.Duration) {
+	if t.IsStartAwaited() && !t.hasLinked || !t.IsStartAwaited() && !t.hasEvidence {
+		t.waitBeganAt, t.waitEndedAt = now, wire.Never
+	}
+	t.hasLinked = true
+}
+
+// HandleLaterToken fences. The fence is dated by the latest start if its registration has found the token, and otherwise now.
+func (t *Tracker) HandleLaterToken(now time.Duration, isFromStart bool) {
+	if !isFromStart {
+		t.BeginStart(now)
+	} else if t.fencedAt == t.startedAt && !t.state.Fence.IsFirst {
+		return
+	}
+	t.beginFence(now, false)
+}
+
+func (t *Tracker) beginFence(now time.Duration, isFirst bool) {
+	if t.state.Fence.Time != decision.Undated && t.fencedAt != t.startedAt {
+		t.minDate = t.state.Fence.Time
+	}
+	t.state.Fence, t.state.NeedsCopy = decision.Fence{Time: decision.Undated, IsFirst: isFirst}, true
+	t.fencedAt, t.hasBacklog, t.isFirstStart = t.startedAt, false, isFirst
+	t.reopen(now)
+}
+
+func (t *Tracker) reopen(now time.Duration) {
+	t.state.IsRecovering, t.isPassed, t.passedRank = true, false, record.MaxRank
+	t.RenewScope(now)
+}
+
+// RenewScope makes the device compare its heads with the witnesses again.
+func (t *Tracker) RenewScope(now time.Duration) {
+	t.round, t.askedAt, t.needsFleet = t.round+1, now, false
+}
+
+// HandleTimeCorrected dates the fence of this start again, because the clocks that dated it have been outvoted.
+func (t *Tracker) HandleTimeCorrected(now time.Duration) {
+	date, isKnown := t.clock.DateStart(t.startedAt)
+	if t.fencedAt != t.startedAt || t.state.Fence.Time == decision.Undated || !isKnown {
+		return
+	}
+	if date > t.state.Fence.Time {
+		t.reopen(now)
+	}
+	t.state.Fence.Time = max(date, t.minDate+1)
+}
+
+// HandleNamed records that a station names this device as its witness.
+func (t *Tracker) HandleNamed(now time.Duration) {
+	if !t.state.IsWitness {
+		if t.state.IsWitness = true; t.state.NeedsCopy {
+			t.RenewScope(now)
+		}
+	}
+}
+
+// CountMajority returns the size of a majority of witnessCount witnesses.
+func CountMajority(witnessCount int) int { return witnessCount/2 + 1 }
+
+// CountRequired returns the number of witnesses whose heads the device needs now.
+func (t *Tracker) CountRequired(now time.Duration, witnesses Witnesses) int {
+	if t.IsCopying() {
+		return t.countMajority(now, witnesses)
+	} else if t.isPassed {
+		return 0
+	}
+	return t.countFenceQuorum(now, witnesses)
+}
+
+func (t *Tracker) countFenceQuorum(now time.Duration, witnesses Witnesses) int {
+	if t.state.Fence.IsFirst && !witnesses.AreNeighbors {
+		return 1
+	}
+	return t.countMajority(now, witnesses)
+}
+
+func (t *Tracker) countMajority(now time.Duration, witnesses Witnesses) int {
+	switch {
+	case witnesses.AreNeighbors && t.state.Fence.IsFirst: // a network's first peer
+		return 0
+	case witnesses.AreNeighbors && now < t.startedAt+neighborSettleTime:
+		return max(minNeighborCount, CountMajority(witnesses.Count))
+	}
+	return CountMajority(witnesses.Count)
+}
+
+// DateFence dates an undated fence. During the start's wait, it first awaits the witnesses that the fence needs, whose
+// clocks may outvote the device's. answerCount of them have answered the registration. Call it before GetScope.
+func (t *Tracker) DateFence(now time.Duration, witnesses Witnesses, answerCount int) {
+	hasWitnessClocks := answerCount >= t.countFenceQuorum(now, witnesses)
+	date, isKnown := t.clock.DateStart(t.startedAt)
+	if t.state.Fence.Time != decision.Undated || !isKnown || !hasWitnessClocks && t.IsStartAwaited() {
+		return
+	}
+	if t.state.Fence.Time = max(date, t.minDate+1); t.state.IsRecovering {
+		t.reopen(now)
+	}
+}
+
+// Advance applies inputs, and returns the time at which it must be called again.
+func (t *Tracker) Advance(now time.Duration, inputs Inputs) (deadline time.Duration) {
+	deadline = wire.Never
+	if t.state.IsRecovering || t.IsCopying() {
+		t.advanceRecovery(now, inputs)
+		for _, at := range []time.Duration{t.startedAt + neighborSettleTime, t.askedAt + MinWaitTime} {
+			if at > now {
+				deadline = min(deadline, at)
+			}
+		}
+	}
+	// A first disk has no earlier work that an image could replace.
+	t.hasEvidence = t.isPassed && (inputs.IsConfirmed || t.isFirstStart)
+	if !t.IsStartAwaited() {
+		return deadline
+	}
+	endsAt := now
+	if inputs.IsChainAwaited {
+		endsAt = t.waitBeganAt + MaxWaitTime
+	} else if !t.hasEvidence {
+		endsAt = t.waitBeganAt + min(max(inputs.WaitTime, MinWaitTime), MaxWaitTime)
+	}
+	if now < endsAt {
+		return min(deadline, endsAt)
+	}
+	if t.waitEndedAt = now; !t.hasEvidence {
+		t.timeoutCount++
+	}
+	return now // The fence may be dated now.
+}
+
+func (t *Tracker) advanceRecovery(now time.Duration, inputs Inputs) {
+	var ranks []record.Rank
+	doneCount, recoveringCount := 0, 0
+	for _, answer := range inputs.Answers {
+		switch {
+		case answer.IsDone:
+			doneCount, ranks = doneCount+1, append(ranks, record.Rank{})
+		case answer.IsRecovering:
+			recoveringCount++
+		default:
+			ranks = append(ranks, answer.PassedRank)
+		}
+	}
+	slices.SortFunc(ranks, record.Rank.Compare)
+	quorum := t.countFenceQuorum(now, inputs.Witnesses)
+	if quorum > 0 && len(ranks) >= quorum && t.passedRank.IsAbove(ranks[quorum-1]) {
+		t.passedRank = ranks[quorum-1]
+	}
+	majority := t.countMajority(now, inputs.Witnesses)
+	isExhausted := doneCount < majority && t.areWitnessesExhausted(now, inputs, doneCount+recoveringCount)
+	t.needsFleet = isExhausted && !inputs.IsLogEmpty
+	isCopied := majority == 0 || inputs.IsCaughtUp && (doneCount >= majority || isExhausted && (inputs.IsFleetCopied || !t.needsFleet))
+
+	t.isPassed = t.isPassed || doneCount >= quorum || isCopied
+	if t.isPassed && (inputs.IsCaughtUp || isCopied) {
+		t.hasBacklog, t.state.IsRecovering = true, t.state.IsRecovering && t.state.Fence.Time == decision.Undated
+	}
+	if isCopied && t.IsCopying() {
+		t.state.NeedsCopy = false
+	}
+}
+
+// areWitnessesExhausted reports whether a device that others wait for has all that its witnesses can supply.
+// Witnesses that have all lost their disks would otherwise wait for each other.
+func (t *Tracker) areWitnessesExhausted(now time.Duration, inputs Inputs, finishedCount int) bool {
+	switch {
+	case finishedCount == 0 || !t.state.IsWitness && !inputs.AreNeighbors:
+		return false
+	case inputs.AreNeighbors && now < t.startedAt+neighborSettleTime:
+		return false
+	case finishedCount >= inputs.Count:
+		return true
+	}
+	// A device that has never run needs any one witness, but takes what the others supply in time.
+	return t.state.Fence.IsFirst && finishedCount == len(inputs.Answers) && (inputs.IsLogEmpty || now >= t.askedAt+MinWaitTime)
+}
+
+// Close ends the wait for the witnesses' heads and tokens.
+func (t *Tracker) Close() error {
+	if !t.state.IsRecovering && !t.IsCopying() {
+		return ErrNotRecovering
+	}
+	t.state.IsRecovering, t.state.NeedsCopy = false, t.state.NeedsCopy && !t.state.IsWitness
+	t.isPassed, t.hasBacklog = true, true
+	return nil
+}
+
+// GetState returns what the journal must hold. A crash before that write only repeats the fence at a later date.
+func (t *Tracker) GetState() State { return t.state }
+
+// GetScope returns what the witnesses must be asked for.
+func (t *Tracker) GetScope() Scope {
+	scope := Scope{IsFleet: t.IsCopying(), Round: t.round}
+	if t.state.IsRecovering && t.state.Fence.Time != decision.Undated {
+		scope.Before = t.state.Fence.Time
+	}
+	return scope
+}
+
+// IsDateAwaited reports whether DateFence awaits further witnesses, and will then change the Scope.
+func (t *Tracker) IsDateAwaited() bool {
+	_, isKnown := t.clock.DateStart(t.startedAt)
+	return isKnown && t.state.IsRecovering && t.state.Fence.Time == decision.Undated
+}
+
+// IsStartAwaited reports whether the bounded wait of a start is running.
+func (t *Tracker) IsStartAwaited() bool { return t.waitEndedAt == wire.Never }
+
+// IsRecovering reports whether the log may lack orders that an earlier disk had.
+func (t *Tracker) IsRecovering() bool { return !t.hasBacklog }
+
+// IsCopying reports whether stations name the device as their witness, and it has yet to copy the fleet's heads and tokens.
+func (t *Tracker) IsCopying() bool { return t.state.IsWitness && t.state.NeedsCopy }
+
+// NeedsFleet reports whether the neighbors must supply their heads, because too few witnesses have kept theirs.
+func (t *Tracker) NeedsFleet() bool { return t.needsFleet && (t.IsRecovering() || t.IsCopying()) }
+
+// GetTimeoutCount returns the number of waits that have ended without the registration or the fence.
+func (t *Tracker) GetTimeoutCount() int { return t.timeoutCount }
+
+// GetEvidence returns the device's evidence at the monotonic time now.
+func (t *Tracker) GetEvidence(now time.Duration, knownTime decision.Time, isConfirmed bool) decision.Evidence {
+	evidence := decision.Evidence{
+		Now: now, IsStartAwaited: t.IsStartAwaited(), Time: knownTime, IsConfirmed: isConfirmed, Fence: t.state.Fence, IsFenceOpen: !t.isPassed,
+	}
+	if !evidence.IsStartAwaited {
+		evidence.StartWaitEndedAt = t.waitEndedAt
+	}
+	if evidence.IsFenceOpen {
+		evidence.PassedRank = t.passedRank
+	}
+	if evidence.StartedAt, _ = t.clock.DateStart(t.startedAt); t.state.Fence.Time != decision.Undated {
+		evidence.StartedAt = max(evidence.StartedAt, t.state.Fence.Time)
+	}
+	return evidence
+}

@@ -21,11 +21,13 @@ type State struct {
 	IsRecovering bool
 	// NeedsCopy means that the device must copy the fleet's heads and tokens before it answers the stations that name it.
 	NeedsCopy bool
+	// IsWitness means that a station has named the device as its witness.
+	IsWitness bool
 }
 
 // Encode returns the value of JournalKey.
 func (s State) Encode() []byte {
-	encoded := []byte{wire.EncodeFlags(s.Fence.IsFirst, s.IsRecovering, s.NeedsCopy)}
+	encoded := []byte{wire.EncodeFlags(s.Fence.IsFirst, s.IsRecovering, s.NeedsCopy, s.IsWitness)}
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, s.LogEpoch), uint64(s.Fence.Time))
 }
 
@@ -35,7 +37,7 @@ func DecodeState(encoded []byte) (s State, err error) {
 		return s, nil
 	}
 	reader := wire.NewReader(encoded)
-	reader.Flags(&s.Fence.IsFirst, &s.IsRecovering, &s.NeedsCopy)
+	reader.Flags(&s.Fence.IsFirst, &s.IsRecovering, &s.NeedsCopy, &s.IsWitness)
 	if s.LogEpoch, s.Fence.Time = reader.Uint64(), int64(reader.Uint64()); s.Fence.Time < 0 {
 		reader.Fail()
 	}

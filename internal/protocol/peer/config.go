@@ -44,8 +44,6 @@ type Config struct {
 	IsNeverRun bool
 	// HasDiskCap means that the log may drop orders of the retention window, so the peer cannot serve as a witness.
 	HasDiskCap bool
-	// HasConsumers means that the driver can hand out orders, and reports each to Peer.RecordHandout.
-	HasConsumers bool
 	// IsBranchUnknown means that the states of a pin or a fork were lost, so any order in the log may be an abandoned one.
 	IsBranchUnknown bool
 	// State holds the last synced StateWrite of each name.

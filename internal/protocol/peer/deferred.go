@@ -75,7 +75,7 @@ func (p *Peer) handleChainChanged(now time.Duration) {
 	p.requireSeals()
 	p.heads.Wake(now)
 	p.handleAllSubjectsChanged()
-	p.witnesses.HandleChainChanged(now)
+	p.witnesses.Wake(now)
 	p.pending.IsEligibilityChanged = true
 	p.checkpoints.HandleChainChanged(now)
 	p.reconciler.HandleChainChanged(now)

@@ -7,22 +7,41 @@ import (
 )
 
 // GetEvidence returns what the device knows about its time and its disk. It has no side effects.
-func (p *Peer) GetEvidence(now time.Duration) decision.Evidence {
-	return decision.Evidence{Now: now, IsConfirmed: true}
-}
+func (p *Peer) GetEvidence(now time.Duration) decision.Evidence { return p.witnesses.GetEvidence(now) }
 
 // DateStart returns the date of a discontinuity at the monotonic time at, once the time is known. It has no side effects.
-func (p *Peer) DateStart(at time.Duration) (unixMilliseconds int64, isKnown bool) { return 0, false }
+func (p *Peer) DateStart(at time.Duration) (unixMilliseconds int64, isKnown bool) {
+	return p.witnesses.DateStart(at)
+}
 
 // CloseRecovery ends the fence's wait for witnesses, with the orders that the device has. Unless it returns an error,
 // it calls onSaved once that is on disk or its write has failed.
-func (p *Peer) CloseRecovery(now time.Duration, onSaved func(error)) error { return nil }
+func (p *Peer) CloseRecovery(now time.Duration, onSaved func(error)) error {
+	p.setTime(now)
+	return p.witnesses.CloseRecovery(now, onSaved)
+}
 
 // handleCommandHandedOut makes the device register again, without haste.
-func (p *Peer) handleCommandHandedOut(now time.Duration) {}
+func (p *Peer) handleCommandHandedOut(now time.Duration) { p.witnesses.RepeatRegistration(now) }
 
 // canServeHeads reports whether the peer may answer a station's request for heads.
-func (p *Peer) canServeHeads() bool { return !p.config.HasDiskCap }
+func (p *Peer) canServeHeads() bool { return p.witnesses.CanServe() }
 
 // IsUsedAsWitness reports whether stations name this peer as their witness, so that it keeps the heads of all targets.
-func (p *Peer) IsUsedAsWitness() bool { return false }
+func (p *Peer) IsUsedAsWitness() bool { return p.witnesses.IsNamed() }
+
+// EstimateWallTime returns the lower end of the known time. It has no side effects.
+func (p *Peer) EstimateWallTime(now time.Duration) (unixMilliseconds int64, isKnown bool) {
+	if p.witnesses == nil { // New creates the other packages first.
+		return 0, false
+	}
+	known := p.GetEvidence(now).Time
+	return known.Earliest, known.IsKnown
+}
+
+func (p *Peer) reportEvidence(now time.Duration, isTimeChanged bool) {
+	if isTimeChanged {
+		p.updateWindow(now)
+	}
+	p.handleEvidenceChanged()
+}

@@ -12,7 +12,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -164,7 +163,7 @@ func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire
 // A digest would make the remote peer request those orders, and then back off.
 func (p *Peer) isWithheld(l *link.Link, kind wire.Kind) bool {
 	switch kind {
-	case transfer.KindOffer, transfer.KindEnvelope, transfer.KindPiece, successor.KindHeader, witness.KindListing, reconcile.KindDigest:
+	case transfer.KindOffer, transfer.KindEnvelope, transfer.KindPiece, successor.KindHeader, reconcile.KindDigest:
 		return p.chain.IsPageAwaited(l)
 	}
 	return false

@@ -124,21 +124,19 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	if config.Index == nil {
 		config.Index = orderset.NewIndex(nil)
 	}
-	config.Index.SetDiscounts(orderset.DecodeDiscounts(config.State[orderset.DiscountsStateName]))
 	p.chain = chain.New(now, chain.Config{
 		Chain: config.Chain, Certificate: config.Certificate, GetAccess: p.endpoint.GetAccessEstimate, IsLeaf: p.isKnownLeaf,
 		Index: config.Index, State: config.State, VerifySignature: config.VerifySignature, Intern: config.Intern, Logger: config.Logger,
 		DeviceKey: config.DeviceKey, ReadOrder: p.readOrder, GetWitnessContact: p.getWitnessContact, OnPagesServed: p.handlePagesServed,
 		IsDialing: p.endpoint.Sessions().IsDialing, ReserveDownlink: p.endpoint.ReserveDownlink, SaveState: p.saveState,
-		OnUnblocked: p.handleUnblocked, OnPageWaitEnded: p.handlePageWaitEnded, OnVerified: (*linkHandler)(p).handleVerifiedLink, EstimateWallTime: p.EstimateWallTime,
+		OnUnblocked: p.handleUnblocked, OnPageWaitEnded: p.handlePageWaitEnded, OnVerified: (*linkHandler)(p).handleVerifiedLink,
 		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged, OnCertificatesChanged: p.handleCertificatesChanged,
-		IsFirstLog: config.LogEpoch == 0 || config.IsNeverRun, WallClock: config.WallClock,
+		IsFirstLog: config.LogEpoch == 0 || config.IsNeverRun,
 	})
 	p.orderSet = orderset.New(orderset.Config{
 		Index: config.Index, Authority: p.chain, Logger: config.Logger,
 		VerifySignature: config.VerifySignature, Intern: config.Intern,
-		BeforeInsert: func(now time.Duration, entry *orderset.Entry) { p.witnesses.DiscountNewOrder(now, entry) },
-		GetTime:      p.getWindowTime, GetKeptScope: p.getKeptScope, GetValidity: p.chain.GetValidity, OnChanged: p.handleOrderChanged,
+		GetTime: p.getWindowTime, GetKeptScope: p.getKeptScope, GetValidity: p.chain.GetValidity, OnChanged: p.handleOrderChanged,
 		IsPinned:   func() bool { return p.chain.IsPinned() || p.config.IsBranchUnknown },
 		IsResuming: p.isResuming, OnAccepted: p.handleAccepted, OnRevoked: p.handleRevoked,
 		OnVerified: p.handleVerified, IsWriteHeld: p.isWriteHeld, HasDiskFailed: func() bool { return p.findDiskFailure() != nil },
@@ -161,6 +159,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.checkpoints = p.newCheckpointService(now, &config)
 	p.surveyor = p.newSurveyor(random)
 	p.heads = p.newHeadComparer(random)
+	p.orderSet.UpdateWindow() // A synchronized clock already gives the time.
 	p.requireSeals()
 	p.protocols = []protocol{p.overlay, p.chain, p.transfer, p.reconciler, p.surveyor, p.witnesses, p.successors, p.checkpoints, p.heads}
 	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.heads, p.transfer, p.reconciler, (*publisher)(p), p.witnesses, p.checkpoints, p.surveyor}
@@ -172,12 +171,14 @@ func New(now time.Duration, config Config) (*Peer, error) {
 }
 
 func (p *Peer) setTime(now time.Duration) {
-	if p.now = now; now-maxTimerDelay > p.deadline {
+	wasPaused := now-maxTimerDelay > p.deadline
+	if p.now = now; wasPaused {
 		p.deadline = wire.Never
 		p.resumedUntil = now + resumeDuration
 	}
 	p.endpoint.SetTime(now)
 	p.chain.SetTime(now)
+	p.witnesses.ObserveClock(now, wasPaused)
 }
 
 func (p *Peer) isResuming(now time.Duration) bool { return now < p.resumedUntil }
@@ -185,7 +186,6 @@ func (p *Peer) isResuming(now time.Duration) bool { return now < p.resumedUntil 
 // HandlePacket processes one received UDP payload. It may modify datagram, and does not retain it.
 func (p *Peer) HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte) {
 	p.setTime(now)
-	p.witnesses.CheckWallClock(now)
 	wasInOutage := p.chain.BeginPacket(now, p.isResuming(now))
 	p.endpoint.HandleDatagram(now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), datagram)
 	if wasInOutage && !p.chain.IsInOutage(now, p.isResuming(now)) {
@@ -238,7 +238,6 @@ func (p *Peer) HandleStateWritten(now time.Duration, name string, err error) {
 		p.config.Logger.Warn("state was not saved", "name", name, "error", err)
 	}
 	p.chain.HandleSaved(now, name, err)
-	p.witnesses.HandleSaved(now, name, err)
 	p.witnesses.Wake(now)
 	p.retryPublications(now)
 }
@@ -246,7 +245,6 @@ func (p *Peer) HandleStateWritten(now time.Duration, name string, err error) {
 // Flush appends to effects everything that the events since the last Flush have caused.
 func (p *Peer) Flush(now time.Duration, effects *Effects) {
 	p.now = now
-	p.witnesses.CheckWallClock(now)
 	p.checkpoints.CheckWallClock(now)
 	if p.orderSet.IsWindowLimited() {
 		p.updateWindow(now)
@@ -306,7 +304,6 @@ func (p *Peer) handleNeighbor(now time.Duration, l *link.Link) {
 func (p *Peer) handleAccepted(now time.Duration, write orderset.Write) {
 	p.counters.AcceptedOrders[write.Origin]++
 	p.chain.HandleOrderAccepted(now, write.Order.ID())
-	p.awaitClocks(now, write)
 	if write.Origin != orderset.OriginPublish {
 		p.overlay.HandleOrderAccepted(now, write.Origin == orderset.OriginLive)
 	}

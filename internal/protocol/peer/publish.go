@@ -33,8 +33,6 @@ type publication struct {
 	pinned    *record.Chain // instead of file, for a Pin call
 	accepted  bool          // only the disk is awaited
 	expiresAt time.Duration
-	// verified describes an order whose signatures are valid, or is nil.
-	verified *orderset.Entry
 }
 
 // Publish verifies a record, stores it and spreads it. Exactly one PublishResult with token follows.
@@ -92,7 +90,6 @@ func (p *Peer) advancePublication(now time.Duration, waiting *publication) bool 
 		}
 	}
 	p.pending.PublishResults = append(p.pending.PublishResults, *result)
-	p.pending.IsEligibilityChanged = p.pending.IsEligibilityChanged || waiting.verified != nil && !waiting.accepted
 	return true
 }
 
@@ -115,8 +112,8 @@ func (p *Peer) acceptRecord(now time.Duration, waiting *publication) (duplicate 
 		return false, err
 	}
 	if _, isKnown := p.orderSet.Index().Find(order.ID()); !isKnown {
-		waiting.verified = new(orderset.NewEntry(order))
-		if err := p.witnesses.CheckIssueTime(now, order.Header().IssuedAt); err != nil {
+		isChecked, err := p.witnesses.CheckIssueTime(now, order.Header().IssuedAt)
+		if waiting.result.IsTimeUnknown = !isChecked; err != nil {
 			return false, err
 		}
 		// An accepted order spreads and supersedes, which a later refusal could not undo.
@@ -180,13 +177,6 @@ func (p *Peer) findHigherOrder(id record.OrderID, isCommand bool) (higher record
 		return overlapping[index].ID, false
 	}
 	return overlapping[0].ID, isCovered
-}
-
-// isSuccessorBeingPublished reports whether an order that awaits its acceptance would supersede entry for targets.
-func (p *Peer) isSuccessorBeingPublished(entry *orderset.Entry, targets []string) bool {
-	return slices.ContainsFunc(p.publications, func(waiting *publication) bool {
-		return !waiting.accepted && waiting.verified != nil && p.orderSet.Index().GetDiscounts().Supersedes(waiting.verified, entry, targets)
-	})
 }
 
 func (p *Peer) retryPublications(now time.Duration) {

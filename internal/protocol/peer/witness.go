@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/fence"
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
@@ -11,37 +13,6 @@ import (
 
 // IsRecovering reports whether the log was lost or restored, and has not held the backlog since.
 func (p *Peer) IsRecovering() bool { return p.witnesses.IsRecovering() }
-
-// FindNewestMissingSetpoint is witness.Service.FindNewestMissingSetpoint.
-func (p *Peer) FindNewestMissingSetpoint() (issuedAt int64) {
-	return p.witnesses.FindNewestMissingSetpoint()
-}
-
-// CloseSnapshot is the operator's override of a recovery that waits for witnesses; see witness.Service.CloseSnapshot.
-func (p *Peer) CloseSnapshot(now time.Duration) error {
-	p.setTime(now)
-	return p.witnesses.CloseSnapshot(now)
-}
-
-// RecordHandout reports that a consumer has got an order. The witnesses keep the count, which reveals a restored disk image.
-func (p *Peer) RecordHandout(now time.Duration, isOneShot bool) {
-	p.setTime(now)
-	p.witnesses.RecordHandout(now, isOneShot)
-}
-
-// GetBaseRunID identifies the last earlier run whose counter the witnesses have compared, or is 0.
-func (p *Peer) GetBaseRunID() uint32 { return p.witnesses.GetBaseRunID() }
-
-// GetRestoredBaseRunID returns the result of GetBaseRunID at the detection of the restore of GetRestoreEpoch.
-func (p *Peer) GetRestoredBaseRunID() uint32 { return p.witnesses.GetRestoredBaseRunID() }
-
-// GetRestoreEpoch identifies the latest restore that only the witnesses have detected, or is 0.
-func (p *Peer) GetRestoreEpoch() uint64 { return p.witnesses.GetRestoreEpoch() }
-
-// SyncSnapshot calls onSaved once the effect of a successful CloseSnapshot is on disk, or its write has failed.
-func (p *Peer) SyncSnapshot(now time.Duration, onSaved func(error)) {
-	p.witnesses.SyncSnapshot(now, onSaved)
-}
 
 // Confirm finds out whether enough other peers have a record that is on this peer's disk.
 // Exactly one PublishResult with token follows, once they do or the record makes no more progress.
@@ -66,11 +37,18 @@ func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand
 		Endpoint: p.endpoint, Overlay: p.overlay, Chain: p.chain, OrderSet: p.orderSet, Successors: p.successors,
 		Random: random, Logger: config.Logger, Clocks: config.Clocks, Certificate: config.Certificate, DeviceKey: config.DeviceKey,
 		Entries: config.ContactEntries, Fingerprint: config.Certificate.ComputeFingerprint(), Pins: config.WitnessPins,
-		LogEpoch: config.LogEpoch, IsNeverRun: config.IsNeverRun, HasConsumers: config.HasConsumers, Published: config.Published, State: config.State,
-		SaveState: p.saveState, IsCaughtUp: p.isCaughtUp, IsResuming: p.isResuming,
-		Offer: p.transfer.Offer, Compare: p.reconciler.Compare, OnStored: p.transfer.HandleHolder, OnWindowChanged: p.handleWindowChanged,
-		OnStorageRequested:   p.reconciler.HandleRepublication,
-		OnEligibilityChanged: func() { p.pending.IsEligibilityChanged = true },
+		LogEpoch: config.LogEpoch, IsNeverRun: config.IsNeverRun, HasDiskCap: config.HasDiskCap, Published: config.Published,
+		State: config.State, SaveState: p.saveState, Journal: config.Journal, WriteJournal: p.WriteJournal,
+		VerifySignature: config.VerifySignature, IsCaughtUp: p.isCaughtUp, IsOrderWaiting: p.isOrderAwaitingWitnesses,
+		OnEvidenceChanged: p.reportEvidence,
+		CompareHeads: func(now time.Duration, l *link.Link, scope fence.Scope) {
+			p.heads.Compare(now, l, heads.Scope{Before: scope.Before, IsFleet: scope.IsFleet})
+		},
+		GetHeadProgress: func(l *link.Link) (record.Rank, bool) { return p.heads.GetProgress(l) },
+		AreHeadsDue:     func(now time.Duration) bool { return p.heads.IsDue(now) },
+		OnContact:       func(now time.Duration) { p.heads.HandleWitnessContact(now) },
+		Offer:           p.transfer.Offer, Compare: p.reconciler.Compare, OnStored: p.transfer.HandleHolder,
+		OnStorageRequested: p.reconciler.HandleRepublication,
 	})
 }
 
@@ -95,11 +73,23 @@ func (p *Peer) isWitnessing(now time.Duration, l *link.Link) bool {
 
 func (p *Peer) handleDelivered(now time.Duration, id record.OrderID, isRewrite, isPublication bool) {
 	p.successors.HandleWritten(id)
-	p.witnesses.HandleWritten(id)
 	if isPublication && isRewrite {
 		p.witnesses.AddRepublication(now, id)
 	} else if isPublication {
 		p.witnesses.AddPublication(now, id)
 	}
 	p.witnesses.Wake(now)
+}
+
+func (p *Peer) handleVerified(order *record.VerifiedOrder) {
+	p.successors.HandleVerified(p.now, order)
+	p.witnesses.WakeWaiters(p.now)
+	p.checkpoints.HandleVerified(p.now, order)
+	if p.config.OnHeaderVerified != nil {
+		p.config.OnHeaderVerified(order.ID())
+	}
+}
+
+func (p *Peer) isWriteHeld(order *record.VerifiedOrder) bool {
+	return p.chain.IsChainUnsaved() || p.successors.IsWriteHeld(order)
 }

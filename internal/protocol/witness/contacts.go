@@ -1,12 +1,12 @@
 package witness
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
@@ -15,8 +15,6 @@ import (
 const (
 	// maxNeighborWitnessCount limits the neighbors that stand in for witnesses.
 	maxNeighborWitnessCount = 8
-	// maxSnapshotNeighborCount replaces it while a snapshot is open, which a few silent neighbors must not prolong.
-	maxSnapshotNeighborCount = 32
 	// minRetryDelay is the first delay between two attempts to reach a witness. It doubles with each.
 	minRetryDelay = 250 * time.Millisecond
 	// A question goes to one more witness for each minEscalationDelay, plus the time of escalationBytes, without progress.
@@ -36,22 +34,34 @@ type contact struct {
 	name        string
 
 	// isNeeded is true if the latest HandleTimer had a question for it.
-	isNeeded           bool
-	keptUntil, retryAt time.Duration
-	attemptCount       int
-	// listingRequest and timeRequest are the questions on Link.
-	listingRequest, timeRequest request
-	// datedLink is the last link on which a request has stated the log's age.
-	datedLink *link.Link
-	// firstPage waits, since firstPageAt, for the rotations that its witness has.
-	firstPage   *Listing
-	firstPageAt time.Duration
-	// discounts are those of its latest KindDiscounts.
-	discounts orderset.Discounts
-	// corrections are those of its latest KindCorrections, which arrived at correctionsAt, or nil.
-	corrections           orderset.Discounts
-	correctionsAt         time.Duration
-	areCorrectionsAwaited bool
+	isNeeded  bool
+	keptUntil time.Duration
+	visits    backoff
+	exchange  exchange
+}
+
+func newContact() *contact {
+	return &contact{keptUntil: wire.Past, exchange: newExchange()}
+}
+
+// backoff spaces the attempts to get an answer.
+type backoff struct {
+	failedAt time.Duration
+	count    int
+	// jitter is from 0.5 to 1.5, or 0 before the first failure.
+	jitter float64
+}
+
+func (b *backoff) addFailure(now time.Duration, random *rand.Rand) {
+	b.failedAt, b.count, b.jitter = now, b.count+1, 0.5+random.Float64()
+}
+
+// getRetryTime applies the present maxDelay, which is lower while an order waits.
+func (b *backoff) getRetryTime(maxDelay time.Duration) time.Duration {
+	if b.jitter == 0 {
+		return wire.Past
+	}
+	return b.failedAt + time.Duration(b.jitter*float64(min(minRetryDelay<<min(max(b.count-1, 0), 20), maxDelay)))
 }
 
 // request is the retry state of a question.
@@ -87,7 +97,7 @@ func (c *contacts) forgetLink(l *link.Link) {
 
 func (c *contacts) resetBackoff() {
 	for _, w := range c.list {
-		w.attemptCount, w.retryAt = 0, wire.Past
+		w.visits, w.exchange.refusals, w.exchange.timeRefusals = backoff{}, backoff{}, backoff{}
 	}
 }
 
@@ -97,7 +107,7 @@ func (c *contacts) listDistinct() (distinct []*contact) {
 		index := slices.IndexFunc(distinct, func(other *contact) bool { return w.name != "" && other.key == w.key })
 		if index < 0 {
 			distinct = append(distinct, w)
-		} else if distinct[index].Link == nil && (w.Link != nil || w.attemptCount < distinct[index].attemptCount) {
+		} else if distinct[index].Link == nil && (w.Link != nil || w.visits.count < distinct[index].visits.count) {
 			distinct[index] = w
 		}
 	}
@@ -120,12 +130,8 @@ func (s *Service) listCurrentContacts() (current []overlay.Contact, entries [][]
 		}
 		return current, entries
 	}
-	neighborLimit := maxNeighborWitnessCount
-	if s.IsSnapshotOpen() {
-		neighborLimit = maxSnapshotNeighborCount
-	}
 	for l := range s.config.Endpoint.Links() {
-		if s.config.Overlay.IsNeighbor(l) && len(current) < neighborLimit && s.IsPermitted(l.Certificate()) {
+		if s.config.Overlay.IsNeighbor(l) && len(current) < maxNeighborWitnessCount && s.IsPermitted(l.Certificate()) {
 			current = append(current, overlay.Contact{Address: l.Address(), Link: l})
 		}
 	}
@@ -155,10 +161,10 @@ func (s *Service) refreshContacts() {
 		if update.Link != nil && update.Link != w.Link {
 			certificate := update.Link.Certificate()
 			if w.key != certificate.LinkKey {
-				w.firstPage, w.discounts, w.corrections = nil, nil, nil
+				w.exchange = newExchange()
 			}
-			w.certificate, w.key, w.name, w.attemptCount = certificate, certificate.LinkKey, certificate.Name, 0
-			w.listingRequest, w.timeRequest = request{}, request{}
+			w.certificate, w.key, w.name, w.visits.count = certificate, certificate.LinkKey, certificate.Name, 0
+			w.exchange.resetRequests()
 		}
 		w.Contact, w.isNeeded = update, false
 	}
@@ -170,7 +176,7 @@ func (s *Service) findOrAddContact(address netip.AddrPort) *contact {
 	index := slices.IndexFunc(c.list, func(w *contact) bool { return w.Address == address })
 	if index < 0 {
 		index = s.config.Random.IntN(len(c.list) + 1)
-		c.list = slices.Insert(c.list, index, &contact{keptUntil: wire.Past, retryAt: wire.Past})
+		c.list = slices.Insert(c.list, index, newContact())
 	}
 	return c.list[index]
 }
@@ -203,7 +209,7 @@ func (w *contact) rank() int {
 	case w.Link == nil && w.IsConnecting:
 		return 1
 	}
-	return 2 + w.attemptCount
+	return 2 + w.visits.count
 }
 
 // acquireWitnesses opens links to as many witnesses as d needs, and returns those that can be asked now.
@@ -218,13 +224,12 @@ func (s *Service) acquireWitnesses(now time.Duration, d demand) (ready []*contac
 		case s.contacts.usesNeighbors():
 		case w.IsConnecting:
 			s.wakeAt(now + minEscalationDelay)
-		case now < w.retryAt:
-			s.wakeAt(w.retryAt)
+		case now < w.visits.getRetryTime(d.maxRetryDelay):
+			s.wakeAt(w.visits.getRetryTime(d.maxRetryDelay))
 		default:
 			s.config.Overlay.VisitContact(now, w.Address)
-			delay := min(minRetryDelay<<min(w.attemptCount, 20), d.maxRetryDelay)
-			w.IsConnecting, w.retryAt = true, now+wire.AddJitter(s.config.Random, delay)
-			w.attemptCount++
+			w.visits.addFailure(now, s.config.Random)
+			w.IsConnecting, w.exchange.contactedAt = true, now
 			s.wakeAt(now + minEscalationDelay)
 		}
 	}

@@ -79,7 +79,7 @@ func (s *Service) FindWitness(address netip.AddrPort) *record.Certificate {
 }
 
 // AdmitWitness decides whether a device with a valid certificate, which has answered at the address of a witness, is
-// that witness, and if so remembers it. This is the only rule for checkpoints, confirmations, recovery and clocks.
+// that witness, and if so remembers it. This is the only rule for checkpoints, confirmations, registrations and clocks.
 func (s *Service) AdmitWitness(address netip.AddrPort, certificate *record.Certificate) bool {
 	remembered := s.FindWitness(address)
 	s.setOtherDevice(address, nil)
@@ -165,23 +165,21 @@ func (s *Service) HandleCertificatesChanged(now time.Duration) {
 	for _, w := range s.contacts.list {
 		if w.certificate != nil && s.config.Chain.IsExcluded(w.certificate) {
 			s.discardStatements(now, w.key)
-			*w = contact{Contact: overlay.Contact{Address: w.Address}, keptUntil: wire.Past, retryAt: wire.Past}
+			address := w.Address
+			*w = *newContact()
+			w.Address = address
 		}
 	}
 	s.Wake(now)
 }
 
-// discardStatements removes the clock sample of a device, its confirmations, and its vote in a snapshot that is still open.
+// discardStatements removes the clock sample of a device, its answer to the registration and its confirmations.
 func (s *Service) discardStatements(now time.Duration, key linkKey) {
-	if slices.ContainsFunc(s.clock.samples, func(sample clockSample) bool { return sample.witness == key }) {
-		s.resetClock(now)
-		s.wakeAt(now)
-	}
+	isOther := func(other linkKey) bool { return other != key }
+	s.start.clock.RetainSamples(now, isOther)
+	s.start.registrar.RetainAnswers(isOther)
+	s.wakeAt(now)
 	for _, j := range s.confirmations.jobs {
 		j.holders = slices.DeleteFunc(j.holders, func(h *holder) bool { return h.key == key })
-	}
-	if s.IsSnapshotOpen() && s.snapshot.findAnswer(key) != nil {
-		s.snapshot.answers = slices.DeleteFunc(s.snapshot.answers, func(a *answer) bool { return a.witness == key })
-		s.recovery.saveAt = now
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"marrowbasin.example/quorumcast/internal/protocol/fence"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 )
 
@@ -68,9 +69,9 @@ func (s *Service) countWitnesses() int {
 	return count
 }
 
-// needsPins reports whether the quorum of a recovery would be too large after a loss of the directory, because a
+// needsPins reports whether the majority would be too large after a loss of the directory, because a
 // witness has several entries.
 func (s *Service) needsPins() bool {
 	return !s.HasPins() && !s.contacts.usesNeighbors() &&
-		newQuorum(countDevices(s.contacts.entries, nil)).recoveredCount > newQuorum(s.countWitnesses()).recoveredCount
+		fence.CountMajority(countDevices(s.contacts.entries, nil)) > fence.CountMajority(s.countWitnesses())
 }

@@ -7,6 +7,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/knowntime"
+	"marrowbasin.example/quorumcast/internal/protocol/registration"
 )
 
 // stallTimeout is the time after which a recovery without progress is reported.
@@ -24,8 +25,9 @@ type Status struct {
 	// RefusedStation is the name of a device that this peer has lately refused to serve as a witness, because of its disk cap.
 	RefusedStation string
 
-	IsRecovering, IsSnapshotOpen bool
-	// IsStalled means that the peer has long caught up with its neighbors, but lacks listings or listed orders.
+	// IsRecovering means that the log may lack orders that an earlier disk had.
+	IsRecovering bool
+	// IsStalled means that the fence, or the copy of IsCopying, has made no progress for stallTimeout.
 	IsStalled bool
 	// UsesNeighbors means that no witness is configured, so Witnesses is empty.
 	UsesNeighbors bool
@@ -33,10 +35,6 @@ type Status struct {
 	// NeedsPins means that a witness has several entries, which would raise the quorum after a loss of the disk.
 	NeedsPins bool
 	Conflicts []Conflict
-	// Disputes is immutable.
-	Disputes []Dispute
-	// CoverageStart, unless it is 0, is the issue time before which the network had orders that this log cannot get.
-	CoverageStart int64
 	// UnconfirmedCount is the number of orders that too few other peers are known to have.
 	UnconfirmedCount int
 }
@@ -46,7 +44,7 @@ type Description struct {
 	Address netip.AddrPort
 	// Name is empty if the address has not answered since the start.
 	Name string
-	// IsAwaited means that the recovery lacks its answer, or a part of it.
+	// IsAwaited means that the registration or the fence lacks its answer.
 	IsAwaited bool
 	// HasDiskCap and IsRecovering are the reasons for which it has last refused a registration.
 	HasDiskCap, IsRecovering bool
@@ -54,11 +52,17 @@ type Description struct {
 
 // GetStatus returns the current state.
 func (s *Service) GetStatus(now time.Duration) Status {
+	t := s.start.tracker
 	status := Status{
-		IsRecovering: s.IsRecovering(), IsSnapshotOpen: s.IsSnapshotOpen(), UsesNeighbors: s.contacts.usesNeighbors(),
-		CoverageStart: s.getCoverageStart(), UnconfirmedCount: len(s.ListUnconfirmed()), Disputes: s.postdated.disputes,
+		Evidence: s.GetEvidence(now), StartTimeoutCount: t.GetTimeoutCount(), WrongClocks: s.start.clock.ListWrongClocks(now),
+		IsRecovering: t.IsRecovering(), IsCopying: t.IsCopying(), UsesNeighbors: s.contacts.usesNeighbors(),
+		UnconfirmedCount: len(s.ListUnconfirmed()),
 	}
-	status.IsStalled = s.isStalled(now)
+	needsHeads := status.Evidence.IsFenceOpen || status.IsCopying
+	status.IsStalled = needsHeads && now > s.start.headsProgressAt+stallTimeout
+	if now < s.server.refusedAt+refusalReportTime {
+		status.RefusedStation = s.server.refusedName
+	}
 	if status.UsesNeighbors {
 		return status
 	}
@@ -67,12 +71,11 @@ func (s *Service) GetStatus(now time.Duration) Status {
 		return !slices.ContainsFunc(s.contacts.list, func(w *contact) bool { return w.Address == conflict.Address })
 	})
 	for _, w := range s.contacts.listDistinct() {
-		description := Description{Address: w.Address, Name: w.name}
-		if status.IsRecovering {
-			a := s.snapshot.findAnswer(w.key)
-			description.IsAwaited = a == nil || !status.IsSnapshotOpen && !s.isAnswerHeld(a)
-		}
-		status.Witnesses = append(status.Witnesses, description)
+		status.Witnesses = append(status.Witnesses, Description{
+			Address: w.Address, Name: w.name,
+			IsAwaited:  needsHeads && !w.exchange.answer.IsDone || !status.Evidence.IsConfirmed && !s.start.registrar.HasRead(w.key),
+			HasDiskCap: w.exchange.status == registration.StatusCapped, IsRecovering: w.exchange.status == registration.StatusRecovering,
+		})
 	}
 	slices.SortFunc(status.Witnesses, func(a, b Description) int { return a.Address.Compare(b.Address) })
 	return status

@@ -35,7 +35,7 @@ func (s *Service) answerWaiters(now time.Duration) {
 			deadline += transferFactor * (minTimeout + s.config.Endpoint.GetAccessEstimate().Uplink.ComputeTransmitTime(byteCount))
 		}
 		confirmation := s.summarizeJob(w.job)
-		if now < deadline && (!confirmation.IsConfirmed || s.awaitsSuccessor(w.job) || s.awaitsClocks(now, w.job)) {
+		if now < deadline && (!confirmation.IsConfirmed || s.awaitsSuccessor(w.job) || s.awaitsTime(now, w.job)) {
 			remaining = append(remaining, w)
 			s.wakeAt(deadline)
 			continue
@@ -82,9 +82,8 @@ func (s *Service) awaitsSuccessor(j *job) bool {
 	return slices.ContainsFunc(j.holders, func(h *holder) bool { return slices.ContainsFunc(h.successors, isUnknown) })
 }
 
-// awaitsClocks reports whether the clocks have yet to decide the expiry of j's order.
-func (s *Service) awaitsClocks(now time.Duration, j *job) bool {
+// awaitsTime reports whether j's order can expire, and the start's wait may still bring the time that the caller needs to judge that.
+func (s *Service) awaitsTime(now time.Duration, j *job) bool {
 	entry, _ := s.config.OrderSet.Index().Find(record.OrderID(j.id))
-	_, isAwaited := s.AssessExpiry(now, &entry)
-	return isAwaited
+	return entry.ExpiresAt != 0 && s.isTimeAwaited(now)
 }

@@ -1,5 +1,5 @@
-// Package witness lets a peer ask its witnesses, the peers that its operator named, what it cannot know itself:
-// which orders a lost disk may have held, what time it is, and whether a published record has left the device.
+// Package witness connects a peer with its witnesses, the peers that its operator named. It finds their links, and on
+// them asks for the time, registers, requests the heads for a fence, and confirms published records.
 // Every peer also answers these questions. A witness has no authority over orders.
 //
 // The package does no I/O and is not safe for concurrent use. docs/protocol.md describes the protocol.
@@ -13,37 +13,30 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/fence"
+	"marrowbasin.example/quorumcast/internal/protocol/knowntime"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// The names of the saved states. Without SnapshotStateName a recovery starts again, and without PublicationsStateName
-// every publication is confirmed again.
+// The kinds of messages, apart from those of package registration. Earlier releases have used the other kinds of this range.
 const (
-	SnapshotStateName     = "snapshot"
-	PublicationsStateName = "publications"
+	KindTimeRequest    = wire.KindWitness + 2 // the sender's monotonic time (8 bytes)
+	KindTime           = wire.KindWitness + 3 // that time, and the sender's Unix time in milliseconds (8 bytes each)
+	KindStorageRequest = wire.KindWitness + 4 // record ID, and flags: find a further holder, name successors
+	KindStored         = wire.KindWitness + 5 // record ID, a storageLevel, and the ID prefixes of successors
 )
 
-// Clocks are the time sources of a device, apart from the core's monotonic time.
-type Clocks struct {
-	// WallClock returns the device's Unix time in milliseconds, which may be wrong. If it is nil, no clock expires an order.
-	WallClock func(now time.Duration) int64
-	// IsWallClockTrusted lets WallClock admit a published order that the witnesses' clocks call postdated.
-	IsWallClockTrusted bool
-	// IsWallClockSynchronized, unless it is nil, returns whether the kernel reports WallClock as synchronized.
-	// The core calls it at most once a second.
-	IsWallClockSynchronized func() bool
-	// BootID identifies the current boot of the operating system, or is empty. BootTime is the time from that boot to
-	// the creation of the core. Together they measure the time between two runs of the program.
-	BootID   string
-	BootTime time.Duration
-	// ReadSuspendedTime, unless it is nil, returns how long the machine has been suspended since the creation of the core.
-	ReadSuspendedTime func() time.Duration
-}
+// PublicationsStateName names the saved progress of the publications. Without it, every one is confirmed again.
+const PublicationsStateName = "publications"
+
+// Clocks are the time sources of a device.
+type Clocks = knowntime.Sources
 
 // Config holds the dependencies of a Service.
 type Config struct {
@@ -54,7 +47,9 @@ type Config struct {
 	Successors *successor.Tracker
 	Random     *rand.Rand
 	Logger     *slog.Logger
-	Clocks
+	Clocks     knowntime.Sources
+	// VerifySignature may be nil.
+	VerifySignature record.SignatureVerifier
 
 	Certificate *record.Certificate
 	DeviceKey   ed25519.PrivateKey
@@ -68,65 +63,53 @@ type Config struct {
 	LogEpoch uint64
 	// IsNeverRun means that the device had no log before LogEpoch.
 	IsNeverRun bool
-	// HasConsumers means that RecordHandout is called. Without consumers, an old disk repeats nothing.
-	HasConsumers bool
+	HasDiskCap bool
 	// Published lists the orders on disk that were published at this peer, oldest first.
-	Published []record.OrderID
-	State     map[string][]byte
+	Published      []record.OrderID
+	State, Journal map[string][]byte
 
-	SaveState func(name string, encoded []byte)
+	WriteJournal wire.JournalWriter
+	SaveState    func(name string, encoded []byte)
 	// OnStorageRequested, if set, reports that a publisher on a link holds the record id, and awaits its storage.
 	OnStorageRequested func(now time.Duration, l *link.Link, id record.OrderID)
 	// IsCaughtUp reports whether the log has everything that the neighbors are known to hold.
 	IsCaughtUp func(now time.Duration) bool
-	// IsResuming reports that the process has just been suspended, so the packets that arrive may be old.
-	IsResuming func(now time.Duration) bool
+	// IsOrderWaiting reports whether an order of this device waits for the time, the fence or the confirmation.
+	IsOrderWaiting func() bool
+	// CompareHeads begins a comparison of the heads on l, and GetHeadProgress describes the latest one.
+	CompareHeads    func(now time.Duration, l *link.Link, scope fence.Scope)
+	GetHeadProgress func(l *link.Link) (passedRank record.Rank, isDone bool)
+	// AreHeadsDue reports whether a comparison is due apart from a start. OnContact then begins it on an open link.
+	AreHeadsDue func(now time.Duration) bool
+	OnContact   func(now time.Duration)
 	// Offer makes the remote end of l fetch a held order.
 	Offer func(now time.Duration, l *link.Link, id record.OrderID)
 	// Compare makes this peer look for the orders that it lacks at the remote end of l.
 	Compare func(now time.Duration, l *link.Link)
 	// OnStored reports that the remote peer of l has confirmed the record with the given ID prefix.
 	OnStored func(l *link.Link, prefix uint64)
-	// OnEligibilityChanged reports that AssessHistory or AssessExpiry may have ended a hold.
-	OnEligibilityChanged func()
-	// OnWindowChanged reports that a discount may have moved the retention window back.
-	OnWindowChanged func(now time.Duration)
+	// OnEvidenceChanged reports a change of GetEvidence other than by the passing of time. isTimeChanged includes its Time.
+	OnEvidenceChanged func(now time.Duration, isTimeChanged bool)
 }
 
 // Service is one peer's part of the protocol.
 type Service struct {
-	config    Config
-	startedAt time.Duration
-	deadline  time.Duration
+	config   Config
+	deadline time.Duration
 
 	contacts       contacts
 	directory      directory
-	snapshot       *snapshot // nil if the log needs no recovery
-	recovery       recovery
-	clock          clock
-	clockSteps     []clockStep
-	postdated      postdatedOrders
+	start          start
+	server         server
 	confirmations  confirmations
 	republications republications
-	counter        counter
-	statements     statementTable
-	adoptedReports map[record.OrderID]reportedCommand
-
-	// snapshotWrites has the callback, or nil, of each write of the snapshot that is in progress.
-	snapshotWrites []func(error)
-
-	clients       link.Table[client]
-	listingBudget wire.Budget
-	// listingDebtBytes is what listings had taken beyond their share of the uplink at listingDebtAt.
-	listingDebtBytes int
-	listingDebtAt    time.Duration
+	clients        link.Table[client]
 }
 
-// client is the state of a link on which this peer answers.
+// client is the state of a link on which this peer answers requests of KindStorageRequest or pages.
 type client struct {
-	askedAt       time.Duration
-	listingBudget wire.Budget
-	watches       []watch
+	askedAt time.Duration
+	watches []watch
 }
 
 // clientTimeout is how long a visit stays open after its last question.
@@ -134,18 +117,10 @@ const clientTimeout = time.Minute
 
 // New returns a Service that starts to ask at its first HandleTimer.
 func New(now time.Duration, config Config) *Service {
-	s := &Service{config: config, startedAt: now, deadline: now, listingDebtAt: now, listingBudget: newListingBudget(totalListingFactor)}
-	s.config.State, s.config.Published = nil, nil
-	s.adoptedReports = map[record.OrderID]reportedCommand{}
-	s.postdated.reviewAt, s.postdated.disputeRoundAt = now, wire.Never
+	s := &Service{config: config, deadline: now}
+	s.config.State, s.config.Journal, s.config.Published = nil, nil, nil
 	s.restoreDirectory(config.State[DirectoryStateName])
-	s.statements.restore(config.State)
-	s.startCounter(now, config.State)
-	s.startRecovery(now, config.State[SnapshotStateName])
-	s.resetClock(now)
-	if s.isIssueTimeDoubtful(now, config.OrderSet.NewestIssuedAt()) {
-		s.startDoubtRound(now)
-	}
+	s.restoreStart(now, config.Journal)
 	s.restoreConfirmations(now, config.Published, config.State[PublicationsStateName])
 	s.restoreRepublications(now, config.State[republicationsStateName])
 	s.HandleCertificatesChanged(now)
@@ -153,22 +128,18 @@ func New(now time.Duration, config Config) *Service {
 }
 
 func (s *Service) getClient(now time.Duration, l *link.Link) *client {
-	c := s.clients.Get(l)
-	if c == nil {
-		c = s.clients.Add(l)
-		c.listingBudget = newListingBudget(1)
-	}
+	c := s.clients.Add(l)
 	c.askedAt = now
 	return c
 }
 
 // HandleLinkUp takes a new link into account. Call it after the overlay has.
 func (s *Service) HandleLinkUp(now time.Duration, l *link.Link) {
-	s.wakeAt(now) // A witness gets the counter on any link.
+	s.wakeAt(now) // A witness gets the token on any link.
 	if !s.hasResponsiveLink(l) {
 		s.contacts.resetBackoff()
-		s.handleReconnection(now)
-		s.holdForClocks(now)
+		s.start.tracker.HandleFirstLink(now)
+		s.reportEvidence(now)
 	}
 }
 
@@ -191,32 +162,17 @@ func (s *Service) hasResponsiveLink(excluded *link.Link) bool {
 
 // HandleMessage processes one message. It ignores unknown kinds.
 func (s *Service) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
-	if kind == KindListingRequest || kind == KindInquiry || kind == KindCounter || kind == KindTimeRequest {
-		l.RecordRequest()
-	}
 	switch kind {
-	case KindListingRequest:
-		return s.handleListingRequest(now, l, body)
-	case KindListing:
-		return s.handleListing(now, l, body)
-	case KindInquiry:
-		return s.handleInquiry(now, l, body)
-	case KindVerdict:
-		return s.handleVerdict(l, body)
-	case KindRefusal:
-		return s.handleRefusal(l, body)
-	case KindCounter:
-		return s.handleCounter(now, l, body)
-	case KindCounterAnswer:
-		return s.handleCounterAnswer(now, l, body)
+	case registration.KindRequest:
+		return s.handleTokenRequest(now, l, body)
+	case registration.KindAnswer:
+		return s.handleTokenAnswer(now, l, body)
+	case registration.KindPage:
+		return s.handlePage(now, l, body)
 	case KindTimeRequest:
 		return s.handleTimeRequest(now, l, body)
 	case KindTime:
 		return s.handleTime(now, l, body)
-	case KindDiscounts:
-		s.handleDiscounts(l, body)
-	case KindCorrections:
-		s.handleCorrections(now, l, body)
 	case KindStorageRequest:
 		return s.handleStorageRequest(now, l, body)
 	case KindStored:
@@ -231,13 +187,13 @@ func (s *Service) IsBusy(now time.Duration, l *link.Link) bool {
 		return true
 	}
 	return slices.ContainsFunc(s.contacts.list, func(w *contact) bool {
-		return (w.Link == l || w.Address == l.Address()) && (w.isNeeded || now < w.keptUntil)
+		return (w.Link == l || w.Address == l.Address()) && (w.isNeeded || now < max(w.keptUntil, w.exchange.keptUntil))
 	})
 }
 
 // Wake makes the Service reconsider unfinished work, after a change of the links, the chain or the log.
 func (s *Service) Wake(now time.Duration) {
-	if s.needsHead() || s.needsAnswers() || now >= s.counter.roundAt || s.clock.isAsking || len(s.confirmations.jobs) > 0 || s.clients.Len() > 0 {
+	if s.needsHead() || s.start.isActive || s.config.AreHeadsDue(now) || len(s.confirmations.jobs) > 0 || s.clients.Len() > 0 {
 		s.wakeAt(now)
 	}
 }
@@ -245,21 +201,25 @@ func (s *Service) Wake(now time.Duration) {
 func (s *Service) wakeAt(deadline time.Duration) { s.deadline = min(s.deadline, deadline) }
 
 // NextDeadline returns the time at which HandleTimer must be called.
-func (s *Service) NextDeadline() time.Duration { return s.deadline }
+func (s *Service) NextDeadline() time.Duration {
+	if s.start.isChainAwaited && !s.config.Chain.IsDeliveryHeld() {
+		return wire.Past
+	}
+	return min(s.deadline, s.server.tokens.NextDeadline())
+}
 
 // HandleTimer derives all work from the state.
 func (s *Service) HandleTimer(now time.Duration) {
+	if s.server.tokens.WriteBatch(now); now < s.NextDeadline() {
+		return
+	}
 	s.deadline = wire.Never
 	s.refreshContacts()
 	s.advanceHeadComparison(now)
 	s.advanceConfirmations(now)
 	s.saveRepublications()
 	s.answerWatches(now)
-	s.saveStatements(now)
-	s.advanceCounter(now)
-	s.advanceRecovery(now)
-	s.advanceDisputes(now)
-	s.advanceClock(now)
+	s.advanceStart(now)
 }
 
 // send sends a message that the remote peer waits for, with a second copy if that is cheap for both.

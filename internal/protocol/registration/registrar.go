@@ -1,0 +1,265 @@
+// Package registration lets a device find out whether its disk is the latest one that has run under its serial number.
+//
+// A Registrar reads the device's token from a majority of its witnesses, reports a later one, and then syncs and sends a
+// new one. A Table is the witness's side. The messages are self-contained, and a witness keeps no state for a link.
+// The package does no I/O and is not safe for concurrent use.
+package registration
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// JournalKey is the key of the value of the device's latest token.
+const JournalKey = "token"
+
+const (
+	// writeRetryDelay follows a failed write to the journal.
+	writeRetryDelay = 2 * time.Second
+	// A round without haste visits the witnesses in the slot of the device's serial number. So a command for the whole
+	// fleet brings a witness at most 200 handshakes a second.
+	slotTime  = 5 * time.Millisecond
+	slotCount = 60_000
+	// After roundBurst such rounds, a device begins one in each of these intervals.
+	roundBurst           = 3
+	roundInterval        = 10 * time.Minute
+	meteredRoundInterval = time.Hour
+)
+
+// Authority checks tokens.
+type Authority struct {
+	Network         record.NetworkID
+	VerifySignature record.SignatureVerifier
+	// VerifyCertificate decodes a certificate that an enrollment key of the network has signed, and may since have been revoked.
+	VerifyCertificate func(encoded []byte) (certificate *record.Certificate, isExcluded bool, err error)
+}
+
+func (a *Authority) isSignedBy(certificate *record.Certificate, value int64, signature []byte) bool {
+	return a.VerifySignature(certificate.DeviceKey[:], buildSignedMessage(a.Network, certificate.Serial, value), signature)
+}
+
+// Config holds the dependencies of a Registrar.
+type Config struct {
+	Authority
+	Certificate *record.Certificate
+	DeviceKey   ed25519.PrivateKey
+	Random      *rand.Rand
+	// Saved is the journal's value of JournalKey.
+	Saved []byte
+	// WriteJournal must write the fence that OnLaterToken has caused before the token, or with it.
+	WriteJournal wire.JournalWriter
+	// OnLaterToken reports that another disk has registered. isFromStart means that the round of a start has found it,
+	// or one that has already reported a later token.
+	OnLaterToken func(now time.Duration, isFromStart bool)
+}
+
+type phase uint8
+
+const (
+	phaseReading phase = iota
+	phaseSyncing
+	phaseStoring
+)
+
+// Registrar is a device's side of the registration.
+type Registrar struct {
+	config Config
+	// token is the latest one that may be on this disk. It is sent only in phaseStoring.
+	token Token
+	// baseValue is the value of token when the round began, and latestValue the highest that the next token must exceed.
+	baseValue, latestValue int64
+
+	phase       phase
+	nonce       uint64
+	isStart     bool
+	statuses    map[[32]byte]Status // of the witnesses that have answered in this round
+	writeAt     time.Duration
+	isStored    bool // by a majority, in this round
+	isConfirmed bool
+
+	// visitAt is the time from which the round is worth a handshake, and dueAt that of the next round, or wire.Never.
+	visitAt, dueAt time.Duration
+	roundBudget    wire.Budget
+}
+
+// NewRegistrar returns a Registrar that has begun the round of a start.
+func NewRegistrar(now time.Duration, config Config) *Registrar {
+	interval := roundInterval
+	if config.Certificate.Link.Metered {
+		interval = meteredRoundInterval
+	}
+	r := &Registrar{config: config, roundBudget: wire.NewBudget(1/interval.Seconds(), roundBurst)}
+	r.token.Value = readValue(wire.NewReader(config.Saved)) // An unreadable value is below every token, which causes a fence.
+	r.config.Saved = nil
+	r.BeginStart(now, 0)
+	return r
+}
+
+// BeginStart begins the round of a start. A restored snapshot has the state of Config.Random too, so entropy must differ.
+func (r *Registrar) BeginStart(now time.Duration, entropy uint64) {
+	r.beginRound(now, now)
+	r.nonce, r.isStart, r.isConfirmed = r.nonce^entropy, true, false
+}
+
+func (r *Registrar) beginRound(now, visitAt time.Duration) {
+	r.baseValue, r.latestValue = r.token.Value, max(r.latestValue, r.token.Value)
+	r.phase, r.nonce, r.statuses, r.writeAt = phaseReading, r.config.Random.Uint64(), nil, now
+	r.isStart, r.isStored, r.visitAt, r.dueAt = false, false, visitAt, wire.Never
+}
+
+// Repeat schedules a round without haste, which uses open links after delay, and visits witnesses in its slot.
+func (r *Registrar) Repeat(now, delay time.Duration) {
+	if r.phase != phaseReading { // Otherwise this round's token has yet to be chosen.
+		r.dueAt = min(r.dueAt, now+delay)
+	}
+}
+
+// Advance takes the number of witnesses that form a majority, and a lower bound of the known time, or 0.
+// It returns the time at which it must be called again.
+func (r *Registrar) Advance(now time.Duration, majority int, knownTime int64) (deadline time.Duration) {
+	if r.phase == phaseStoring && r.countStatus(StatusStored) >= majority {
+		r.isStored, r.isConfirmed = true, true
+	}
+	if r.isStored && now >= r.dueAt {
+		slot := time.Duration(r.config.Certificate.Serial%slotCount) * slotTime
+		r.beginRound(now, r.roundBudget.ReadyAt(now, 1)+slot)
+	}
+	if r.phase == phaseReading && len(r.statuses) >= majority {
+		if now < r.writeAt {
+			return r.writeAt
+		}
+		r.writeToken(min(max(knownTime, r.latestValue+1), maxValue))
+	}
+	if r.isStored {
+		return r.dueAt
+	} else if now < r.visitAt {
+		return r.visitAt
+	}
+	return wire.Never
+}
+
+func (r *Registrar) writeToken(value int64) {
+	signature := ed25519.Sign(r.config.DeviceKey, buildSignedMessage(r.config.Network, r.config.Certificate.Serial, value))
+	r.token, r.latestValue, r.phase = Token{Value: value, Signature: signature}, value, phaseSyncing
+	r.config.WriteJournal(func(now time.Duration, err error) {
+		switch {
+		case r.phase != phaseSyncing || r.token.Value != value:
+		case err != nil:
+			r.phase, r.writeAt = phaseReading, now+writeRetryDelay
+		default:
+			r.phase = phaseStoring
+			if !r.isStart && now >= r.visitAt {
+				r.roundBudget.Charge(now, 1)
+			}
+		}
+	}, wire.JournalWrite{Key: JournalKey, Value: binary.AppendUvarint(nil, uint64(value))})
+}
+
+func (r *Registrar) countStatus(status Status) (count int) {
+	for _, other := range r.statuses {
+		if other == status {
+			count++
+		}
+	}
+	return count
+}
+
+// CountMissing returns how many more witnesses must answer BuildRequest, and from when that is worth a handshake.
+func (r *Registrar) CountMissing(majority int) (count int, visitAt time.Duration) {
+	switch {
+	case r.isStored || r.phase == phaseSyncing:
+		return 0, r.visitAt
+	case r.phase == phaseReading:
+		return max(0, majority-len(r.statuses)), r.visitAt
+	}
+	return max(0, majority-r.countStatus(StatusStored)), r.visitAt
+}
+
+// BuildRequest returns the question for a witness, if this round has one. A witness is read before it gets the new token,
+// which would replace the evidence.
+func (r *Registrar) BuildRequest(witness [32]byte) (request Request, isNeeded bool) {
+	status, isRead := r.statuses[witness]
+	if !isRead {
+		return Request{Nonce: r.nonce, Value: r.baseValue}, true
+	}
+	return Request{Nonce: r.getStoreNonce(), Value: r.token.Value, Signature: r.token.Signature}, r.phase == phaseStoring && status != StatusStored
+}
+
+func (r *Registrar) getStoreNonce() uint64 { return r.nonce + uint64(r.token.Value) }
+
+// HandleAnswer reports whether answer belongs to the question for that witness. Its error is proof of misbehavior.
+func (r *Registrar) HandleAnswer(now time.Duration, witness [32]byte, answer Answer) (isCurrent bool, err error) {
+	request, isNeeded := r.BuildRequest(witness)
+	if !isNeeded || answer.Nonce != request.Nonce {
+		return false, nil
+	} else if answer.Status.IsRefusal() {
+		return true, nil
+	}
+	if answer.Later != nil {
+		if err := r.handleLaterToken(now, *answer.Later); err != nil {
+			return false, err
+		}
+	}
+	if r.statuses == nil {
+		r.statuses = map[[32]byte]Status{}
+	}
+	if r.statuses[witness] = StatusRead; request.Signature != nil && answer.Status == StatusStored && answer.Later == nil {
+		r.statuses[witness] = StatusStored
+	}
+	return true, nil
+}
+
+func (r *Registrar) handleLaterToken(now time.Duration, later Token) (err error) {
+	signer, isExcluded := r.config.Certificate, false
+	if len(later.Certificate) > 0 {
+		if signer, isExcluded, err = r.config.VerifyCertificate(later.Certificate); err != nil {
+			return fmt.Errorf("certificate of a token: %w", err) // This peer's chain may lack its issuer, so that proves nothing.
+		}
+	}
+	if signer.Serial != r.config.Certificate.Serial || !r.config.isSignedBy(signer, later.Value, later.Signature) {
+		return fmt.Errorf("%w: token %d has no signature of serial number %d", wire.ErrMisbehavior, later.Value, r.config.Certificate.Serial)
+	}
+	// Another witness may have copied this round's token.
+	if later.Value <= r.baseValue || later.Value == r.token.Value && signer.DeviceKey == r.config.Certificate.DeviceKey {
+		return nil
+	}
+	wasStart := r.isStart && (!r.isConfirmed || later.Value < r.token.Value)
+	if !wasStart {
+		r.isStart, r.isConfirmed, r.visitAt = true, false, now
+	}
+	if !isExcluded && later.Value >= r.latestValue { // A witness replaces the token of a revoked key with any other.
+		r.latestValue, r.phase, r.isStored, r.isConfirmed = later.Value, phaseReading, false, false
+		for witness := range r.statuses {
+			r.statuses[witness] = StatusRead
+		}
+	}
+	r.config.OnLaterToken(now, wasStart)
+	return nil
+}
+
+// RetainAnswers discards the answers of the devices that are no longer witnesses.
+func (r *Registrar) RetainAnswers(isWitness func(witness [32]byte) bool) {
+	for witness := range r.statuses {
+		if !isWitness(witness) {
+			delete(r.statuses, witness)
+		}
+	}
+}
+
+// HasRead reports whether a witness has answered in this round.
+func (r *Registrar) HasRead(witness [32]byte) bool { return r.statuses[witness] != StatusUnavailable }
+
+// CountAnswers returns the number of witnesses that have answered in this round.
+func (r *Registrar) CountAnswers() int { return len(r.statuses) }
+
+// IsConfirmed reports whether a majority has stored a token of the latest start.
+func (r *Registrar) IsConfirmed() bool { return r.isConfirmed }
+
+// HasToken reports whether this disk has ever registered.
+func (r *Registrar) HasToken() bool { return r.token.Value != 0 }

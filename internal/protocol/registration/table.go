@@ -1,0 +1,211 @@
+package registration
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// TableKeyPrefix precedes the decimal serial number in the journal key of a stored token.
+const TableKeyPrefix = "t/"
+
+const (
+	// maxTokenCount limits a Table. A further serial number gets StatusUnavailable.
+	maxTokenCount = 1 << 19
+	// minBatchInterval keeps the syncs of a fleet's registrations from delaying orders.
+	minBatchInterval = 20 * time.Millisecond
+	// A serial number may store storeBurst tokens at once, and then storeRate a second.
+	storeBurst = 16
+	storeRate  = 1
+)
+
+// Table holds the latest token of each serial number that uses this peer as a witness.
+type Table struct {
+	authority    Authority
+	writeJournal wire.JournalWriter
+	entries      []*entry // ascending by serial number
+	// unsaved lists the entries of the next batch, which begins at or after batchAt.
+	unsaved   []*entry
+	batchAt   time.Duration
+	isWriting bool
+	hasFailed bool
+}
+
+type entry struct {
+	serial uint32
+	// isUnsaved means that the entry is in Table.unsaved, and isSynced that token is on disk.
+	isUnsaved, isSynced bool
+	token               Token
+	budget              wire.Budget
+	// onSynced answers the latest request to store token.
+	onSynced func(Status)
+}
+
+// NewTable loads the tokens of journal. It ignores unreadable ones.
+func NewTable(authority Authority, journal map[string][]byte, writeJournal wire.JournalWriter) *Table {
+	t := &Table{authority: authority, writeJournal: writeJournal, batchAt: wire.Past}
+	for key, value := range journal {
+		serialText, isToken := strings.CutPrefix(key, TableKeyPrefix)
+		if !isToken {
+			continue
+		}
+		serial, err := strconv.ParseUint(serialText, 10, 32)
+		reader := wire.NewReader(value)
+		if token := readToken(reader); err == nil && reader.Finish() == nil {
+			t.entries = append(t.entries, &entry{serial: uint32(serial), isSynced: true, token: token, budget: newStoreBudget()})
+		}
+	}
+	slices.SortFunc(t.entries, func(a, b *entry) int { return cmp.Compare(a.serial, b.serial) })
+	return t
+}
+
+func newStoreBudget() wire.Budget { return wire.NewBudget(storeRate, storeBurst) }
+
+func (t *Table) findIndex(serial uint32) (index int, isFound bool) {
+	return slices.BinarySearchFunc(t.entries, serial, func(e *entry, serial uint32) int { return cmp.Compare(e.serial, serial) })
+}
+
+// findEntry returns an entry without a token, which is not in the table, for an unknown serial number.
+func (t *Table) findEntry(serial uint32) *entry {
+	if index, isFound := t.findIndex(serial); isFound {
+		return t.entries[index]
+	}
+	return &entry{serial: serial, budget: newStoreBudget()}
+}
+
+// setToken returns false if the table is full.
+func (t *Table) setToken(e *entry, token Token) bool {
+	if index, isFound := t.findIndex(e.serial); !isFound {
+		if len(t.entries) >= maxTokenCount {
+			return false
+		}
+		t.entries = slices.Insert(t.entries, index, e)
+	}
+	e.token, e.isSynced, e.onSynced = Token{token.Value, bytes.Clone(token.Signature), bytes.Clone(token.Certificate)}, false, nil
+	t.markUnsaved(e)
+	return true
+}
+
+func (t *Table) markUnsaved(e *entry) {
+	if !e.isUnsaved {
+		e.isUnsaved, t.unsaved = true, append(t.unsaved, e)
+	}
+}
+
+// HandleRequest answers a device whose certificate is valid. It calls reply at most once, and for a new token only
+// after the sync. Its error is proof of misbehavior.
+func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, request Request, reply func(Answer)) error {
+	e := t.findEntry(sender.Serial)
+	replyStatus := func(status Status) { reply(Answer{Nonce: request.Nonce, Status: status}) }
+	isStore := request.Signature != nil
+	isHeld := isStore && e.token.Value == request.Value && bytes.Equal(e.token.Signature, request.Signature)
+	switch {
+	case isHeld && e.isSynced:
+		replyStatus(StatusStored)
+	case isStore && (t.hasFailed || !isHeld && !e.budget.Take(now, 1)):
+		replyStatus(StatusUnavailable)
+	case isHeld:
+		e.onSynced = replyStatus
+	case !isStore && e.token.Value <= request.Value:
+		replyStatus(StatusRead)
+	case !isStore || e.token.Value >= request.Value && !t.isExcluded(e.token):
+		later := e.token
+		if bytes.Equal(later.Certificate, sender.Encode()) {
+			later.Certificate = nil
+		}
+		reply(Answer{Nonce: request.Nonce, Status: StatusRead, Later: &later})
+	case !t.authority.isSignedBy(sender, request.Value, request.Signature):
+		return fmt.Errorf("%w: token %d has no signature of its sender", wire.ErrMisbehavior, request.Value)
+	case t.setToken(e, Token{request.Value, request.Signature, sender.Encode()}):
+		e.onSynced = replyStatus
+	default:
+		replyStatus(StatusUnavailable)
+	}
+	return nil
+}
+
+func (t *Table) isExcluded(token Token) bool {
+	_, isExcluded, err := t.authority.VerifyCertificate(token.Certificate)
+	return isExcluded || err != nil
+}
+
+// NextDeadline returns the time at which WriteBatch must be called.
+func (t *Table) NextDeadline() time.Duration {
+	if t.isWriting || len(t.unsaved) == 0 {
+		return wire.Never
+	}
+	return t.batchAt
+}
+
+// WriteBatch writes all new tokens with one sync, if that is due.
+func (t *Table) WriteBatch(now time.Duration) {
+	if now < t.NextDeadline() {
+		return
+	}
+	batch, writes := t.unsaved, make([]wire.JournalWrite, len(t.unsaved))
+	for index, e := range batch {
+		e.isUnsaved = false
+		writes[index] = wire.JournalWrite{Key: TableKeyPrefix + strconv.FormatUint(uint64(e.serial), 10), Value: e.token.appendTo(nil)}
+	}
+	t.unsaved, t.isWriting, t.batchAt = nil, true, now+minBatchInterval
+	t.writeJournal(func(now time.Duration, err error) { t.finishBatch(now, batch, err) }, writes...)
+}
+
+func (t *Table) finishBatch(now time.Duration, batch []*entry, err error) {
+	status := StatusStored
+	if t.isWriting, t.hasFailed = false, err != nil; t.hasFailed {
+		status, t.batchAt = StatusUnavailable, now+writeRetryDelay
+	}
+	for _, e := range batch {
+		if e.isUnsaved { // It has a later token by now.
+			continue
+		}
+		if e.isSynced = err == nil; !e.isSynced {
+			t.markUnsaved(e)
+		}
+		if onSynced := e.onSynced; onSynced != nil {
+			e.onSynced = nil
+			onSynced(status)
+		}
+	}
+}
+
+// IsSynced reports whether every token is on disk.
+func (t *Table) IsSynced() bool { return !t.isWriting && len(t.unsaved) == 0 }
+
+// BuildPage answers request with at least one token, unless none is left.
+func (t *Table) BuildPage(request Page) Page {
+	page, size := Page{FirstSerial: request.FirstSerial}, 0
+	index, _ := t.findIndex(request.FirstSerial)
+	for _, e := range t.entries[index:] {
+		if size += len(e.token.Signature) + len(e.token.Certificate); size > request.SizeLimit && len(page.Tokens) > 0 {
+			page.NextSerial = e.serial
+			return page
+		}
+		page.Tokens = append(page.Tokens, e.token)
+	}
+	page.IsLast = true
+	return page
+}
+
+// MergePage keeps the tokens of another witness that are later than its own, and that their devices have signed.
+func (t *Table) MergePage(page Page) {
+	for _, token := range page.Tokens {
+		claimed, err := record.DecodeCertificate(token.Certificate)
+		if err != nil {
+			continue
+		}
+		if e := t.findEntry(claimed.Serial); token.Value > e.token.Value {
+			if signer, _, err := t.authority.VerifyCertificate(token.Certificate); err == nil && t.authority.isSignedBy(signer, token.Value, token.Signature) {
+				t.setToken(e, token)
+			}
+		}
+	}
+}

@@ -1,0 +1,255 @@
+package witness
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/fence"
+	"marrowbasin.example/quorumcast/internal/protocol/knowntime"
+	"marrowbasin.example/quorumcast/internal/protocol/registration"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// startWaitBytes on the downlink prolong a start's wait beyond fence.MinWaitTime.
+	startWaitBytes = 8 << 10
+	// A slow or metered device registers on its open links costlyRepeatDelay after a command, so a burst takes one round.
+	costlyRepeatDelay = 30 * time.Second
+	// The end of a catch-up causes no event, so it is polled at an interval that grows between these limits.
+	minRecoveryPollInterval = 50 * time.Millisecond
+	maxRecoveryPollInterval = 2 * time.Second
+)
+
+// start composes the packages that produce the evidence of a start.
+type start struct {
+	clock     *knowntime.Clock
+	registrar *registration.Registrar
+	tracker   *fence.Tracker
+	// wasUnregistered means that the disk had no token at the start. Without a witness it then needs no confirmation.
+	wasUnregistered, usesNeighbors bool
+
+	// savedState is the fence's state as of the latest write that has not failed. A write is repeated at saveAt.
+	savedState fence.State
+	saveAt     time.Duration
+	// reported and the two counts are as of the latest Config.OnEvidenceChanged.
+	reported                       decision.Evidence
+	clockRevision, correctionCount int
+
+	// scope is that of the contacts' exchanges.
+	scope fence.Scope
+	fleet fleetCopy
+	// headVisits spaces the visits of visitForHeads.
+	headVisits backoff
+	// The latest answers to the registration and to the requests for heads came at these times.
+	tokenProgressAt, headsProgressAt time.Duration
+	// isActive means that a question is open, and isChainAwaited that the start's wait may end with that of the chain.
+	isActive, isComparing, isChainAwaited bool
+}
+
+func (s *Service) restoreStart(now time.Duration, journal map[string][]byte) {
+	config, st := &s.config, &s.start
+	authority := registration.Authority{
+		Network: config.Chain.Chain().NetworkID(), VerifySignature: config.VerifySignature, VerifyCertificate: s.verifySigner,
+	}
+	if authority.VerifySignature == nil {
+		authority.VerifySignature = ed25519.Verify
+	}
+	st.clock = knowntime.New(now, config.Clocks, config.Random)
+	st.tracker = fence.New(now, fence.Config{
+		Clock: st.clock, Saved: journal[fence.JournalKey], LogEpoch: config.LogEpoch, IsNeverRun: config.IsNeverRun,
+	})
+	st.registrar = registration.NewRegistrar(now, registration.Config{
+		Authority: authority, Certificate: config.Certificate, DeviceKey: config.DeviceKey, Random: config.Random,
+		Saved: journal[registration.JournalKey], WriteJournal: s.writeWithFence, OnLaterToken: s.handleLaterToken,
+	})
+	st.savedState, _ = fence.DecodeState(journal[fence.JournalKey])
+	st.saveAt, st.wasUnregistered, st.tokenProgressAt, st.isActive = wire.Never, !st.registrar.HasToken(), now, true
+	s.server = newServer(registration.NewTable(authority, journal, func(onSynced func(time.Duration, error), writes ...wire.JournalWrite) {
+		s.config.WriteJournal(func(now time.Duration, err error) {
+			if onSynced(now, err); st.tracker.IsCopying() {
+				s.wakeAt(now)
+			}
+		}, writes...)
+	}))
+}
+
+// verifySigner accepts a certificate that has been excluded since, because the unit that a spare replaces is revoked.
+func (s *Service) verifySigner(encoded []byte) (certificate *record.Certificate, isExcluded bool, err error) {
+	if certificate, err = record.DecodeCertificate(encoded); err != nil {
+		return nil, false, err
+	}
+	err = s.config.Chain.Chain().VerifyCertificateSignature(certificate, s.config.VerifySignature)
+	return certificate, s.config.Chain.IsExcluded(certificate), err
+}
+
+// writeWithFence is a wire.JournalWriter that adds the fence's state. So no token is on disk without the fence that preceded it.
+func (s *Service) writeWithFence(onSynced func(time.Duration, error), writes ...wire.JournalWrite) {
+	const retryDelay = 5 * time.Second
+	st := &s.start
+	st.savedState, st.saveAt = st.tracker.GetState(), wire.Never
+	s.config.WriteJournal(func(now time.Duration, err error) {
+		if err != nil {
+			st.saveAt = now + retryDelay
+		}
+		if s.wakeAt(now); onSynced != nil {
+			onSynced(now, err)
+		}
+	}, append(writes, wire.JournalWrite{Key: fence.JournalKey, Value: st.savedState.Encode()})...)
+}
+
+func (s *Service) handleLaterToken(now time.Duration, isFromStart bool) {
+	st := &s.start
+	before := st.tracker.GetScope()
+	if st.tracker.HandleLaterToken(now, isFromStart); st.tracker.GetScope() != before {
+		s.config.Logger.Warn("a witness has a later token of this device, so the disk is old or another unit has run; fencing")
+	}
+	st.wasUnregistered = false
+	s.reportEvidence(now)
+}
+
+// ObserveClock must precede every event. A forward step of the clock is a start, and so is wasPaused: a time in which
+// the process did not run.
+func (s *Service) ObserveClock(now time.Duration, wasPaused bool) {
+	st := &s.start
+	step := st.clock.Observe(now)
+	if step > 0 || wasPaused {
+		s.config.Chain.HandleSuspension(now, step)
+		st.registrar.BeginStart(now, uint64(st.clock.ReadWallClock(now)))
+		st.tracker.BeginStart(now)
+		st.wasUnregistered, st.tokenProgressAt = !st.registrar.HasToken(), now
+		s.contacts.resetBackoff()
+	} else if revision, _ := st.clock.GetRevision(); revision == st.clockRevision {
+		return
+	}
+	s.wakeAt(now)
+	s.reportEvidence(now)
+}
+
+// GetEvidence returns what the device knows about its time and its disk. It has no side effects.
+func (s *Service) GetEvidence(now time.Duration) decision.Evidence {
+	st := &s.start
+	evidence := st.tracker.GetEvidence(now, st.clock.GetTime(now), s.isConfirmed())
+	if st.clock.HasStepped(now) { // ObserveClock has yet to begin that start.
+		evidence.IsStartAwaited, evidence.Time, evidence.IsConfirmed = true, decision.Time{}, false
+	}
+	return evidence
+}
+
+func (s *Service) isConfirmed() bool {
+	return s.start.registrar.IsConfirmed() || s.start.wasUnregistered && s.start.usesNeighbors
+}
+
+// DateStart returns the date of a discontinuity at the monotonic time at, once the time is known.
+func (s *Service) DateStart(at time.Duration) (unixMilliseconds int64, isKnown bool) {
+	return s.start.clock.DateStart(at)
+}
+
+// reportEvidence must follow every change of the evidence.
+func (s *Service) reportEvidence(now time.Duration) {
+	st := &s.start
+	revision, correctionCount := st.clock.GetRevision()
+	if correctionCount != st.correctionCount {
+		st.tracker.HandleTimeCorrected(now)
+	}
+	evidence := st.tracker.GetEvidence(0, decision.Time{}, s.isConfirmed())
+	evidence.StartedAt = 0 // It changes with the revision, or with a start.
+	isTimeChanged := revision != st.clockRevision
+	if isTimeChanged || evidence != st.reported {
+		st.reported, st.clockRevision, st.correctionCount = evidence, revision, correctionCount
+		s.config.OnEvidenceChanged(now, isTimeChanged)
+		s.WakeWaiters(now)
+	}
+}
+
+// IsRecovering reports whether the log may lack orders that an earlier disk had.
+func (s *Service) IsRecovering() bool { return s.start.tracker.IsRecovering() }
+
+// IsNamed reports whether a station has named this peer as its witness.
+func (s *Service) IsNamed() bool { return s.start.tracker.GetState().IsWitness }
+
+// CloseRecovery ends the wait for the witnesses' heads. Unless it returns an error, it calls onSaved with the result of the write.
+func (s *Service) CloseRecovery(now time.Duration, onSaved func(error)) error {
+	if err := s.start.tracker.Close(); err != nil {
+		return err
+	}
+	s.writeWithFence(func(_ time.Duration, err error) { onSaved(err) })
+	s.wakeAt(now)
+	s.reportEvidence(now)
+	return nil
+}
+
+// RepeatRegistration registers again without haste, which exposes an earlier snapshot of the running machine.
+func (s *Service) RepeatRegistration(now time.Duration) {
+	var delay time.Duration
+	if s.isLinkCostly() {
+		delay = costlyRepeatDelay
+	}
+	s.start.registrar.Repeat(now, delay)
+	s.wakeAt(now + delay)
+}
+
+// isLinkCostly reports whether handshakes cost this device deadlines or money.
+func (s *Service) isLinkCostly() bool {
+	access := s.config.Endpoint.GetAccessEstimate()
+	return access.IsSlow() || access.IsMetered
+}
+
+// describeWitnesses omits a neighbor that has a disk cap, since others can stand in for it.
+func (s *Service) describeWitnesses(distinct []*contact) fence.Witnesses {
+	witnesses := fence.Witnesses{Count: s.contacts.count(), AreNeighbors: s.contacts.usesNeighbors()}
+	for _, w := range distinct {
+		if witnesses.AreNeighbors && w.exchange.status == registration.StatusCapped {
+			witnesses.Count--
+		}
+	}
+	return witnesses
+}
+
+func (s *Service) advanceStart(now time.Duration) {
+	st, distinct := &s.start, s.contacts.listDistinct()
+	witnesses := s.describeWitnesses(distinct)
+	st.usesNeighbors, st.isComparing = witnesses.AreNeighbors, false
+	st.clock.SetWitnesses(now, knowntime.Witnesses{Count: s.contacts.count(), AreNeighbors: witnesses.AreNeighbors, AreCostly: s.isLinkCostly()})
+	st.registrar.RetainAnswers(func(key linkKey) bool {
+		return slices.ContainsFunc(distinct, func(w *contact) bool { return w.key == key })
+	})
+	s.wakeAt(st.registrar.Advance(now, fence.CountMajority(witnesses.Count), st.clock.GetTime(now).Earliest))
+	s.advanceFence(now, witnesses, distinct)
+	s.askWitnesses(now, witnesses, distinct)
+	if st.tracker.GetState() != st.savedState || now >= st.saveAt {
+		s.writeWithFence(nil)
+	}
+	s.wakeAt(min(st.saveAt, st.clock.NextDeadline()))
+	s.reportEvidence(now)
+}
+
+func (s *Service) advanceFence(now time.Duration, witnesses fence.Witnesses, distinct []*contact) {
+	st := &s.start
+	st.tracker.DateFence(now, witnesses, st.registrar.CountAnswers())
+	s.applyScope(now)
+	inputs := fence.Inputs{
+		Witnesses: witnesses, IsConfirmed: s.isConfirmed(), IsChainAwaited: s.config.Chain.IsDeliveryHeld(),
+		WaitTime: fence.MinWaitTime + s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(startWaitBytes),
+	}
+	for _, w := range distinct {
+		if answer, hasAnswered := s.updateAnswer(now, w); hasAnswered {
+			inputs.Answers = append(inputs.Answers, answer)
+		}
+	}
+	wasRecovering := st.tracker.IsRecovering()
+	if state := st.tracker.GetState(); state.IsRecovering || st.tracker.IsCopying() {
+		inputs.IsCaughtUp, inputs.IsFleetCopied = s.config.IsCaughtUp(now) && s.server.tokens.IsSynced(), s.copyFromFleet(now)
+		inputs.IsLogEmpty = s.config.OrderSet.Count() == 0 && s.config.Chain.Chain().Generation() == 1
+	}
+	s.wakeAt(st.tracker.Advance(now, inputs))
+	s.applyScope(now)
+	st.isChainAwaited = inputs.IsChainAwaited && st.tracker.IsStartAwaited()
+	if st.tracker.IsRecovering() || st.tracker.IsCopying() {
+		s.wakeAt(now + min(max((now-st.headsProgressAt)/20, minRecoveryPollInterval), maxRecoveryPollInterval))
+	} else if wasRecovering {
+		s.config.Logger.Info("recovery complete", "order_count", s.config.OrderSet.Count())
+	}
+}

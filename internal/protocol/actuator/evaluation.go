@@ -1,6 +1,7 @@
 package actuator
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -55,7 +56,9 @@ type watch struct {
 	readyAt                  time.Duration
 	issuedAt, latestIssuedAt int64
 	// statuses has those of the pending and held orders. isCursorOpen means that the order at the cursor is one of them.
-	statuses        []decision.Status
+	statuses []decision.Status
+	// lowestVersion is that of the first of them.
+	lowestVersion   int64
 	isCursorOpen    bool
 	awaitsWitnesses bool
 	// handout is the cursor that is being synced, if there is one. Any change of the stored cursor cancels it.
@@ -96,7 +99,7 @@ func (s *Set) collectOrders(a *actuator, subject string, selected scope) []decis
 			continue
 		}
 		if len(orders) == 0 {
-			lowestVersion = s.limitToKnownTime(order.Rank.Version) - reportPeriod.Milliseconds()
+			lowestVersion = min(s.limitToKnownTime(order.Rank.Version)-reportPeriod.Milliseconds(), a.findLowestOpenVersion(subject))
 		}
 		order.Fence = a.findOrderFence(&order)
 		orders = append(orders, order.Order)
@@ -107,6 +110,14 @@ func (s *Set) collectOrders(a *actuator, subject string, selected scope) []decis
 	slices.Reverse(orders)
 	s.orderBuffer = orders
 	return orders
+}
+
+// findLowestOpenVersion returns the lowest version that was pending or held at the last update of subject.
+func (a *actuator) findLowestOpenVersion(subject string) int64 {
+	if w := a.watches[subject]; w != nil {
+		return w.lowestVersion
+	}
+	return math.MaxInt64
 }
 
 func (s *Set) limitToKnownTime(wallTime int64) int64 {
@@ -201,7 +212,7 @@ func (s *Set) materializeWatch(a *actuator, subject string) *watch {
 	w := a.watches[subject]
 	if w == nil {
 		s.watchCount++
-		w = &watch{actuator: a, subject: subject, number: s.watchCount}
+		w = &watch{actuator: a, subject: subject, number: s.watchCount, lowestVersion: math.MaxInt64}
 		setElement(&a.watches, subject, w)
 	}
 	return w
@@ -242,9 +253,10 @@ func (s *Set) updateWatch(a *actuator, e *evaluation) {
 	}
 	w := s.materializeWatch(a, e.subject)
 	w.reviewAt, w.statuses, w.isCursorOpen, w.latestIssuedAt = e.ReviewAt, w.statuses[:0], false, 0
+	w.lowestVersion = math.MaxInt64
 	for index, status := range e.Statuses {
 		if isOpen(status) {
-			w.statuses = append(w.statuses, status)
+			w.statuses, w.lowestVersion = append(w.statuses, status), min(w.lowestVersion, e.Orders[index].Rank.Version)
 			w.isCursorOpen = w.isCursorOpen || e.Orders[index].Rank == e.Decision.Cursor.Rank
 		}
 		if status == decision.StatusPending {

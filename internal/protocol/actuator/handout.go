@@ -207,6 +207,9 @@ func (s *Set) interruptAttempt(a *actuator, subject string) {
 	id := a.cursors[subject].AttemptID
 	result := s.modifyResult(a, id, subject)
 	result.WasHandedOut, result.IsInterrupted, result.IsForwarded = true, true, false
+	if cursor := a.cursors[subject]; result.IsDismissed && cursor.Result == decision.ResultUnknown {
+		cursor.Result = decision.ResultFinal
+	}
 	s.endAttempt(a, subject)
 	s.updateSubject(a, subject, scope{id: id})
 }

@@ -105,7 +105,8 @@ func (s *Set) Open(now time.Duration, name string, options Options, onDone func(
 	s.markDefinition(a)
 	if s.updateView(a); a.IsDisplaced {
 		s.fenceReturnedActuator(a)
-	} else if isNew || !slices.Equal(previousView.Subjects, a.View.Subjects) {
+	}
+	if isNew || !slices.Equal(previousView.Subjects, a.View.Subjects) {
 		s.displaceOthers(a)
 	}
 	s.dateChanges(a)
@@ -132,10 +133,10 @@ func (s *Set) displaceOthers(a *actuator) {
 }
 
 // fenceReturnedActuator treats a as new, since another may have acted on its subjects in its absence.
+// It displaces no other in turn, so that consumers which run alternately each go on getting every order.
 func (s *Set) fenceReturnedActuator(a *actuator) {
 	a.IsDisplaced, a.IsFenceUndated, a.changedAt, a.undatedHandouts = false, true, s.now, nil
 	s.markDefinition(a)
-	s.displaceOthers(a)
 }
 
 // recordPresence handles a request for an order. With an epoch, it proves that the process which opened a still serves it.

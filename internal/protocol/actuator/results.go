@@ -173,7 +173,8 @@ func (s *Set) recordSkip(a *actuator, e *evaluation, order *decision.Order, reas
 	if counters.SkippedCount++; isCommand {
 		counters.SkippedCommandCount++
 	}
-	isReported := s.isRecent(order) && (isCommand || reason != ReasonSuperseded)
+	wasOpen := order.Rank.Version >= a.findLowestOpenVersion(e.subject)
+	isReported := (wasOpen || s.isRecent(order)) && (isCommand || reason != ReasonSuperseded)
 	switch reason {
 	case ReasonFenced: // reportFence has one report for the whole subject.
 		isReported = false

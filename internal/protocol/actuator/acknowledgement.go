@@ -116,7 +116,7 @@ func (s *Set) applyAcknowledgement(a *actuator, k *Acknowledgement, hasEpoch boo
 	default:
 		s.recordResponse(a, subject, k, isInProgress, hasEpoch)
 	}
-	s.updateSubject(a, subject, scope{id: k.ID})
+	s.updateSubject(a, subject, selectOrder(k.ID))
 	return err
 }
 
@@ -207,7 +207,7 @@ func (s *Set) dismissOrder(a *actuator, subject string, id record.OrderID) error
 }
 
 func (s *Set) findSkip(a *actuator, subject string, id record.OrderID) (Reason, bool) {
-	e := s.evaluateSubject(a, subject, scope{id: id})
+	e := s.evaluateSubject(a, subject, selectOrder(id))
 	index := e.findIndex(id)
 	if index < 0 {
 		return "", false

@@ -1,7 +1,6 @@
 package actuator
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -25,15 +24,16 @@ const (
 	priorityRetry
 )
 
-// scope selects the orders of an evaluation beyond the highest setpoint or tombstone, those above it and that at the cursor.
+// scope selects the orders of an evaluation beyond those of Device.ListOrders, that at the cursor and those that were open.
 type scope struct {
-	// isDeep adds the superseded orders of the reportPeriod that may need a report.
-	isDeep bool
-	// id adds one order, unless it is zero.
-	id record.OrderID
+	ids []record.OrderID
+	// hasRecentCommands adds the commands of the reportPeriod, whose skip may have no record yet.
+	hasRecentCommands bool
 }
 
-// evaluation is the decision on one subject, with its inputs. Orders is valid until the next evaluation.
+func selectOrder(id record.OrderID) scope { return scope{ids: []record.OrderID{id}} }
+
+// evaluation is the decision on one subject, with its inputs.
 type evaluation struct {
 	decision.Subject
 	decision.Decision
@@ -55,11 +55,8 @@ type watch struct {
 	priority                 int
 	readyAt                  time.Duration
 	issuedAt, latestIssuedAt int64
-	// statuses has those of the pending and held orders. isCursorOpen means that the order at the cursor is one of them.
-	statuses []decision.Status
-	// lowestVersion is that of the first of them.
-	lowestVersion   int64
-	isCursorOpen    bool
+	// openOrders has the pending and held orders, by ascending rank.
+	openOrders      []openOrder
 	awaitsWitnesses bool
 	// handout is the cursor that is being synced, if there is one. Any change of the stored cursor cancels it.
 	handout *Cursor
@@ -71,6 +68,19 @@ type watch struct {
 	interruptionCount int
 }
 
+type openOrder struct {
+	rank   record.Rank
+	status decision.Status
+}
+
+// hasOpenOrder accepts a nil w.
+func (w *watch) hasOpenOrder(rank record.Rank) (isFound bool) {
+	if w != nil {
+		_, isFound = slices.BinarySearchFunc(w.openOrders, rank, func(o openOrder, rank record.Rank) int { return o.rank.Compare(rank) })
+	}
+	return isFound
+}
+
 // getCursor returns the stored cursor, or that of the simulator's history.
 func (s *Set) getCursor(a *actuator, subject string) Cursor {
 	if cursor := a.cursors[subject]; cursor != nil {
@@ -79,45 +89,13 @@ func (s *Set) getCursor(a *actuator, subject string) Cursor {
 	if s.config.IsInHistory == nil || a.name == "" {
 		return Cursor{}
 	}
-	for order := range s.config.Device.ListOrders(subject) {
-		if order.Targets.Matches(a.View.Targets) && s.config.IsInHistory(order.Rank.ID) {
+	for _, order := range slices.Backward(s.config.Device.ListOrders(subject, a.View.Targets, record.Rank{})) {
+		if s.config.IsInHistory(order.Rank.ID) {
 			isCommand := order.Kind == decision.KindCommand
 			return Cursor{Cursor: decision.Cursor{Rank: order.Rank, Attempt: 1, Result: decision.ResultFinal, IsCommand: isCommand}}
 		}
 	}
 	return Cursor{}
-}
-
-// collectOrders returns the orders of subject that target a, in ascending rank.
-func (s *Set) collectOrders(a *actuator, subject string, selected scope) []decision.Order {
-	orders, hasCurrent, lowestVersion := s.orderBuffer[:0], false, int64(0)
-	for order := range s.config.Device.ListOrders(subject) {
-		if hasCurrent && order.Rank.Version < lowestVersion {
-			break
-		}
-		if !order.Targets.Matches(a.View.Targets) || hasCurrent && !s.isUnsettled(a, order.Rank.ID) {
-			continue
-		}
-		if len(orders) == 0 {
-			lowestVersion = min(s.limitToKnownTime(order.Rank.Version)-reportPeriod.Milliseconds(), a.findLowestOpenVersion(subject))
-		}
-		order.Fence = a.findOrderFence(&order)
-		orders = append(orders, order.Order)
-		if hasCurrent = hasCurrent || order.Kind != decision.KindCommand; hasCurrent && !selected.isDeep {
-			break
-		}
-	}
-	slices.Reverse(orders)
-	s.orderBuffer = orders
-	return orders
-}
-
-// findLowestOpenVersion returns the lowest version that was pending or held at the last update of subject.
-func (a *actuator) findLowestOpenVersion(subject string) int64 {
-	if w := a.watches[subject]; w != nil {
-		return w.lowestVersion
-	}
-	return math.MaxInt64
 }
 
 func (s *Set) limitToKnownTime(wallTime int64) int64 {
@@ -127,44 +105,60 @@ func (s *Set) limitToKnownTime(wallTime int64) int64 {
 	return wallTime
 }
 
-// includeOrder adds the order id to e.Orders if it is valid and targets a. It reports whether the order is known to have other targets.
-func (s *Set) includeOrder(a *actuator, e *evaluation, id record.OrderID) (isUntargeted bool) {
-	if id == (record.OrderID{}) || e.findIndex(id) >= 0 {
+// includeOrder adds an order to e if it is valid and targets a. It reports whether the order is known to have other targets.
+func (s *Set) includeOrder(a *actuator, e *evaluation, rank record.Rank) (isUntargeted bool) {
+	if _, isPresent := e.searchRank(rank); isPresent {
 		return false
 	}
-	order, isFound := s.config.Device.FindOrder(id)
-	if !isFound || s.config.Device.IsInvalid(order.Rank) {
-		return false
+	order, isFound := s.config.Device.FindOrder(rank.ID)
+	if isUntargeted = isFound && !order.Targets.Matches(a.View.Targets); isFound && !isUntargeted && !order.IsInvalid {
+		e.insertOrder(a, &order)
 	}
-	if !order.Targets.Matches(a.View.Targets) {
-		return true
-	}
-	order.Fence = a.findOrderFence(&order)
-	e.insertOrder(order.Order)
-	return false
+	return isUntargeted
 }
 
-func (e *evaluation) insertOrder(order decision.Order) {
-	index, isPresent := slices.BinarySearchFunc(e.Orders, order, func(a, b decision.Order) int { return a.Rank.Compare(b.Rank) })
-	if !isPresent {
-		e.Orders = slices.Insert(e.Orders, index, order)
+func (e *evaluation) searchRank(rank record.Rank) (index int, isPresent bool) {
+	return slices.BinarySearchFunc(e.Orders, rank, func(order decision.Order, rank record.Rank) int { return order.Rank.Compare(rank) })
+}
+
+func (e *evaluation) insertOrder(a *actuator, order *Order) {
+	if index, isPresent := e.searchRank(order.Rank); !isPresent {
+		order.Fence = a.findOrderFence(order)
+		e.Orders = slices.Insert(e.Orders, index, order.Order)
+	}
+}
+
+func (e *evaluation) insertOrders(a *actuator, orders []Order) {
+	e.Orders = slices.Grow(e.Orders, len(orders))
+	for index := range orders {
+		e.insertOrder(a, &orders[index])
 	}
 }
 
 // evaluateSubject has no side effects.
 func (s *Set) evaluateSubject(a *actuator, subject string, selected scope) evaluation {
-	cursor := s.getCursor(a, subject)
+	cursor, device := s.getCursor(a, subject), s.config.Device
 	e := evaluation{subject: subject, evidence: s.getEvidence(a), Subject: decision.Subject{
-		Cursor: cursor.Cursor, Orders: s.collectOrders(a, subject, selected), IsBusy: cursor.hasAttempt(),
-		IncludesExpired: a.Options.IncludesExpired, IncludesFenced: a.Options.IncludesFenced, RetriesCommands: a.Options.RetriesCommands,
+		Cursor: cursor.Cursor, IsBusy: cursor.hasAttempt(), IncludesExpired: a.Options.IncludesExpired,
+		IncludesFenced: a.Options.IncludesFenced, RetriesCommands: a.Options.RetriesCommands,
 	}}
+	e.insertOrders(a, device.ListOrders(subject, a.View.Targets, cursor.Rank))
+	if selected.hasRecentCommands && len(e.Orders) > 0 {
+		lowestVersion := s.limitToKnownTime(e.Orders[len(e.Orders)-1].Rank.Version) - reportPeriod.Milliseconds()
+		e.insertOrders(a, device.ListCommands(subject, a.View.Targets, lowestVersion))
+	}
 	if w := a.watches[subject]; w != nil {
 		e.RetryAt, e.IsBusy = w.retryAt, e.IsBusy || w.isSyncing
+		for _, order := range w.openOrders {
+			s.includeOrder(a, &e, order.rank)
+		}
 	}
 	if cursor.Rank != (record.Rank{}) {
-		e.IsCursorVoid = s.includeOrder(a, &e, cursor.Rank.ID) && !cursor.IsCommand || s.config.Device.IsInvalid(cursor.Rank)
+		e.IsCursorVoid = s.includeOrder(a, &e, cursor.Rank) && !cursor.IsCommand || device.IsCursorInvalid(cursor.Rank, a.View.Targets)
 	}
-	s.includeOrder(a, &e, selected.id)
+	for _, id := range selected.ids {
+		s.includeOrder(a, &e, record.Rank{ID: id})
+	}
 	e.Decision = decision.DecideSubject(e.Subject, e.evidence)
 	return e
 }
@@ -212,7 +206,7 @@ func (s *Set) materializeWatch(a *actuator, subject string) *watch {
 	w := a.watches[subject]
 	if w == nil {
 		s.watchCount++
-		w = &watch{actuator: a, subject: subject, number: s.watchCount, lowestVersion: math.MaxInt64}
+		w = &watch{actuator: a, subject: subject, number: s.watchCount}
 		setElement(&a.watches, subject, w)
 	}
 	return w
@@ -252,18 +246,19 @@ func (s *Set) updateWatch(a *actuator, e *evaluation) {
 		return
 	}
 	w := s.materializeWatch(a, e.subject)
-	w.reviewAt, w.statuses, w.isCursorOpen, w.latestIssuedAt = e.ReviewAt, w.statuses[:0], false, 0
-	w.lowestVersion = math.MaxInt64
+	w.reviewAt, w.openOrders, w.latestIssuedAt = e.ReviewAt, w.openOrders[:0], 0
 	for index, status := range e.Statuses {
 		if isOpen(status) {
-			w.statuses, w.lowestVersion = append(w.statuses, status), min(w.lowestVersion, e.Orders[index].Rank.Version)
-			w.isCursorOpen = w.isCursorOpen || e.Orders[index].Rank == e.Decision.Cursor.Rank
+			w.openOrders = append(w.openOrders, openOrder{e.Orders[index].Rank, status})
+		}
+		if status == decision.StatusAwaitsBody {
+			s.config.OnBodyAwaited(e.Orders[index].Rank.ID)
 		}
 		if status == decision.StatusPending {
 			w.latestIssuedAt = max(w.latestIssuedAt, e.Orders[index].IssuedAt)
 		}
 	}
-	s.setWitnessWait(w, slices.ContainsFunc(w.statuses, isHeldForWitnesses))
+	s.setWitnessWait(w, slices.ContainsFunc(e.Statuses, isHeldForWitnesses))
 	s.newestIssuedAt = max(s.newestIssuedAt, w.latestIssuedAt)
 	s.reviews.update(w, w.reviewAt != wire.Never)
 	if e.HandoutIndex != decision.NoHandout {

@@ -211,7 +211,7 @@ func (s *Set) interruptAttempt(a *actuator, subject string) {
 		cursor.Result = decision.ResultFinal
 	}
 	s.endAttempt(a, subject)
-	s.updateSubject(a, subject, scope{id: id})
+	s.updateSubject(a, subject, selectOrder(id))
 }
 
 func (s *Set) endAttempt(a *actuator, subject string) {

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"testing"
@@ -72,26 +71,52 @@ func newOpenDevice(t testing.TB, options Options) *testDevice {
 	return d
 }
 
-func (d *testDevice) ListSubjects() iter.Seq[string] { return slices.Values(d.subjects) }
+func (d *testDevice) ListSubjects(bool) []string { return d.subjects }
 
-func (d *testDevice) ListOrders(subject string) iter.Seq[Order] {
-	return func(yield func(Order) bool) {
-		for _, order := range slices.Backward(d.orders[subject]) {
-			if d.readCount++; !d.invalid[order.Rank.ID] && !yield(*order) {
-				return
+// listOrders returns the valid orders above the first for which isLast is true, and that one.
+func (d *testDevice) listOrders(subject string, targets []string, isLast func(*Order) bool) (orders []Order) {
+	for _, order := range slices.Backward(d.orders[subject]) {
+		if d.readCount++; !d.invalid[order.Rank.ID] && order.Targets.Matches(targets) {
+			if orders = append(orders, *order); isLast(order) {
+				break
 			}
 		}
 	}
+	slices.Reverse(orders)
+	return orders
 }
 
-func (d *testDevice) FindOrder(id record.OrderID) (Order, bool) {
-	if order := d.byID[id]; order != nil {
-		return *order, true
+// ListOrders omits all that Device allows.
+func (d *testDevice) ListOrders(subject string, targets []string, floor record.Rank) []Order {
+	orders := d.listOrders(subject, targets, func(order *Order) bool { return order.Kind != decision.KindCommand })
+	for _, order := range slices.Backward(orders) {
+		if order.Kind == decision.KindCommand && !order.Rank.IsAbove(floor) {
+			return slices.DeleteFunc(orders, func(lower Order) bool {
+				return lower.Kind == decision.KindCommand && order.Rank.IsAbove(lower.Rank)
+			})
+		}
 	}
-	return Order{}, false
+	return orders
 }
 
-func (d *testDevice) IsInvalid(rank record.Rank) bool { return d.invalid[rank.ID] }
+func (d *testDevice) ListCommands(subject string, targets []string, lowestVersion int64) []Order {
+	isOld := func(order *Order) bool { return order.Rank.Version < lowestVersion }
+	return slices.DeleteFunc(d.listOrders(subject, targets, isOld), func(order Order) bool {
+		return order.Kind != decision.KindCommand || isOld(&order)
+	})
+}
+
+func (d *testDevice) FindOrder(id record.OrderID) (order Order, isFound bool) {
+	if isFound = d.byID[id] != nil; isFound {
+		order = *d.byID[id]
+	}
+	order.IsInvalid = d.invalid[id]
+	return order, isFound
+}
+
+func (d *testDevice) IsAbandoned(record.OrderID) bool { return false }
+
+func (d *testDevice) IsCursorInvalid(rank record.Rank, _ []string) bool { return d.invalid[rank.ID] }
 
 func (d *testDevice) getWallTime() int64 { return wallTimeOrigin + d.now.Milliseconds() }
 
@@ -116,6 +141,7 @@ func (d *testDevice) restart() {
 	if d.Set, err = New(d.now, Config{
 		Device: d, Targets: d.targets, Journal: d.disk, LogEpoch: d.logEpoch, IsInHistory: d.isInHistory,
 		OnChanged: func() { d.wakeCount++ }, OnCommandHandedOut: func(time.Duration) {}, OnWitnessesAwaited: func(time.Duration) {},
+		OnBodyAwaited: func(record.OrderID) {},
 		WriteJournal: func(onSynced func(time.Duration, error), writes ...wire.JournalWrite) {
 			d.batches, d.written = append(d.batches, testBatch{writes, onSynced}), append(d.written, writes...)
 		},
@@ -216,7 +242,7 @@ func (d *testDevice) receive(order *Order) *Order {
 		d.orders[order.Subject] = slices.Insert(orders, index, order)
 	}
 	order.CompletedAt, d.byID[order.Rank.ID] = d.now, order
-	d.HandleSubjectChanged(order.Subject)
+	d.HandleOrderChanged(order.Subject, order.Rank.ID)
 	return order
 }
 

@@ -162,7 +162,7 @@ func (s *Set) handleWritten(now time.Duration, keys []journalKey, err error) {
 func (s *Set) encodeValue(key journalKey) []byte {
 	index, exists := s.searchActuator(key.name)
 	if key.kind == keyDeletedEpoch {
-		return EncodeDeletedEpoch(s.deletedEpoch).Value
+		return s.deleted.encode()
 	} else if !exists {
 		return nil
 	}
@@ -194,6 +194,16 @@ func appendIntegers(encoded []byte, values ...uint64) []byte {
 		encoded = binary.AppendUvarint(encoded, value)
 	}
 	return encoded
+}
+
+// deletions is what remains of the deleted names. Epoch is the highest of theirs.
+type deletions struct {
+	Epoch          uint64
+	HasHadActuator bool
+}
+
+func (d deletions) encode() []byte {
+	return appendIntegers([]byte{wire.EncodeFlags(d.HasHadActuator)}, d.Epoch)
 }
 
 func (c *Counters) encode() []byte {
@@ -277,7 +287,8 @@ func (s *Set) loadValue(prefix, path string, value []byte) error {
 	name, item, hasItem := strings.Cut(path, "/")
 	reader := wire.NewReader(value)
 	if prefix == "a" && path == "" {
-		s.deletedEpoch = reader.Uvarint()
+		reader.Flags(&s.deleted.HasHadActuator)
+		s.deleted.Epoch = reader.Uvarint()
 		return reader.Err()
 	} else if prefix == "a" && !hasItem {
 		return json.Unmarshal(value, &s.addActuator(name).definition)
@@ -346,5 +357,5 @@ func (s *Snapshot) Encode() []wire.JournalWrite {
 
 // EncodeDeletedEpoch records that the device has had actuators that are deleted, and the highest of their epochs.
 func EncodeDeletedEpoch(epoch uint64) wire.JournalWrite {
-	return wire.JournalWrite{Key: journalKey{kind: keyDeletedEpoch}.String(), Value: appendIntegers(nil, max(epoch, 1))}
+	return wire.JournalWrite{Key: journalKey{kind: keyDeletedEpoch}.String(), Value: deletions{epoch, true}.encode()}
 }

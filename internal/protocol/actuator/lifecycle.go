@@ -41,9 +41,13 @@ type Options struct {
 	AwaitsResult bool `json:"awaits_result,omitempty"`
 	// IsDisplay declares that the consumer moves no equipment, so that the device can be applied without its result.
 	IsDisplay bool `json:"display,omitempty"`
+	// IsObserver only reserves the name and its epochs, for a reader of the log. It gets no order from the Set.
+	IsObserver bool `json:"observer,omitempty"`
 	// DriverData is only stored and returned.
 	DriverData string `json:"driver_data,omitempty"`
 }
+
+func (o *Options) movesEquipment() bool { return !o.IsDisplay && !o.IsObserver }
 
 // definition is the stored state of an actuator that does not depend on its orders.
 type definition struct {
@@ -93,9 +97,9 @@ func (s *Set) Open(now time.Duration, name string, options Options, onDone func(
 		onDone(0, newError(ErrInvalidRequest, "this peer has %d consumers, which is the limit; delete one first", MaxCount))
 		return
 	} else if isNew {
-		hasHadActuator := len(s.actuators) > 0 || s.deletedEpoch != 0
+		hasHadActuator := s.hasActuator() || s.deleted.HasHadActuator
 		a = s.addActuator(name)
-		a.Epoch, a.IsFenceUndated = s.deletedEpoch, hasHadActuator
+		a.Epoch, a.IsFenceUndated = s.deleted.Epoch, hasHadActuator
 	}
 	if a.LogEpoch != s.config.LogEpoch { // Processes may still use epochs that a lost disk had given out.
 		a.Epoch, a.LogEpoch = a.Epoch+s.config.LogEpoch%maxEpochGap, s.config.LogEpoch
@@ -114,16 +118,21 @@ func (s *Set) Open(now time.Duration, name string, options Options, onDone func(
 		s.startCursorsAtEnd(a)
 	}
 	s.interruptAttempts(a)
-	s.updateAllSubjects(a)
+	s.updateAllSubjects(a, new(subjectLists))
 	s.config.OnChanged()
 	epoch := a.Epoch
 	s.commit(func(err error) { onDone(epoch, err) })
 }
 
+// hasActuator reports whether a name is, or has been, more than an observer.
+func (s *Set) hasActuator() bool { return slices.ContainsFunc(s.actuators, (*actuator).hasHadOrders) }
+
+func (a *actuator) hasHadOrders() bool { return !a.Options.IsObserver || len(a.PastViews) > 0 }
+
 // displaceOthers marks the actuators that a may replace. One that is still served removes its mark with its next request.
 func (s *Set) displaceOthers(a *actuator) {
 	for _, other := range s.actuators {
-		isRival := other != a && !a.Options.IsDisplay && !other.Options.IsDisplay
+		isRival := other != a && a.Options.movesEquipment() && other.Options.movesEquipment()
 		if isRival && !other.IsDisplaced && haveCommonSubject(a.View.Subjects, other.View.Subjects) {
 			other.IsDisplaced, other.displacedAt = true, s.now
 			s.markDefinition(other)
@@ -152,7 +161,7 @@ func (s *Set) recordPresence(a *actuator, hasEpoch bool) {
 	default:
 		s.fenceReturnedActuator(a)
 		s.dateChanges(a)
-		s.updateAllSubjects(a)
+		s.updateAllSubjects(a, new(subjectLists))
 	}
 }
 
@@ -161,8 +170,8 @@ func (s *Set) startCursorsAtEnd(a *actuator) {
 	if s.evidence.Time.IsKnown {
 		startedAt = s.getEvidence(a).StartedAt
 	}
-	for _, subject := range s.listSubjects(a) {
-		for _, order := range s.collectOrders(a, subject, scope{isDeep: true}) {
+	for _, subject := range a.selectSubjects(s.config.Device.ListSubjects(false)) {
+		for _, order := range s.evaluateSubject(a, subject, scope{hasRecentCommands: true}).Orders {
 			if !order.IsComplete {
 				continue
 			}
@@ -195,7 +204,7 @@ func (s *Set) Delete(now time.Duration, name string, onDone func(error)) {
 	s.markDefinition(a)
 	s.modifyCounters(a)
 	s.journal.changedKeys.add(journalKey{kind: keyDeletedEpoch})
-	a.isDeleted, s.deletedEpoch = true, max(s.deletedEpoch, a.Epoch, 1)
+	a.isDeleted, s.deleted = true, deletions{max(s.deleted.Epoch, a.Epoch), s.deleted.HasHadActuator || a.hasHadOrders()}
 	s.actuators = slices.DeleteFunc(s.actuators, func(other *actuator) bool { return other == a })
 	s.config.OnChanged()
 	s.commit(onDone)

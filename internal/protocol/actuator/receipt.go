@@ -2,6 +2,7 @@ package actuator
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
@@ -57,7 +58,9 @@ func (s *Set) GetReceipt(now time.Duration, id record.OrderID) (state survey.Sta
 	if !isKnown {
 		reason = string(ReasonAbandoned)
 	}
+	hasActuator := false
 	for _, a := range s.actuators {
+		hasActuator = hasActuator || !a.Options.IsObserver
 		var other standing
 		var otherReason string
 		if isKnown && a.View.matchesOrder(&order) {
@@ -72,7 +75,7 @@ func (s *Set) GetReceipt(now time.Duration, id record.OrderID) (state survey.Sta
 	switch {
 	case highest == standingNoMatch && isKnown && !order.Targets.Matches(s.config.Targets):
 		return survey.StateUntargeted, ""
-	case highest == standingNoMatch && isKnown && (len(s.actuators) == 0 || order.Kind == decision.KindTombstone):
+	case highest == standingNoMatch && isKnown && (!hasActuator || order.Kind == decision.KindTombstone):
 		return s.getReceiptWithoutActuator(&order)
 	}
 	return receiptStates[highest], reason
@@ -110,7 +113,7 @@ func assessResult(a *actuator, result *Result) (standing, string) {
 
 func (s *Set) assessStanding(a *actuator, order *Order) (standing, string) {
 	id := order.Rank.ID
-	e, result := s.evaluateSubject(a, order.Subject, scope{id: id}), s.getResult(a, id)
+	e, result := s.evaluateSubject(a, order.Subject, selectOrder(id)), s.getResult(a, id)
 	recorded, reason := assessResult(a, &result)
 	index, cursor := e.findIndex(id), s.getCursor(a, order.Subject)
 	switch {
@@ -174,20 +177,20 @@ func (s *Set) AssessOrder(now time.Duration, id record.OrderID, options Options)
 	if !isKnown {
 		return Assessment{}, false
 	}
+	options.IsObserver = false
 	reader := &actuator{definition: definition{View: s.buildView(&options)}}
 	evidence := s.config.Device.GetEvidence(now)
 	isFenced := evidence.Fence.Time != decision.Undated && order.IssuedAt < evidence.Fence.Time
 	isExpired := order.ExpiresAt != 0 && evidence.Time.IsKnown && evidence.Time.Earliest >= order.ExpiresAt
 	assessment := Assessment{
 		Status: decision.StatusAwaitsSeal, IsTargeted: order.Targets.Matches(reader.View.Targets), ReviewAt: wire.Never,
-		IsInvalid: s.config.Device.IsInvalid(order.Rank), IsFenced: isFenced, IsRecovered: isFenced && !evidence.Fence.IsFirst,
+		IsInvalid: order.IsInvalid, IsFenced: isFenced, IsRecovered: isFenced && !evidence.Fence.IsFirst,
 		IsExpired:       isExpired,
 		IsExpiryUnknown: order.ExpiresAt != 0 && !isExpired && (!evidence.Time.IsKnown || evidence.Time.Latest >= order.ExpiresAt),
 	}
 	if !assessment.IsInvalid {
 		e := evaluation{Subject: decision.Subject{IncludesExpired: options.IncludesExpired, IncludesFenced: true}}
-		e.Orders = s.collectOrders(reader, order.Subject, scope{})
-		e.insertOrder(order.Order)
+		e.insertOrders(reader, append(s.config.Device.ListOrders(order.Subject, reader.View.Targets, order.Rank), order))
 		decided := decision.DecideSubject(e.Subject, evidence)
 		assessment.Status, assessment.ReviewAt = decided.Statuses[e.findIndex(id)], decided.ReviewAt
 	}
@@ -196,12 +199,12 @@ func (s *Set) AssessOrder(now time.Duration, id record.OrderID, options Options)
 
 // ListCurrentOrders returns the highest setpoint or tombstone that targets the device, for each subject that matches patterns.
 func (s *Set) ListCurrentOrders(patterns []string) (orders []Order) {
-	for subject := range s.config.Device.ListSubjects() {
+	for _, subject := range s.config.Device.ListSubjects(false) {
 		if !MatchesSubject(patterns, subject) {
 			continue
 		}
-		for order := range s.config.Device.ListOrders(subject) {
-			if order.Kind != decision.KindCommand && order.Targets.Matches(s.config.Targets) {
+		for _, order := range slices.Backward(s.config.Device.ListOrders(subject, s.config.Targets, record.MaxRank)) {
+			if order.Kind != decision.KindCommand {
 				orders = append(orders, order)
 				break
 			}

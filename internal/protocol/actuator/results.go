@@ -106,12 +106,6 @@ func (s *Set) getResult(a *actuator, id record.OrderID) Result {
 	return Result{}
 }
 
-// isUnsettled reports whether the end of an order would add to its result.
-func (s *Set) isUnsettled(a *actuator, id record.OrderID) bool {
-	result := s.getResult(a, id)
-	return result.Outcome == OutcomeNone && result.Skip == "" || result.Outcome == OutcomeFailed && !result.IsFailureCounted
-}
-
 func (s *Set) recordFailure(a *actuator, id record.OrderID, subject string, reason Reason, detail string) {
 	result := s.modifyResult(a, id, subject)
 	result.Outcome, result.Detail = OutcomeFailed, strings.ToValidUTF8(detail[:min(len(detail), maxDetailSize)], "")
@@ -173,7 +167,7 @@ func (s *Set) recordSkip(a *actuator, e *evaluation, order *decision.Order, reas
 	if counters.SkippedCount++; isCommand {
 		counters.SkippedCommandCount++
 	}
-	wasOpen := order.Rank.Version >= a.findLowestOpenVersion(e.subject)
+	wasOpen := a.watches[e.subject].hasOpenOrder(order.Rank)
 	isReported := (wasOpen || s.isRecent(order)) && (isCommand || reason != ReasonSuperseded)
 	switch reason {
 	case ReasonFenced: // reportFence has one report for the whole subject.
@@ -251,7 +245,7 @@ func (s *Set) discardResults(a *actuator) {
 	var ids []record.OrderID
 	for id, result := range a.results {
 		if _, isKnown := s.config.Device.FindOrder(id); !isKnown && s.getCursor(a, result.Subject).Rank.ID != id &&
-			!s.config.Device.IsInvalid(record.Rank{ID: id}) {
+			!s.config.Device.IsAbandoned(id) {
 			ids = append(ids, id)
 		}
 	}

@@ -5,7 +5,6 @@
 package actuator
 
 import (
-	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -21,18 +20,25 @@ type Order struct {
 	decision.Order
 	Subject string
 	Targets orderset.TargetSet
+	// IsInvalid means that a seal omits the order.
+	IsInvalid bool
 }
 
 // Device is what a Set reads from the rest of the core. No method may call the Set.
 type Device interface {
-	// ListSubjects yields, in a deterministic sequence, at least the subjects with an order that targets the device.
-	ListSubjects() iter.Seq[string]
-	// ListOrders yields the valid orders of subject, for any targets, in descending rank.
-	ListOrders(subject string) iter.Seq[Order]
-	// FindOrder also finds an order that a seal omits.
+	// ListSubjects returns, in a deterministic sequence, the subjects with an order that targets the device.
+	// With omitsHistory it may omit those whose orders are all in Config.IsInHistory.
+	ListSubjects(omitsHistory bool) []string
+	// ListOrders returns by ascending rank the valid orders of subject that match targets. It may omit the superseded ones,
+	// and the commands that are below the highest one which is not above floor.
+	ListOrders(subject string, targets []string, floor record.Rank) []Order
+	// ListCommands returns the valid commands of subject that match targets and have at least lowestVersion.
+	ListCommands(subject string, targets []string, lowestVersion int64) []Order
+	// FindOrder finds no order that a pin has abandoned.
 	FindOrder(id record.OrderID) (Order, bool)
-	// IsInvalid reports whether a seal omits the order of rank, or a pin has abandoned it.
-	IsInvalid(rank record.Rank) bool
+	IsAbandoned(id record.OrderID) bool
+	// IsCursorInvalid reports whether the order at the cursor of a reader with targets has become invalid.
+	IsCursorInvalid(rank record.Rank, targets []string) bool
 	GetEvidence(now time.Duration) decision.Evidence
 	// DateStart returns the date of a discontinuity at a monotonic time, once the time is known.
 	DateStart(at time.Duration) (int64, bool)
@@ -52,6 +58,8 @@ type Config struct {
 	OnChanged func()
 	// OnCommandHandedOut is called before the handout of a command is released.
 	OnCommandHandedOut func(now time.Duration)
+	// OnBodyAwaited is called, possibly many times, for an order whose payload an actuator lacks.
+	OnBodyAwaited func(record.OrderID)
 	// OnWitnessesAwaited is called when Set.AwaitsWitnesses becomes true.
 	OnWitnessesAwaited func(now time.Duration)
 	// IsInHistory is nil except in the simulator. It selects orders that every actuator has applied, so that
@@ -65,21 +73,19 @@ type Set struct {
 	now       time.Duration
 	startedAt time.Duration
 	actuators []*actuator // by name
-	// deletedEpoch is the highest epoch of a deleted actuator.
-	deletedEpoch uint64
-	evidence     decision.Evidence
+	deleted   deletions
+	evidence  decision.Evidence
 	// newestIssuedAt is the latest issue time of the evaluated orders.
 	newestIssuedAt int64
 
 	changedSubjects                    orderedSet[string]
+	changedIDs                         map[string][]record.OrderID
 	isEvidenceChanged, isRescanPending bool
 	reviews                            queue
 	watchCount                         uint64
 	// witnessWaitCount counts the watches with awaitsWitnesses.
 	witnessWaitCount int
 	journal          journalState
-	// orderBuffer is the storage of the one evaluation that is in use.
-	orderBuffer []decision.Order
 }
 
 // actuator is one named consumer.
@@ -146,10 +152,11 @@ func (s *Set) findActuator(name string, epoch uint64) (*actuator, error) {
 	return a, nil
 }
 
-// HandleSubjectChanged must follow every change of the orders of subject.
-func (s *Set) HandleSubjectChanged(subject string) {
+// HandleOrderChanged must follow the arrival of an order that targets the device, and every change of it.
+func (s *Set) HandleOrderChanged(subject string, id record.OrderID) {
 	if len(s.actuators) > 0 {
 		s.changedSubjects.add(subject)
+		setElement(&s.changedIDs, subject, append(s.changedIDs[subject], id))
 	}
 }
 
@@ -187,15 +194,16 @@ func (s *Set) refresh(now time.Duration) {
 	s.now, s.evidence = now, s.config.Device.GetEvidence(now)
 	isRescanDue := s.isRescanPending || previous.Fence != s.evidence.Fence ||
 		previous.IsStartAwaited != s.evidence.IsStartAwaited || previous.Time.IsKnown != s.evidence.Time.IsKnown
-	changedSubjects, isEvidenceChanged := s.changedSubjects.take(), s.isEvidenceChanged
-	s.isRescanPending, s.isEvidenceChanged = false, false
+	changedSubjects, changedIDs, isEvidenceChanged := s.changedSubjects.take(), s.changedIDs, s.isEvidenceChanged
+	s.changedIDs, s.isRescanPending, s.isEvidenceChanged = nil, false, false
+	var subjects subjectLists
 	for _, a := range s.actuators {
 		isDated := s.dateChanges(a)
 		for _, subject := range changedSubjects {
-			s.updateSubject(a, subject, scope{isDeep: true})
+			s.updateSubject(a, subject, scope{ids: changedIDs[subject]})
 		}
 		if isRescanDue || isDated {
-			s.updateAllSubjects(a)
+			s.updateAllSubjects(a, &subjects)
 		} else if isEvidenceChanged {
 			a.revision++
 			for _, w := range a.listWatches() {
@@ -210,16 +218,28 @@ func (s *Set) refresh(now time.Duration) {
 	s.commitChanges()
 }
 
-func (s *Set) updateAllSubjects(a *actuator) {
-	for _, subject := range s.listSubjects(a) {
-		s.updateSubject(a, subject, scope{isDeep: true})
+// subjectLists keeps the results of Device.ListSubjects during one call, for all actuators.
+type subjectLists struct{ all, afterHistory []string }
+
+func (s *Set) updateAllSubjects(a *actuator, lists *subjectLists) {
+	// Only a fence makes an order of the history due again.
+	fence, list := s.getEvidence(a).Fence, &lists.all
+	omitsHistory := s.config.IsInHistory != nil && len(a.PastViews) == 0 && (fence.Time == 0 || fence.IsFirst)
+	if omitsHistory {
+		list = &lists.afterHistory
+	}
+	if *list == nil {
+		*list = s.config.Device.ListSubjects(omitsHistory)
+	}
+	for _, subject := range a.selectSubjects(*list) {
+		s.updateSubject(a, subject, scope{hasRecentCommands: true})
 	}
 }
 
-// listSubjects returns the subjects that match the filters of a and have an order, a cursor or a watch.
-func (s *Set) listSubjects(a *actuator) []string {
+// selectSubjects returns those of deviceSubjects and of the cursors that match the filters of a, and the watched subjects.
+func (a *actuator) selectSubjects(deviceSubjects []string) []string {
 	var subjects orderedSet[string]
-	for subject := range s.config.Device.ListSubjects() {
+	for _, subject := range deviceSubjects {
 		if MatchesSubject(a.View.Subjects, subject) {
 			subjects.add(subject)
 		}

@@ -62,19 +62,20 @@ func (s *Set) GetStatus(now time.Duration, name string) (Status, error) {
 }
 
 func (s *Status) addSubject(w *watch, cursor Cursor) {
-	for _, status := range w.statuses {
-		if s.UnreadCount++; status.IsHeld() {
-			setElement(&s.HeldCounts, status, s.HeldCounts[status]+1)
+	for _, order := range w.openOrders {
+		if s.UnreadCount++; order.status.IsHeld() {
+			setElement(&s.HeldCounts, order.status, s.HeldCounts[order.status]+1)
 		} else {
 			s.WaitingCount++
 		}
 	}
-	if cursor.hasAttempt() && !w.isCursorOpen {
+	isCursorOpen := w.hasOpenOrder(cursor.Rank)
+	if cursor.hasAttempt() && !isCursorOpen {
 		s.UnreadCount, s.WaitingCount = s.UnreadCount+1, s.WaitingCount+1
 	}
 	if cursor.IsRunning {
 		s.RunningCount++
-	} else if cursor.Result == decision.ResultRetry && w.isCursorOpen {
+	} else if cursor.Result == decision.ResultRetry && isCursorOpen {
 		s.RetryingCount++
 	}
 }
@@ -100,11 +101,11 @@ func (s *Set) assessReport(a *actuator, id record.OrderID) (UnresolvedOrder, boo
 }
 
 func (s *Set) hasReportEnded(a *actuator, order *Order, result *Result) bool {
-	e := s.evaluateSubject(a, order.Subject, scope{id: order.Rank.ID})
+	e := s.evaluateSubject(a, order.Subject, selectOrder(order.Rank.ID))
 	index := e.findIndex(order.Rank.ID)
 	if order.Kind == decision.KindCommand {
 		isWithholding := result.Report == ReasonFenced && index >= 0 && e.Statuses[index] == decision.StatusFenced &&
-			e.Orders[0].Kind == decision.KindSetpoint && !s.isExpired(&e.Orders[0])
+			s.hasFencedSetpoint(&e)
 		return !s.isInReportPeriod(result.ReportedAt) && !isWithholding && (index < 0 || !isOpen(e.Statuses[index]))
 	}
 	switch {
@@ -114,6 +115,15 @@ func (s *Set) hasReportEnded(a *actuator, order *Order, result *Result) bool {
 		return true
 	}
 	return s.isExpired(&order.Order) && (result.Report.IsFailure() || !s.isRecent(&order.Order))
+}
+
+func (s *Set) hasFencedSetpoint(e *evaluation) bool {
+	for index, status := range e.Statuses {
+		if order := &e.Orders[index]; status == decision.StatusFenced && order.Kind == decision.KindSetpoint && !s.isExpired(order) {
+			return true
+		}
+	}
+	return false
 }
 
 // SubjectState tells a bridge what a receiver that keeps state may hold for one subject.
@@ -149,7 +159,7 @@ func (s *Set) ListSubjects(now time.Duration, name string, epoch uint64) (states
 	if err != nil {
 		return nil, err
 	}
-	for _, subject := range slices.Sorted(slices.Values(s.listSubjects(a))) {
+	for _, subject := range slices.Sorted(slices.Values(a.selectSubjects(s.config.Device.ListSubjects(false)))) {
 		if state, exists := s.describeSubject(a, subject); exists {
 			states = append(states, state)
 		}

@@ -21,7 +21,9 @@ type view struct {
 }
 
 func (s *Set) buildView(options *Options) view {
-	if len(options.Groups) == 0 {
+	if options.IsObserver {
+		return view{Subjects: []string{""}, Targets: s.config.Targets} // No subject is empty.
+	} else if len(options.Groups) == 0 {
 		return view{Subjects: options.Subjects, Targets: s.config.Targets}
 	}
 	return view{Subjects: options.Subjects, Targets: slices.DeleteFunc(slices.Clone(s.config.Targets), func(target string) bool {

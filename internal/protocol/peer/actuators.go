@@ -1,21 +1,23 @@
 package peer
 
 import (
-	"iter"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/actuator"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
 )
 
 // Actuators returns the device's actuators. The driver calls Flush after each use.
-func (p *Peer) Actuators() *actuator.Set { return nil }
+func (p *Peer) Actuators() *actuator.Set { return p.actuators }
 
 func (p *Peer) newActuators(now time.Duration, journal map[string][]byte) (*actuator.Set, error) {
 	return actuator.New(now, actuator.Config{
 		Device: actuatorDevice{p}, Targets: p.config.Certificate.ListTargets(), Journal: journal, WriteJournal: p.WriteJournal,
 		LogEpoch: p.getLostEpoch(), OnChanged: p.wakeConsumers, OnCommandHandedOut: p.handleCommandHandedOut,
-		OnWitnessesAwaited: func(now time.Duration) { p.witnesses.Wake(now) }, IsInHistory: p.config.IsInHistory,
+		OnWitnessesAwaited: func(now time.Duration) { p.witnesses.Wake(now) }, OnBodyAwaited: p.fetchPrunedOrder,
+		IsInHistory: p.config.IsInHistory,
 	})
 }
 
@@ -31,33 +33,97 @@ func (p *Peer) wakeConsumers() { p.pending.IsEligibilityChanged = true }
 
 // handleEvidenceChanged must follow every change of GetEvidence other than the passing of time.
 func (p *Peer) handleEvidenceChanged() {
+	p.actuators.HandleEvidenceChanged()
 	p.wakeConsumers()
 }
 
-// handleSubjectChanged must follow every change of the known orders of subject.
-func (p *Peer) handleSubjectChanged(subject string) {
+// handleSubjectChanged must follow the arrival of an order that targets the device, and every change of it.
+func (p *Peer) handleSubjectChanged(subject string, id record.OrderID) {
+	p.actuators.HandleOrderChanged(subject, id)
 	p.wakeConsumers()
 }
 
 // handleAllSubjectsChanged must follow a change that may affect the validity of any order.
 func (p *Peer) handleAllSubjectsChanged() {
+	p.actuators.HandleAllSubjectsChanged()
 	p.wakeConsumers()
 }
 
 // isOrderAwaitingWitnesses reports whether an actuator holds an order for the time, a fence or a confirmation.
-func (p *Peer) isOrderAwaitingWitnesses() bool { return false }
+func (p *Peer) isOrderAwaitingWitnesses() bool { return p.actuators.AwaitsWitnesses() }
 
 // actuatorDevice is the actuator.Device of a Peer.
 type actuatorDevice struct{ *Peer }
 
-func (d actuatorDevice) ListSubjects() iter.Seq[string] { return func(func(string) bool) {} }
-
-func (d actuatorDevice) ListOrders(string) iter.Seq[actuator.Order] {
-	return func(func(actuator.Order) bool) {}
+func (d actuatorDevice) ListSubjects(omitsHistory bool) (subjects []string) {
+	targets := d.config.Certificate.ListTargets()
+	if !omitsHistory {
+		return d.Peer.ListSubjects(targets)
+	}
+	entries := d.successors.ListHeaderOnly(orderset.Scope{Targets: targets})
+	for entry := range d.orderSet.Index().Descending(orderset.Range{To: orderset.MaxKey}) {
+		if d.config.IsInHistory(entry.ID) {
+			break
+		} else if entry.Targets.Matches(targets) {
+			entries = append(entries, entry)
+		}
+	}
+	for _, entry := range entries {
+		subjects = append(subjects, entry.Subject.String())
+	}
+	return subjects
 }
 
-func (d actuatorDevice) FindOrder(record.OrderID) (actuator.Order, bool) {
-	return actuator.Order{}, false
+func (d actuatorDevice) ListOrders(subject string, targets []string, floor record.Rank) []actuator.Order {
+	return convertOrders(d.ListSubjectOrders(subject, targets, floor))
 }
 
-func (d actuatorDevice) IsInvalid(record.Rank) bool { return false }
+func (d actuatorDevice) ListCommands(subject string, targets []string, lowestVersion int64) []actuator.Order {
+	return convertOrders(d.describeOrders(d.orderSet.Index().ListCommands(orderset.NewSubject(subject), targets, lowestVersion)))
+}
+
+func (d actuatorDevice) FindOrder(id record.OrderID) (actuator.Order, bool) {
+	order, isKnown := d.Peer.FindOrder(id)
+	if !isKnown {
+		return actuator.Order{}, false
+	}
+	return convertOrder(&order), true
+}
+
+func (d actuatorDevice) IsAbandoned(id record.OrderID) bool {
+	return slices.Contains(d.chain.ListAbandonedOrders(), id)
+}
+
+func (d actuatorDevice) IsCursorInvalid(rank record.Rank, targets []string) bool {
+	return d.isCursorOrderInvalid(rank, targets)
+}
+
+func convertOrder(order *KnownOrder) actuator.Order {
+	return actuator.Order{
+		Order: order.ToDecisionOrder(), Subject: order.Subject.String(), Targets: order.Targets,
+		IsInvalid: order.Validity == orderset.Invalid,
+	}
+}
+
+// convertOrders omits the invalid orders.
+func convertOrders(orders []KnownOrder) []actuator.Order {
+	converted := make([]actuator.Order, 0, len(orders))
+	for index := range orders {
+		if order := convertOrder(&orders[index]); !order.IsInvalid {
+			converted = append(converted, order)
+		}
+	}
+	return converted
+}
+
+// hasOverdueSuccessor reports whether the device has long had only the header of an order that supersedes the order id.
+func (p *Peer) hasOverdueSuccessor(now time.Duration, id record.OrderID) bool {
+	order, isKnown := p.FindOrder(id)
+	if !isKnown {
+		return false
+	}
+	others := p.ListSubjectOrders(order.Subject.String(), p.config.Certificate.ListTargets(), record.MaxRank)
+	return slices.ContainsFunc(others, func(other KnownOrder) bool {
+		return !other.OneShot && other.Rank().IsAbove(order.Rank()) && p.successors.IsOverdue(now, other.ID)
+	})
+}

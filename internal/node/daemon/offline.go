@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"iter"
-	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -83,17 +82,17 @@ func (c *offlineCore) Actuators() *actuator.Set                    { return c.ac
 func (c *offlineCore) GetEvidence(time.Duration) decision.Evidence { return c.evidence }
 func (c *offlineCore) DateStart(time.Duration) (int64, bool)       { return 0, false }
 
-func (c *offlineCore) ListSubjects() iter.Seq[string] { return func(func(string) bool) {} } // Only a consumer needs them.
+// Only a consumer needs the next four methods.
+func (c *offlineCore) ListSubjects(bool) []string                            { return nil }
+func (c *offlineCore) ListCommands(string, []string, int64) []actuator.Order { return nil }
+func (c *offlineCore) IsAbandoned(record.OrderID) bool                       { return false }
+func (c *offlineCore) IsCursorInvalid(record.Rank, []string) bool            { return false }
 
-func (c *offlineCore) ListOrders(subject string) iter.Seq[actuator.Order] {
-	return func(yield func(actuator.Order) bool) {
-		targets, getValidity := c.snapshot.Certificate.ListTargets(), c.snapshot.Authority.GetValidity
-		for _, entry := range slices.Backward(c.snapshot.index.ListCurrent(orderset.NewSubject(subject), targets, record.MaxRank, getValidity)) {
-			if !yield(c.describeEntry(entry)) {
-				return
-			}
-		}
+func (c *offlineCore) ListOrders(subject string, targets []string, floor record.Rank) (orders []actuator.Order) {
+	for _, entry := range c.snapshot.index.ListCurrent(orderset.NewSubject(subject), targets, floor, c.snapshot.Authority.GetValidity) {
+		orders = append(orders, c.describeEntry(entry))
 	}
+	return orders
 }
 
 func (c *offlineCore) FindOrder(id record.OrderID) (actuator.Order, bool) {
@@ -103,12 +102,7 @@ func (c *offlineCore) FindOrder(id record.OrderID) (actuator.Order, bool) {
 	return actuator.Order{}, false
 }
 
-func (c *offlineCore) IsInvalid(rank record.Rank) bool {
-	entry, isKnown := c.snapshot.index.Find(rank.ID)
-	return !isKnown || c.snapshot.Authority.GetValidity(&entry) == orderset.Invalid
-}
-
 func (c *offlineCore) describeEntry(entry *orderset.Entry) actuator.Order {
 	order := peer.KnownOrder{Entry: *entry, Validity: c.snapshot.Authority.GetValidity(entry), IsComplete: !entry.Damaged && !entry.Pruned}
-	return actuator.Order{Order: order.ToDecisionOrder(), Subject: entry.Subject.String(), Targets: entry.Targets}
+	return actuator.Order{Order: order.ToDecisionOrder(), Subject: entry.Subject.String(), Targets: entry.Targets, IsInvalid: order.Validity == orderset.Invalid}
 }

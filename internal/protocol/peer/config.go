@@ -8,10 +8,8 @@ import (
 
 	"github.com/flynn/noise"
 
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
@@ -59,8 +57,6 @@ type Config struct {
 	PublicKeyCost time.Duration
 	Logger        *slog.Logger
 
-	// FindResult returns what the applications did with an order on disk, for receipts. It must not block, and may be nil.
-	FindResult func(record.OrderID, eligibility.Assessor) (state survey.State, reason string)
 	// FindDiskFailure returns why the driver cannot write, whoever made that write, or nil. It must not block, and may be nil.
 	FindDiskFailure func() error
 	// Version is that of the program, for receipts.

@@ -166,7 +166,7 @@ func (p *Peer) handleOrderChanged(entry *orderset.Entry) {
 	}
 	p.heads.Wake(p.now)
 	if entry.Targets.Matches(p.config.Certificate.ListTargets()) {
-		p.handleSubjectChanged(entry.Subject.String())
+		p.handleSubjectChanged(entry.Subject.String(), entry.ID)
 	}
 }
 

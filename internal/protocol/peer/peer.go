@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/heads"
@@ -68,6 +69,7 @@ type Peer struct {
 	transfer    *transfer.Transfer
 	reconciler  *reconcile.Reconciler
 	surveyor    *survey.Surveyor
+	actuators   *actuator.Set
 	successors  *successor.Tracker
 	heads       *heads.Comparer
 	witnesses   *witness.Service
@@ -120,6 +122,10 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	linkConfig.CleartextKinds, linkConfig.IsWithheld = checkpoint.CleartextKinds, p.isWithheld
 	p.endpoint = link.NewEndpoint(linkConfig, (*linkHandler)(p))
 	p.endpoint.SetTime(now)
+	var err error
+	if p.actuators, err = p.newActuators(now, config.Journal); err != nil {
+		return nil, fmt.Errorf("create peer: %w", err)
+	}
 
 	if config.Index == nil {
 		config.Index = orderset.NewIndex(nil)
@@ -162,7 +168,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.orderSet.UpdateWindow() // A synchronized clock already gives the time.
 	p.requireSeals()
 	p.protocols = []protocol{p.overlay, p.chain, p.transfer, p.reconciler, p.surveyor, p.witnesses, p.successors, p.checkpoints, p.heads}
-	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.heads, p.transfer, p.reconciler, (*publisher)(p), p.witnesses, p.checkpoints, p.surveyor}
+	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.heads, p.transfer, p.reconciler, (*publisher)(p), p.witnesses, p.checkpoints, p.surveyor, p.actuators}
 	if config.Interceptor != nil {
 		p.timers = append(p.timers, config.Interceptor)
 		config.Interceptor.Attach(now, p)

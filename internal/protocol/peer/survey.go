@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
@@ -40,7 +39,7 @@ func (p *Peer) newSurveyor(random *rand.Rand) *survey.Surveyor {
 	return survey.New(survey.Config{
 		Endpoint: p.endpoint, OrderSet: p.orderSet, Certificate: p.config.Certificate, DeviceKey: p.config.DeviceKey,
 		Random: random, PublicKeyCost: p.config.PublicKeyCost, VerifySignature: p.config.VerifySignature, DecodeCertificate: p.config.DecodeCertificate,
-		VerifyCertificate: p.chain.VerifyCertificate, IsRevoked: p.chain.IsRevoked, FindResult: p.findResult, GetAlarms: p.getAlarms,
+		VerifyCertificate: p.chain.VerifyCertificate, IsRevoked: p.chain.IsRevoked, FindResult: p.actuators.GetReceipt, GetAlarms: p.getAlarms,
 		Version: cmp.Or(p.config.Version, "unknown"), GetSavedChain: p.chain.GetSavedChain,
 		GetOfferRate: p.transfer.GetOfferRate, GetWallTime: p.getSurveyWallTime, ListAbandonedOrders: p.chain.ListAbandonedOrders,
 		MayBeOnlyPath: p.transfer.MayBeOnlyPath,
@@ -55,21 +54,11 @@ func (p *Peer) newSurveyor(random *rand.Rand) *survey.Surveyor {
 	})
 }
 
-func (p *Peer) findResult(now time.Duration, id record.OrderID) (state survey.State, reason string) {
-	if p.config.FindResult == nil {
-		return survey.StateStored, ""
-	}
-	return p.config.FindResult(id, func(id record.OrderID, targets []string) eligibility.Assessment {
-		return p.AssessOrder(now, id, targets)
-	})
-}
-
 func (p *Peer) getAlarms(now time.Duration, surveyedIDs []record.OrderID) (alarms survey.Alarms) {
 	if p.IsRecovering() {
 		alarms |= survey.AlarmRecovering
 	}
-	targets := p.config.Certificate.ListTargets()
-	if slices.ContainsFunc(surveyedIDs, func(id record.OrderID) bool { return p.AssessOrder(now, id, targets).IsSuccessorOverdue }) {
+	if slices.ContainsFunc(surveyedIDs, func(id record.OrderID) bool { return p.hasOverdueSuccessor(now, id) }) {
 		alarms |= survey.AlarmSuccessorOverdue
 	}
 	if p.overlay.ListCloneReporters(now) != nil {

@@ -42,6 +42,8 @@ type Config struct {
 	// OnProgress reports that the result of GetProgress has changed, and OnCompared that IsCompared has become true.
 	OnProgress func(now time.Duration)
 	OnCompared func()
+	// OnRepaired reports that this peer holds or has refused every head of a witness.
+	OnRepaired func()
 }
 
 // Scope selects the heads of a comparison.

@@ -4,34 +4,17 @@ import (
 	"cmp"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/record"
 )
 
 // SetDamagedOrders reports all orders of the log that cannot be read now. The peer fetches them again.
-// It also asks the witnesses for pruned orders. While some are pruned or it returns true, it must be called about once a second.
-func (p *Peer) SetDamagedOrders(now time.Duration, isDamaged map[record.OrderID]bool) (isPolling bool) {
+func (p *Peer) SetDamagedOrders(now time.Duration, isDamaged map[record.OrderID]bool) {
 	p.setTime(now)
 	for _, id := range p.orderSet.SetDamaged(isDamaged) {
 		p.transfer.CancelFetch(now, id.Prefix())
 		p.witnesses.Wake(now)
-		p.pending.IsEligibilityChanged = true
 	}
-	return p.reconciler.PollWitnesses(now, p.witnesses.ListWitnessLinks())
 }
-
-// GetAvailability describes a pruned order of SetDamagedOrders.
-func (p *Peer) GetAvailability(now time.Duration, id record.OrderID) reconcile.Availability {
-	return p.reconciler.GetAvailability(now, id)
-}
-
-// ListPrunedRequests is reconcile.Reconciler.ListPrunedRequests.
-func (p *Peer) ListPrunedRequests(now time.Duration, isDeclined func(record.OrderID) bool) []reconcile.PrunedRequest {
-	return p.reconciler.ListPrunedRequests(now, isDeclined)
-}
-
-// CancelBacklogHolds is reconcile.Reconciler.CancelBacklogHolds.
-func (p *Peer) CancelBacklogHolds() { p.reconciler.CancelBacklogHolds() }
 
 // findDiskFailure is the one source of that condition for the status, the receipts and relaying.
 func (p *Peer) findDiskFailure() (err error) {

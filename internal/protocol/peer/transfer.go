@@ -26,7 +26,8 @@ func (p *Peer) newTransfer(now time.Duration, random *rand.Rand) *transfer.Trans
 		OnPrunedOrderRequested: func(now time.Duration, l *link.Link, entry *orderset.Entry) {
 			p.reconciler.HandlePrunedOrderRequested(now, l, entry)
 		},
-		GetNeededFrom: func(l *link.Link) int64 { return p.reconciler.GetNeededFrom(l) },
+		GetHeldRange:  func(l *link.Link) orderset.Range { return p.reconciler.GetHeldRange(l) },
+		SupportsRanks: p.chain.SupportsRanks,
 		EncodePieces:  p.config.EncodePieces, DecodePayload: p.config.DecodePayload, DecodeCompactShards: p.config.DecodeCompactShards,
 	})
 }
@@ -38,13 +39,7 @@ func (p *Peer) newReconciler(savedState []byte, random *rand.Rand) *reconcile.Re
 		IsBlocked: p.chain.IsBlocked, IsChainPending: p.chain.IsDeliveryHeld, IsBehindNAT: p.config.Link.NAT,
 		IsWitness: p.isConfiguredContact, IsProvenExact: func(now time.Duration) bool { return p.checkpoints.IsExact(now) },
 		ListWitnessClaims: func() []*reconcile.Claims { return p.checkpoints.ListResidualClaims() },
-		IsCurrent:         func(now time.Duration) bool { return p.checkpoints.GetStatus(now).IsCurrent },
-		OnPrunedRequest:   func() { p.pending.HasPrunedRequest = true },
-		OnHoldChanged:     func() { p.pending.IsEligibilityChanged = true }, Targets: p.config.Certificate.ListTargets(),
-		EstimateWallTime: p.EstimateWallTime,
-		IsAbandoned: func(entry *orderset.Entry) bool {
-			return p.chain.IsOmittedFromSeal(entry) && !p.chain.IsSealPendingAt(entry.IssuedAt)
-		},
+		OnGap:             func() { p.heads.RequestComparison() }, SupportsRanks: p.chain.SupportsRanks, IsAbandoned: p.chain.IsUnlisted,
 	})
 }
 

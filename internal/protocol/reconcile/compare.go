@@ -378,9 +378,6 @@ func (r *Reconciler) expireQuery(now time.Duration, p *partner) {
 
 func (r *Reconciler) handleAnswer(now time.Duration, p *partner, body []byte) error {
 	answer, err := DecodeAnswer(body)
-	if scan := p.backlog.scanQuery; err == nil && scan != nil && answer.Salt == scan.Salt {
-		return r.handleScanAnswer(now, p, &answer)
-	}
 	c := p.comparison
 	if err != nil || c == nil || c.query == nil || c.query.answer != nil || answer.Salt != c.query.Salt {
 		return err
@@ -406,7 +403,6 @@ func (r *Reconciler) applyAnswer(now time.Duration, p *partner) {
 	c.unproductiveCount++
 	demotedCount := r.transfer.CountDemoted()
 	entries := c.addOpenRanges(q)
-	r.extendBacklog(now, p, q)
 	unknownCount := r.addListed(now, p, entries)
 	isFree := len(entries) >= minEntryLimit && p.freeListingCount < maxFreeListingCount && r.config.IsWitness(p.link)
 	if r.transfer.CountListed() > 0 {

@@ -14,13 +14,11 @@ import (
 
 // The message kinds. docs/protocol.md gives their encodings.
 const (
-	KindDigest        = wire.KindReconcile + iota // Digest
-	KindQuery                                     // Query
-	KindAnswer                                    // Answer
-	KindPrunedRequest                             // ID prefixes
-	KindAvailability                              // an availabilityReport for each of those
-	KindEvicted                                   // Answer
-	KindRepublished                               // Answer
+	KindDigest = wire.KindReconcile + iota // Digest
+	KindQuery                              // Query
+	KindAnswer                             // Answer
+	// Earlier releases send the kinds 0x43, 0x44 and 0x46, which are ignored.
+	KindEvicted = wire.KindReconcile + 5 // Answer
 )
 
 // Limits of the wire format. A message above them is malformed.
@@ -118,8 +116,6 @@ type QueryRange struct {
 	Fingerprint uint64
 	Checksum    uint32 // lets the receiver identify a single missing order without another round trip
 	ShortIDs    []uint32
-	// IsPrunedOnly makes a list ask for all pruned orders, and for no others.
-	IsPrunedOnly bool
 }
 
 // Query asks which orders the receiver holds and the sender does not know.
@@ -135,7 +131,6 @@ const (
 	rangeIsAdjacent // its upper bound is the previous range's lower bound, and is omitted
 	rangeHasToPrefix
 	rangeHasFromPrefix
-	rangeIsPrunedOnly
 )
 
 // Encode returns the body of a KindQuery message.
@@ -164,9 +159,7 @@ func (q *Query) Encode() []byte {
 			encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(encoded, r.Fingerprint), r.Checksum)
 			continue
 		}
-		if encoded[flagsIndex] |= rangeIsList; r.IsPrunedOnly {
-			encoded[flagsIndex] |= rangeIsPrunedOnly
-		}
+		encoded[flagsIndex] |= rangeIsList
 		encoded = binary.AppendUvarint(encoded, uint64(len(r.ShortIDs)))
 		for _, shortID := range r.ShortIDs {
 			encoded = binary.BigEndian.AppendUint32(encoded, shortID)
@@ -210,7 +203,6 @@ func readQueryRange(reader *wire.Reader, previous orderset.Key) QueryRange {
 		r.Fingerprint, r.Checksum = reader.Uint64(), reader.Uint32()
 		return r
 	}
-	r.IsPrunedOnly = flags&rangeIsPrunedOnly != 0
 	for range reader.Count(MaxShortIDs) {
 		r.ShortIDs = append(r.ShortIDs, reader.Uint32())
 	}

@@ -70,9 +70,6 @@ type partner struct {
 	// servedUntil is when it stops counting as a client that is comparing.
 	servedUntil time.Duration
 	service     *service
-	poll        *prunedPoll
-	hasReported bool // it has answered a poll
-	backlog     backlog
 }
 
 func (p *partner) isComparing() bool { return p.comparison != nil || p.evaluateAt != wire.Never }

@@ -16,7 +16,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/record"
 )
 
 // Config holds the dependencies of a Reconciler. Only SavedState and the fields from IsProvenExact on may be nil.
@@ -29,7 +28,7 @@ type Config struct {
 	// IsBehindNAT lowers the rate of periodic digests.
 	IsBehindNAT bool
 
-	// SavedState is the last value given to SaveState. It records the latest Gap.
+	// SavedState is the last value given to SaveState. It records an open Gap.
 	SavedState []byte
 	SaveState  func([]byte)
 
@@ -43,36 +42,21 @@ type Config struct {
 	IsProvenExact func(now time.Duration) bool
 	// ListWitnessClaims returns the claims of witnesses that still count after the end of their links.
 	ListWitnessClaims func() []*Claims
-	// IsCurrent reports that this peer has everything in a recent checkpoint.
-	IsCurrent func(now time.Duration) bool
-	// OnPrunedRequest tells the driver to call ListPrunedRequests and PollWitnesses.
-	OnPrunedRequest func()
-	// OnHoldChanged reports that the result of AwaitsBacklog may have changed.
-	OnHoldChanged func()
+	// OnGap reports that Status.Gap has begun, which HandleHeadsRepaired ends.
+	OnGap func()
+	// SupportsRanks reports whether the remote peer of a link accepts tombstones.
+	SupportsRanks func(*link.Link) bool
 	// IsAbandoned reports that a held order is known to be in no seal of its generation, so that no peer accepts it.
 	IsAbandoned func(*orderset.Entry) bool
-	// EstimateWallTime returns the time by which orders expire.
-	EstimateWallTime func(now time.Duration) (unixMilliseconds int64, isKnown bool)
-	// Targets is record.Certificate.ListTargets of this peer.
-	Targets []string
 }
 
 // Reconciler runs the protocol on every link of a peer.
 type Reconciler struct {
-	config    Config
-	orderSet  *orderset.OrderSet
-	transfer  *transfer.Transfer
-	partners  link.Table[partner]
-	progress  progress
-	downloads downloadCounter
-	// prunedRequests has the requests of each client by its serial number.
-	prunedRequests map[uint32][]*PrunedRequest
-	// awaitedIDs are the pruned orders that were being fetched again at the latest PollWitnesses, newest first.
-	awaitedIDs []record.OrderID
-	// Until reportsDueUntil, a witness whose link has closed may still be fetching one of those.
-	reportsDueUntil time.Duration
-	// hasPollDriver is set by the first PollWitnesses, and hadBacklog if a backlog has been pending since the start of the latest.
-	hasPollDriver, hadBacklog bool
+	config   Config
+	orderSet *orderset.OrderSet
+	transfer *transfer.Transfer
+	partners link.Table[partner]
+	progress progress
 
 	probeAt     time.Duration // next periodic digest
 	notifyAt    time.Duration // next digest to partners that may lack what catch-up has added
@@ -97,7 +81,7 @@ func New(config Config) *Reconciler {
 		config: config, orderSet: config.OrderSet, transfer: config.Transfer,
 		progress: newProgress(config.OrderSet, config.SavedState),
 		probeAt:  wire.Never, notifyAt: wire.Never, lastLiveAt: minTime, deadline: wire.Never,
-		warnBudget: wire.NewBudget(0.1, 5), prunedRequests: map[uint32][]*PrunedRequest{},
+		warnBudget: wire.NewBudget(0.1, 5),
 	}
 	config.OrderSet.Subscribe(r.handleAccepted)
 	return r
@@ -124,9 +108,6 @@ func (r *Reconciler) HandleLinkDown(now time.Duration, l *link.Link, _ link.Clos
 	if p := r.partners.Get(l); p != nil {
 		r.partners.Delete(l)
 		r.endComparison(p)
-		if p.poll.isPending() {
-			r.reportsDueUntil = now + prunedRequestLifetime
-		}
 		r.wakeAt(now)
 	}
 }
@@ -144,12 +125,6 @@ func (r *Reconciler) HandleMessage(now time.Duration, l *link.Link, kind wire.Ki
 		return r.handleQuery(now, p, body)
 	case KindAnswer:
 		return r.handleAnswer(now, p, body)
-	case KindPrunedRequest:
-		return r.handlePrunedRequest(now, p, body)
-	case KindAvailability:
-		return r.handleAvailability(now, p, body)
-	case KindRepublished:
-		return r.handleRepublished(now, p, body)
 	case KindEvicted:
 		return r.handleEvictedOrders(now, p, body)
 	}
@@ -233,8 +208,7 @@ func (r *Reconciler) HandleListingDropped(now time.Duration, l *link.Link, listi
 // IsBusy reports whether either side of l is still comparing or fetching, so that a visit should stay open.
 func (r *Reconciler) IsBusy(now time.Duration, l *link.Link) bool {
 	p := r.partners.Get(l)
-	return p != nil && (!p.hasDigest || p.isComparing() || p.isFinalDue || now < p.servedUntil ||
-		p.poll.isPending() || r.hasPrunedRequests(now, l)) || r.transfer.IsBusy(now, l)
+	return p != nil && (!p.hasDigest || p.isComparing() || p.isFinalDue || now < p.servedUntil) || r.transfer.IsBusy(now, l)
 }
 
 // NextDeadline returns the time at which HandleTimer must be called.
@@ -271,7 +245,6 @@ func (r *Reconciler) HandleTimer(now time.Duration) {
 	r.advanceComparisons(now)
 	r.sendDueDigests(now)
 	r.updateProgress(now)
-	r.signalBacklogs(now)
 	if r.transfer.CountListed() > 0 {
 		r.wakeAt(now + pollInterval)
 	}
@@ -280,8 +253,6 @@ func (r *Reconciler) HandleTimer(now time.Duration) {
 // handleAccepted is called for every order that the order set accepts, from any origin.
 func (r *Reconciler) handleAccepted(now time.Duration, write orderset.Write) {
 	r.detectGap(write.Origin)
-	r.countDownload(write.Order)
-	r.cancelHolds(now, write)
 	if write.Origin != orderset.OriginCatchUp {
 		r.lastLiveAt = now
 		return

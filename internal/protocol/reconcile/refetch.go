@@ -56,18 +56,13 @@ func (r *Reconciler) sendEvictedOrders(p *partner) {
 	}
 }
 
-// HandlePrunedOrderRequested tells the client on l that entry is or was pruned. It may have been listed earlier, and the
+// HandlePrunedOrderRequested tells the client on l that entry is pruned. It may have been listed earlier, and the
 // client's comparisons then count it as known.
 func (r *Reconciler) HandlePrunedOrderRequested(now time.Duration, l *link.Link, entry *orderset.Entry) {
 	p, prefix := r.partners.Get(l), entry.ID.Prefix()
 	if p == nil || !p.getService().denialBudget.Take(now, 1) || l.IsPending(KindEvicted, prefix) ||
-		r.isAbandoned(entry) || r.HasBetterSources(now, l) {
+		r.isRefusedBy(p, entry) || r.HasBetterSources(now, l) {
 		return
-	}
-	// After an outage, the client must find the earlier orders first. An unacknowledged digest may wait for its retransmission.
-	if (p.sentCount != r.orderSet.Count() || l.IsPending(KindDigest, 0)) && now >= p.service.digestDueAt {
-		p.service.digestDueAt = now + minNotifyInterval
-		r.sendDigest(now, p, StageProbe)
 	}
 	answer := Answer{Ranges: []RangeAnswer{{Entries: []ListedEntry{{Listing: describeEntry(entry), IsPruned: true}}}}}
 	l.Send(link.Message{Kind: KindEvicted, Priority: link.PriorityOrder, Body: answer.Encode(), Key: prefix})
@@ -80,8 +75,7 @@ func (r *Reconciler) handleEvictedOrders(now time.Duration, p *partner, body []b
 	}
 	for _, entry := range answer.Ranges[0].Entries {
 		r.addUnavailable(p, entry)
-		isDenied := r.transfer.IsClaimed(entry.ID.Prefix()) || r.transfer.HasHeader(entry.ID.Prefix())
-		r.addToBacklog(now, p, backlogEntry{Listing: entry.Listing, isDenied: isDenied})
+		r.transfer.WithdrawClaim(now, p.link, entry.ID.Prefix())
 	}
 	r.wakeAt(now)
 	return nil

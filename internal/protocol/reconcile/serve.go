@@ -6,6 +6,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
@@ -22,8 +23,9 @@ const (
 	rationRate       = 1
 	// maxPrunedEntries pruned orders are listed in one range, which tells the client that it cannot be complete.
 	maxPrunedEntries = 4
-	// A client is told of denialRate requested orders a second that they are pruned, in bursts of MaxPrunedRequests.
-	denialRate = 4
+	// A client is told of denialRate requested orders a second that they are pruned, in bursts of denialBurst.
+	denialRate  = 4
+	denialBurst = 64
 	// servedIdleTimeout, plus a few round trips, is how long after its last query a client counts as comparing.
 	servedIdleTimeout = 3 * time.Second
 )
@@ -33,16 +35,13 @@ type service struct {
 	// answerBudget is in shares of computeAnswerBurst, which grows with the order set.
 	queryBudget, answerBudget, rationBudget, denialBudget wire.Budget
 	refetch                                               refetch
-	hasPolled                                             bool
-	// digestDueAt is when HandlePrunedOrderRequested may send the next digest.
-	digestDueAt time.Duration
 }
 
 func (p *partner) getService() *service {
 	if p.service == nil {
 		p.service = &service{
 			queryBudget: wire.NewBudget(queryRate, 2*queryRate), answerBudget: wire.NewBudget(1/answerPeriod.Seconds(), 1),
-			rationBudget: wire.NewBudget(rationRate, rationBurstBytes), denialBudget: wire.NewBudget(denialRate, MaxPrunedRequests),
+			rationBudget: wire.NewBudget(rationRate, rationBurstBytes), denialBudget: wire.NewBudget(denialRate, denialBurst),
 		}
 	}
 	return p.service
@@ -62,13 +61,13 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 	if budget.Available(now) < 0 || !p.service.queryBudget.Take(now, 1) {
 		return nil
 	}
-	neededFrom := orderset.Key{IssuedAt: r.GetNeededFrom(p.link)}
+	neededFrom := r.GetHeldRange(p.link).To
 	for index := range q.Ranges {
 		if asked := &q.Ranges[index]; asked.IsList && asked.Keys.From.Compare(neededFrom) < 0 {
 			asked.Keys.From = neededFrom
 		}
 	}
-	answer := answerSource{r.orderSet.HeldIndex(), r.orderSet.Index(), r.isAbandoned}.answerQuery(&q)
+	answer := answerSource{r.orderSet.HeldIndex(), func(entry *orderset.Entry) bool { return r.isRefusedBy(p, entry) }}.answerQuery(&q)
 	r.noteEvictedOrders(now, p, answer)
 	message := link.Message{Kind: KindAnswer, Priority: link.PriorityCatchUp, Body: answer.Encode()}
 	if len(message.Body) <= p.link.MaxUnfragmentedSize() { // It may repair a lost live order.
@@ -84,22 +83,19 @@ func (r *Reconciler) computeAnswerBurst() float64 {
 	return float64(answerBurstFactor*r.orderSet.Count()*listedEntrySize + minAnswerBurstBytes)
 }
 
-// GetNeededFrom returns the issue time before which the latest digest of l claims every held order, or 0.
-func (r *Reconciler) GetNeededFrom(l *link.Link) int64 {
+// GetHeldRange returns the range in which the latest digest of l claims every held order. It may be empty.
+func (r *Reconciler) GetHeldRange(l *link.Link) orderset.Range {
 	if p := r.partners.Get(l); p != nil && p.hasDigest && p.digest.matches(r.orderSet.HeldIndex().Summarize(p.digest.getRange())) {
-		return p.digest.Until + 1
+		return p.digest.getRange()
 	}
-	return 0
+	return orderset.Range{}
 }
 
 // HasBetterSources reports whether this peer is a leaf and the client on l a relay, while most of its other relay
 // partners hold all that it holds. Serving that client would only spend a slow or metered uplink.
 // A leaf is a full source for other leaves, for relays that depend on it, and for orders that the relays lack.
-// A relay that polls it about pruned orders has named it as a witness, and may have no other source.
 func (r *Reconciler) HasBetterSources(now time.Duration, l *link.Link) bool {
-	isPolled := func(request *PrunedRequest) bool { return request.isPolled(now) }
-	if r.getAccess().IsRelay || !l.GetRemoteAccess().IsRelay || r.transfer.IsExemptFromRation(now, l) ||
-		slices.ContainsFunc(r.prunedRequests[l.Certificate().Serial], isPolled) {
+	if r.getAccess().IsRelay || !l.GetRemoteAccess().IsRelay || r.transfer.IsExemptFromRation(now, l) {
 		return false
 	}
 	currentCount, behindCount := 0, 0
@@ -117,19 +113,21 @@ func (r *Reconciler) HasBetterSources(now time.Duration, l *link.Link) bool {
 
 // AnswerQuery returns the answer to q of a peer that holds orders.
 func AnswerQuery(orders *orderset.Index, q *Query) *Answer {
-	return answerSource{orders, orders, func(*orderset.Entry) bool { return false }}.answerQuery(q)
+	return answerSource{orders, func(*orderset.Entry) bool { return false }}.answerQuery(q)
 }
 
-// answerSource is the orders of an answering peer. known also has those that are being fetched again.
-// A list includes the pruned ones of those, since a second client must wait for them too.
+// answerSource is the orders of an answering peer.
 type answerSource struct {
-	held, known *orderset.Index
-	// isAbandoned keeps a pruned order out of answers. No peer can fetch it, and a client without its header cannot refuse it.
-	isAbandoned func(*orderset.Entry) bool
+	held *orderset.Index
+	// isRefused keeps an order out of answers.
+	isRefused func(*orderset.Entry) bool
 }
 
-func (r *Reconciler) isAbandoned(entry *orderset.Entry) bool {
-	return r.config.IsAbandoned != nil && r.config.IsAbandoned(entry)
+// isRefusedBy reports whether p would fetch entry in vain at every comparison. It remembers no refusal of a tombstone if
+// it predates those, and without the header of a pruned order it cannot find that no seal lists that.
+func (r *Reconciler) isRefusedBy(p *partner, entry *orderset.Entry) bool {
+	return entry.Tombstone && r.config.SupportsRanks != nil && !r.config.SupportsRanks(p.link) ||
+		entry.Pruned && r.config.IsAbandoned != nil && r.config.IsAbandoned(entry)
 }
 
 func (s answerSource) answerQuery(q *Query) *Answer {
@@ -148,9 +146,9 @@ func (s answerSource) answerRange(salt uint32, asked *QueryRange, entryLimit int
 		if len(asked.ShortIDs) == 0 {
 			result.Entries = slices.Grow(result.Entries, min(index.Summarize(asked.Keys).Count, entryLimit))
 		}
-		for entry := range s.known.Descending(asked.Keys) {
+		for entry := range index.Descending(asked.Keys) {
 			isKnown := len(asked.ShortIDs) > 0 && slices.Contains(asked.ShortIDs, computeShortID(salt, &entry.ID))
-			if !isKnown && s.isListed(asked, entry) && !result.addEntry(entry, entryLimit, asked.IsPrunedOnly) {
+			if !isKnown && !s.isRefused(entry) && !result.addEntry(entry, entryLimit) {
 				break
 			}
 		}
@@ -164,8 +162,8 @@ func (s answerSource) answerRange(salt uint32, asked *QueryRange, entryLimit int
 	if entry, found := index.FindByChecksum(summary.Checksum() - asked.Checksum); found && asked.Keys.Contains(entry.Key()) {
 		rest := summary
 		if rest.Remove(&entry.ID); computeFingerprint(salt, rest) == asked.Fingerprint {
-			if s.isListed(asked, &entry) {
-				result.addEntry(&entry, entryLimit, false)
+			if !s.isRefused(&entry) {
+				result.addEntry(&entry, entryLimit)
 			}
 			return result
 		}
@@ -173,16 +171,9 @@ func (s answerSource) answerRange(salt uint32, asked *QueryRange, entryLimit int
 	return RangeAnswer{Outcome: OutcomeDifferent, Count: summary.Count}
 }
 
-func (s answerSource) isListed(asked *QueryRange, entry *orderset.Entry) bool {
-	if !entry.Pruned {
-		return !asked.IsPrunedOnly && !entry.Damaged
-	}
-	return !s.isAbandoned(entry)
-}
-
 // addEntry lists entry, unless it is one pruned order too many. It returns false if entryLimit has been reached.
-func (a *RangeAnswer) addEntry(entry *orderset.Entry, entryLimit int, isPrunedOnly bool) bool {
-	if entry.Pruned && !isPrunedOnly && len(a.prunedEntries) >= maxPrunedEntries {
+func (a *RangeAnswer) addEntry(entry *orderset.Entry, entryLimit int) bool {
+	if entry.Pruned && len(a.prunedEntries) >= maxPrunedEntries {
 		a.prunedEntries = append(a.prunedEntries, entry)
 		return true
 	}
@@ -195,4 +186,8 @@ func (a *RangeAnswer) addEntry(entry *orderset.Entry, entryLimit int, isPrunedOn
 	}
 	a.Entries = append(a.Entries, ListedEntry{Listing: describeEntry(entry), IsPruned: entry.Pruned})
 	return true
+}
+
+func describeEntry(entry *orderset.Entry) transfer.Listing {
+	return transfer.Listing{ID: entry.ID, IssuedAt: entry.IssuedAt, PayloadSize: int(entry.PayloadSize)}
 }

@@ -3,7 +3,6 @@ package reconcile
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
@@ -24,7 +23,7 @@ const (
 )
 
 // Gap is a span of issue times, in Unix milliseconds, that left the retention window while this peer was away.
-// Orders issued after From and before Until, if there were any, may never be delivered here.
+// Only a comparison of heads finds the orders in force among those issued after From and before Until.
 type Gap struct{ From, Until int64 }
 
 // Status describes the progress of reconciliation.
@@ -39,7 +38,7 @@ type Status struct {
 	UnavailableCount int
 	// LacksUnavailable means that this peer has all that it can get, and that a witness or most partners claim such orders.
 	LacksUnavailable bool
-	// Gap is the latest gap, or nil.
+	// Gap is nil unless the heads have yet to be compared after a gap.
 	Gap *Gap
 
 	// Counters since the start.
@@ -58,6 +57,8 @@ type progress struct {
 	isMarkSaved bool
 	confirmedAt time.Duration // of the first confirmation since the peer last had none
 	gap         *Gap
+	// areHeadsRepaired means that the heads have been compared since the peer was last synchronized, so that no gap remains.
+	areHeadsRepaired bool
 
 	fetchedCount, queryCount int
 }
@@ -97,13 +98,16 @@ func (r *Reconciler) updateMark() {
 // however far it moves the window: the network has only been quiet.
 func (r *Reconciler) detectGap(origin orderset.Origin) {
 	p := &r.progress
-	isComplete := p.isSynchronized && origin != orderset.OriginCatchUp
+	isComplete := p.isSynchronized && origin != orderset.OriginCatchUp || p.areHeadsRepaired
 	if start := r.orderSet.WindowStart(); !isComplete && p.completeUntil > 0 && start > p.completeUntil {
 		if p.gap == nil || *p.gap != (Gap{p.completeUntil, start}) {
 			p.gap = &Gap{From: p.completeUntil, Until: start}
 			r.saveProgress()
-			r.config.Logger.Warn("peer was away longer than the retention window; orders issued in the gap cannot be fetched",
+			r.config.Logger.Info("peer was away longer than the retention window, and needs a witness for the orders in force",
 				"gap_from", time.UnixMilli(p.gap.From).UTC(), "gap_until", time.UnixMilli(start).UTC())
+			if r.config.OnGap != nil {
+				r.config.OnGap()
+			}
 		}
 	}
 	if p.isSynchronized {
@@ -112,14 +116,12 @@ func (r *Reconciler) detectGap(origin orderset.Origin) {
 	r.updateMark()
 }
 
-// HandleWindowChanged forgets what followed from a window that a discount has moved back.
-func (r *Reconciler) HandleWindowChanged() {
+// HandleHeadsRepaired ends a gap, and prevents one during the present catch-up.
+func (r *Reconciler) HandleHeadsRepaired() {
 	p := &r.progress
-	p.completeUntil = min(p.completeUntil, r.orderSet.NewestIssuedAt())
-	if p.gap != nil && p.gap.Until > r.orderSet.WindowStart() {
-		p.completeUntil, p.gap = min(p.completeUntil, p.gap.From), nil
+	if p.areHeadsRepaired = !p.isSynchronized; p.gap != nil {
+		p.gap = nil
 		r.saveProgress()
-		r.detectGap(orderset.OriginCatchUp)
 	}
 }
 
@@ -155,6 +157,7 @@ func (r *Reconciler) updateProgress(now time.Duration) {
 		r.wakeAt(now + confirmationDelay/2)
 	default:
 		state.isSynchronized, state.wasSynchronized, state.completeUntil = true, true, r.orderSet.NewestIssuedAt()
+		state.areHeadsRepaired = false
 		r.updateMark()
 	}
 }
@@ -166,10 +169,11 @@ func (r *Reconciler) assessUnavailable() (count int, isBelieved bool) {
 	ids, claimantCount := map[record.OrderID]struct{}{}, 0
 	addMissing := func(c *Claims) (isClaimant bool) {
 		isClaimant = c.mayHaveUnlisted && c.digest.Until >= r.orderSet.WindowStart() &&
-			c.digest.Count > r.orderSet.HeldIndex().Summarize(c.digest.getRange()).Count+r.countAwaited(c.digest.getRange())
+			c.digest.Count > r.orderSet.HeldIndex().Summarize(c.digest.getRange()).Count
 		for _, listing := range c.unavailable {
 			if !r.isSettled(listing) {
-				ids[listing.ID], isClaimant = struct{}{}, isClaimant || !slices.Contains(r.awaitedIDs, listing.ID)
+				_, isKnown := r.orderSet.Index().Find(listing.ID)
+				ids[listing.ID], isClaimant = struct{}{}, isClaimant || !isKnown
 			}
 		}
 		return isClaimant
@@ -211,8 +215,8 @@ func (r *Reconciler) Status(now time.Duration) Status {
 	state, missing := &r.progress, r.transfer.Status(now)
 	unavailableCount, isIncomplete := r.assessUnavailable()
 	status := Status{
-		Synchronized:     r.IsCaughtUp(now) && !isIncomplete,
-		LacksUnavailable: isIncomplete && (r.IsCaughtUp(now) || r.hasSourcelessDenial(now)),
+		Synchronized:     r.IsCaughtUp(now) && !isIncomplete && state.gap == nil,
+		LacksUnavailable: isIncomplete && r.IsCaughtUp(now),
 		UnavailableCount: unavailableCount, Gap: state.gap,
 		FetchedCount: state.fetchedCount, QueryCount: state.queryCount, ServedBytes: missing.ServedBytes,
 	}

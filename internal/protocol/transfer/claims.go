@@ -275,3 +275,15 @@ func (t *Transfer) FetchHead(now time.Duration, l *link.Link, listing Listing, i
 		t.requeueItem(it)
 	}
 }
+
+// WithdrawClaim records that l has pruned the order with the given ID prefix.
+func (t *Transfer) WithdrawClaim(now time.Duration, l *link.Link, prefix uint64) {
+	n, it := t.byLink.Get(l), t.missing.byPrefix[prefix]
+	if n == nil || it == nil || it.findHolder(n) == nil {
+		return
+	}
+	// While a verified header counts as known, no comparison would find another holder of its body.
+	if t.withdrawClaim(now, it, n); it.order != nil && it.postponed == nil && it.countClaims() == 0 {
+		t.dropItem(now, it)
+	}
+}

@@ -102,7 +102,7 @@ func newFixture(t testing.TB, class record.LinkClass, neighborClasses ...record.
 	f.Transfer = New(0, Config{
 		Endpoint: local.endpoint, OrderSet: held, Random: rand.New(rand.NewPCG(1, 1)), Observer: f, Witnesses: &f.witnesses,
 		IsBlocked: isNever, HasBetterSources: func(time.Duration, *link.Link) bool { return false },
-		SendDigest: func(time.Duration, *link.Link) {}, GetNeededFrom: func(*link.Link) int64 { return 0 },
+		SendDigest: func(time.Duration, *link.Link) {}, GetHeldRange: func(*link.Link) orderset.Range { return orderset.Range{} },
 		Chain: &f.chain, IsSealPendingAt: func(int64) bool { return false }, IsResuming: func(time.Duration) bool { return false },
 	})
 	f.network.Run(2 * time.Minute)

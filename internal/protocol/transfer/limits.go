@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -69,12 +70,12 @@ type client struct {
 	usage     usage
 	// activeUntil is when it stops counting as catching up.
 	activeUntil time.Duration
-	// neededFrom and isRationed are as of its last request.
-	neededFrom int64
+	// heldRange and isRationed are as of its last request.
+	heldRange  orderset.Range
 	isRationed bool
 	// wasOfferedDirectly is set once it has been offered an order that listReceivers may not have named it for.
 	wasOfferedDirectly bool
-	// isRefetching is set by AllowQuotaRenewal.
+	// isRefetching is set by a KindQuotaRenewal, and earns the renewal of a reconnection.
 	isRefetching bool
 	// hasExceededLiveCredit is set once a live request for a fresh body has been charged to its quota, as on a new link.
 	// The proofs and margins of such requests can exceed quotaFactor, so that earns the renewal of a reconnection too.
@@ -113,14 +114,6 @@ func (n *neighbor) requestQuotaRenewal() {
 	}
 }
 
-// AllowQuotaRenewal records that the client on l fetches orders again, because it has pruned them or its responses were lost.
-// That earns the renewal of a reconnection.
-func (t *Transfer) AllowQuotaRenewal(l *link.Link) {
-	if n := t.byLink.Get(l); n != nil {
-		n.isRefetching = true
-	}
-}
-
 // server holds the limits that all clients share.
 type server struct {
 	cache                      orderCache
@@ -133,8 +126,6 @@ type server struct {
 	// formerClients keeps the usage of identities without a link, so that reconnecting does not reset it.
 	formerClients []usage
 	servedBytes   int64
-	// refetchCredits is sorted by the time of the download.
-	refetchCredits []refetchCredit
 }
 
 func newServer(publicKeyCost time.Duration) server {
@@ -200,7 +191,8 @@ func (t *Transfer) admitJob(now time.Duration, j *job, issuedAt int64) bool {
 	if j.IsLive && !isLive && j.Form.IsBody() && t.recent.isFresh(now, j.Prefix) {
 		n.hasExceededLiveCredit = true
 	}
-	return (isLive || issuedAt >= n.neededFrom) && t.hasRoom(now, j)
+	j.isOldHead = issuedAt < t.config.OrderSet.WindowStart()
+	return (isLive || !n.heldRange.Contains(orderset.Key{IssuedAt: issuedAt})) && t.hasRoom(now, j)
 }
 
 // admitRead charges the client of j for a disk read of size bytes, unless that exceeds a limit.
@@ -217,9 +209,9 @@ func (t *Transfer) computeReadCost(size int) time.Duration {
 	return time.Duration(float64(readPeriod) * float64(size) / t.computeQuota())
 }
 
-// isRationed exempts the new orders that this peer has offered to the client of j.
+// isRationed exempts the new orders that this peer has offered to the client of j, and the heads that few other peers keep.
 func (t *Transfer) isRationed(now time.Duration, j *job) bool {
-	if !j.neighbor.isRationed {
+	if !j.neighbor.isRationed || j.isOldHead {
 		return false
 	}
 	isForwarded := t.recent.isForwarded(j.Prefix)
@@ -289,6 +281,5 @@ func (t *Transfer) chargeJob(now time.Duration, j *job, size int) {
 	}
 	size = n.deductLosses(size)
 	t.server.servedBytes += int64(size)
-	size -= t.server.drawRefetchCredit(j, size)
 	n.usage.servedBytes, n.usage.updatedAt = n.usage.getServedBytes(now, t.computeQuota())+float64(size), now
 }

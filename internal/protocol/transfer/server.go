@@ -26,6 +26,8 @@ type job struct {
 	priority  link.Priority
 	expiresAt time.Duration
 	sentCount int
+	// isOldHead means that the order is from before the retention window.
+	isOldHead bool
 	// inlinePayloadSize is 0 for an order with a body.
 	inlinePayloadSize int
 	// isLoaded is set once the order has been read. order is nil if that has failed.
@@ -46,7 +48,7 @@ func (t *Transfer) handleRequest(now time.Duration, n *neighbor, body []byte) er
 	}
 	n.link.RecordRequest()
 	t.refundExpired(n)
-	n.neededFrom, n.isRationed = t.config.GetNeededFrom(n.link), t.config.HasBetterSources(now, n.link)
+	n.heldRange, n.isRationed = t.config.GetHeldRange(n.link), t.config.HasBetterSources(now, n.link)
 	if slices.ContainsFunc(message.Items, func(item RequestItem) bool { return !item.IsLive }) {
 		t.server.catchUpClientCount = t.countCatchUpClients(n)
 	}
@@ -93,7 +95,7 @@ func (t *Transfer) startJob(now time.Duration, j *job) bool {
 	if !isHeld {
 		return t.serveChainData(now, j)
 	}
-	if (entry.Pruned || j.IsLive && t.server.findRefetchCredit(j.Prefix) >= 0) && t.config.OnPrunedOrderRequested != nil {
+	if entry.Pruned && t.config.OnPrunedOrderRequested != nil {
 		prunedEntry := entry // Only this copy escapes to the heap.
 		t.config.OnPrunedOrderRequested(now, j.neighbor.link, &prunedEntry)
 	}

@@ -232,6 +232,8 @@ func (t *Transfer) evaluateSource(now time.Duration, it *item, h *holder) choice
 	probability := t.getReliability(now, n) / float64(1+h.failureCount)
 	switch {
 	case h.claim != claimNone:
+	case it.listing != nil && it.listing.IssuedAt < t.config.OrderSet.WindowStart(): // Few peers keep this head.
+		probability = 0
 	case n.isAhead && !n.isDemoted && !it.isLive:
 		probability *= presumedShare
 	case it.isNew || it.order != nil:

@@ -141,6 +141,15 @@ func (t *Transfer) spreadOrder(now time.Duration, it *item, write orderset.Write
 	}
 }
 
+// isUnsupported reports whether the order is a tombstone, which n would take for a useless envelope or a false offer.
+func (t *Transfer) isUnsupported(n *neighbor, prefix uint64) bool {
+	if t.config.SupportsRanks == nil || t.config.SupportsRanks(n.link) {
+		return false
+	}
+	entry, _ := t.config.OrderSet.Index().FindEntryByPrefix(prefix)
+	return entry.Tombstone
+}
+
 func (t *Transfer) hasPushBudget(now time.Duration) bool {
 	burst := max(pushBurstTime, t.getAccess().Uplink.ComputeTransmitTime((pushBurstCount-1)*typicalEnvelopeSize))
 	return t.pushBudget.getDebt(now).Seconds()*pushUplinkShare < burst.Seconds()
@@ -148,6 +157,9 @@ func (t *Transfer) hasPushBudget(now time.Duration) bool {
 
 // pushEnvelope sends up to copyCount copies of an envelope, as the budget allows. Only its offer is retransmitted.
 func (t *Transfer) pushEnvelope(now time.Duration, n *neighbor, offer Offer, envelope []byte, copyCount int) {
+	if t.isUnsupported(n, offer.Prefix) {
+		return
+	}
 	// The relays that subscribe to a slow leaf usually pass the order to each other.
 	hasOneCopy := t.getAccess().IsSlow() && n.link.GetRemoteAccess().IsRelay && !t.recent.isForwarded(offer.Prefix)
 	if t.config.Endpoint.IsUplinkOverloaded() || hasOneCopy {
@@ -172,6 +184,9 @@ func ComputeOfferPeriod(downlink link.Rate) time.Duration {
 }
 
 func (t *Transfer) sendOffer(now time.Duration, n *neighbor, offer Offer) {
+	if t.isUnsupported(n, offer.Prefix) {
+		return
+	}
 	period := ComputeOfferPeriod(n.link.GetRemoteAccess().Downlink)
 	delay := period - (now+time.Duration(n.offerPhase*float64(period)))%period
 	if now > n.offeredAt+2*maxOfferPeriod { // The link is idle.
@@ -214,7 +229,7 @@ func (t *Transfer) RepeatOffers(now time.Duration, l *link.Link) {
 func (t *Transfer) offerRecentOrders(now time.Duration, n *neighbor) {
 	for _, order := range t.recent.orders {
 		isReceiver := order.isForwarded || !n.link.GetRemoteAccess().IsRelay
-		if isReceiver && now-order.publishedAt < liveDeadline && t.HasHeader(order.prefix) {
+		if isReceiver && now-order.publishedAt < liveDeadline && t.HasHeader(order.prefix) && !t.isUnsupported(n, order.prefix) {
 			n.link.Send(t.buildOffer(now, order.prefix).buildMessage(now))
 		}
 	}

@@ -98,21 +98,10 @@ func (t *Transfer) EstimateCost(now time.Duration, l *link.Link) float64 {
 	return math.Inf(1)
 }
 
-// GetAge returns the time since the publication of the order with the given ID prefix, or MaxAge if it is no recent order.
-func (t *Transfer) GetAge(now time.Duration, prefix uint64) time.Duration {
-	return t.recent.getAge(now, prefix)
-}
-
 // HasHeader reports whether the order with the given ID prefix is held, or has a verified header.
 func (t *Transfer) HasHeader(prefix uint64) bool {
 	it := t.missing.byPrefix[prefix]
 	return it != nil && it.order != nil || t.isHeld(prefix)
-}
-
-// IsReceivingBody reports whether the order with the given ID prefix has a verified header, and a source that has not failed.
-func (t *Transfer) IsReceivingBody(prefix uint64) bool {
-	it := t.missing.byPrefix[prefix]
-	return it != nil && it.order != nil && t.hasWorkingSource(it)
 }
 
 // IsBusy reports whether either end of l is still fetching from the other.

@@ -55,13 +55,14 @@ type Config struct {
 	HasBetterSources func(now time.Duration, l *link.Link) bool
 	// IsPinned reports whether the operator has pinned the remote peer of a link. It may be nil.
 	IsPinned func(*link.Link) bool
-	// OnPrunedOrderRequested reports a request for an order that this peer has pruned, or a live request for one
-	// that it has fetched again since. It may be nil.
+	// OnPrunedOrderRequested reports a request for an order that this peer has pruned. It may be nil.
 	OnPrunedOrderRequested func(now time.Duration, l *link.Link, entry *orderset.Entry)
 	// SendDigest starts a reconciliation on a link.
 	SendDigest func(now time.Duration, l *link.Link)
-	// GetNeededFrom returns the issue time before which a client on a link claims to hold every order of this peer.
-	GetNeededFrom func(*link.Link) int64
+	// GetHeldRange returns the range in which a client on a link claims to hold every order of this peer.
+	GetHeldRange func(*link.Link) orderset.Range
+	// SupportsRanks reports whether the remote peer of a link accepts tombstones. It may be nil.
+	SupportsRanks func(*link.Link) bool
 
 	// EncodePieces and DecodePayload default to the methods of record.BodyCommitment.
 	EncodePieces  func(*record.BodyCommitment, []byte) ([][]byte, error)
@@ -211,7 +212,7 @@ func (t *Transfer) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 	case KindOwnOrder:
 		return t.handleOwnOrder(now, n, body)
 	case KindQuotaRenewal:
-		t.AllowQuotaRenewal(l)
+		n.isRefetching = true
 		return wire.NewReader(body).Finish()
 	case KindPiece:
 		return t.handlePiece(now, n, body)

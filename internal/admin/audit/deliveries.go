@@ -34,7 +34,7 @@ type delivery struct {
 	IsArchived bool `json:"archived"`
 	// IsSealed is true if the device knew a later generation, and still accepted the order.
 	IsSealed bool `json:"sealed,omitempty"`
-	// IsBackdated is true if the device got the order, which precedes its seal, only after the rotation.
+	// IsBackdated is true if the order precedes its seal, and the device knows that it was not delivered before the rotation.
 	IsBackdated bool `json:"backdated,omitempty"`
 	// IsAbandoned is true for an order of a branch that a pin abandoned. The archive's chain cannot verify it.
 	IsAbandoned bool `json:"abandoned,omitempty"`

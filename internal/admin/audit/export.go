@@ -20,7 +20,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
-	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -88,8 +87,7 @@ func Export(directory datadir.Directory, archive string, now time.Time) (ExportR
 	}
 	for index := range log.Deliveries {
 		if entry, _ := snapshot.Store.GetEntry(uint64(index) + 1); log.Deliveries[index].IsArchived && entry.Generation < snapshot.Chain().Generation() {
-			log.Deliveries[index].IsSealed = snapshot.Authority.IsSealed(orderset.Entry{ID: entry.ID, IssuedAt: entry.IssuedAt, Generation: entry.Generation})
-			log.Deliveries[index].IsBackdated = snapshot.Authority.IsBackdated(entry.ID)
+			log.Deliveries[index].IsSealed, log.Deliveries[index].IsBackdated = snapshot.Authority.AssessForAudit(entry.ID)
 		}
 	}
 	if err := e.exportAuthority(); err != nil {

@@ -130,7 +130,7 @@ func TestDraftCarriesAdoptedOrdersOver(t *testing.T) {
 		for _, id := range draft.AdoptedOrders[:test.heldCount] {
 			entries = append(entries, store.Entry{ID: id, Generation: 1, IssuedAt: credentials.Epoch})
 		}
-		omittedCount := sealEntries(&draft, slices.Values(entries), 2, credentials.Epoch)
+		omittedCount := sealEntries(&draft, slices.Values(entries), map[record.OrderID]bool{entries[0].ID: true})
 		if actual := [3]int{len(draft.SealedOrders), len(draft.AdoptedOrders), omittedCount}; actual != test.expected {
 			t.Fatalf("sealed, listed and omitted orders: %v, expected %v", actual, test.expected)
 		}

@@ -12,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -49,8 +50,17 @@ func checkSource(chain *record.Chain, snapshot *daemon.Snapshot) error {
 var ErrRecovering = errors.New("the peer is recovering: its log is new, wiped or restored, so a seal of it would omit delivered orders; " +
 	"run it until 'quorumcast status' shows it synchronized, or use another peer")
 
-// NewDraft returns a rotation draft with what the peer knows: the outgoing generation's retained orders, adopted orders,
-// and all revoked devices. The draft has no room for omittedCount adopted orders that the peer does not hold.
+// ErrLacksHeads means that a peer's log may lack orders in force that are older than the retention window.
+var ErrLacksHeads = errors.New("the peer has joined over 30 days after the last rotation and keeps only its own older orders, " +
+	"so a seal of it could omit orders in force; use a witness or an operator's peer that 'quorumcast status' shows synchronized")
+
+// HasAllHeads reports whether the peer has copied the heads of all targets, and keeps them.
+func HasAllHeads(snapshot *daemon.Snapshot) bool {
+	return peer.HasAllHeads(snapshot.Store.ReadJournal())
+}
+
+// NewDraft returns a rotation draft with what the peer knows: the outgoing generation's retained orders and heads,
+// adopted orders, and all revoked devices. The draft has no room for omittedCount adopted orders that the peer does not hold.
 func NewDraft(chain *record.Chain, snapshot *daemon.Snapshot) (draft record.RotationDraft, omittedCount int, err error) {
 	if err := checkSource(chain, snapshot); err != nil {
 		return draft, 0, err
@@ -60,12 +70,22 @@ func NewDraft(chain *record.Chain, snapshot *daemon.Snapshot) (draft record.Rota
 	}
 	status := snapshot.Authority.Status()
 	draft = record.RotationDraft{AdoptedOrders: status.AdoptedOrders, RevokedDevices: status.RevokedDevices}
-	omittedCount = sealEntries(&draft, iterateBranchEntries(snapshot), chain.Generation(), snapshot.GetWindowStart())
+	if rotation := chain.Head().Rotation; rotation != nil && !HasAllHeads(snapshot) {
+		// A catch-up begins with the newest order.
+		if first, isFound := snapshot.Store.GetEntry(1); isFound && rotation.IssuedAt != 0 && rotation.IssuedAt < orderset.ComputeWindowStart(first.IssuedAt) {
+			return draft, 0, ErrLacksHeads
+		}
+	}
+	isRetained := map[record.OrderID]bool{}
+	for _, entry := range snapshot.Authority.ListRetainedOrders() {
+		isRetained[entry.ID] = entry.Generation == chain.Generation()
+	}
+	omittedCount = sealEntries(&draft, iterateBranchEntries(snapshot), isRetained)
 	return draft, omittedCount, nil
 }
 
 // CheckDraftTime refuses a rotation's issuedAt if it is over orderset.MaxIssueLead before the newest order. Peers would
-// take that order for a postdated one, infer an earlier start of the seal, and hold the genuine orders in between.
+// take that order for a postdated one, and infer an earlier start of the seal.
 func CheckDraftTime(issuedAt, newestIssuedAt int64) error {
 	if newestIssuedAt <= issuedAt+orderset.MaxIssueLead.Milliseconds() {
 		return nil
@@ -86,9 +106,9 @@ func iterateBranchEntries(snapshot *daemon.Snapshot) iter.Seq[store.Entry] {
 	}
 }
 
-// sealEntries seals the retained orders of generation. If draft.AdoptedOrders exceeds one list, it moves those among
+// sealEntries seals the retained orders. If draft.AdoptedOrders exceeds one list, it moves those among
 // entries to the seal, which needs their issue times. It then drops the earliest adoptions that still do not fit.
-func sealEntries(draft *record.RotationDraft, entries iter.Seq[store.Entry], generation uint32, windowStart int64) (omittedCount int) {
+func sealEntries(draft *record.RotationDraft, entries iter.Seq[store.Entry], isRetained map[record.OrderID]bool) (omittedCount int) {
 	isMoved := map[record.OrderID]bool{}
 	if len(draft.AdoptedOrders) > record.MaxListLength {
 		for _, id := range draft.AdoptedOrders {
@@ -96,7 +116,7 @@ func sealEntries(draft *record.RotationDraft, entries iter.Seq[store.Entry], gen
 		}
 	}
 	for entry := range entries {
-		if _, isMovable := isMoved[entry.ID]; entry.State != store.StateLost && (isMovable || entry.Generation == generation && entry.IssuedAt >= windowStart) {
+		if _, isMovable := isMoved[entry.ID]; entry.State != store.StateLost && (isMovable || isRetained[entry.ID]) {
 			draft.SealedOrders, isMoved[entry.ID] = append(draft.SealedOrders, record.NewSealEntry(entry.ID, entry.IssuedAt)), true
 		}
 	}

@@ -1,6 +1,9 @@
 package chain
 
-import "marrowbasin.example/quorumcast/record"
+import (
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/record"
+)
 
 // ListSealPages returns the seal pages that this peer holds, for an audit.
 // CheckSealed adds those that it can rebuild from the index.
@@ -28,5 +31,14 @@ func (s *Synchronizer) ListAmendments() (amendments []*record.SignedAmendment) {
 	return amendments
 }
 
-// IsBackdated reports whether the order precedes the seal of its generation, and arrived after that rotation.
-func (s *Synchronizer) IsBackdated(id record.OrderID) bool { return s.upgrade.backdated.Contains(id) }
+// AssessForAudit describes an order in the log of an earlier generation. isSealed means that this peer has found it listed.
+// isBackdated means that its age does not explain its absence from the seal, which lists the heads of any age.
+func (s *Synchronizer) AssessForAudit(id record.OrderID) (isSealed, isBackdated bool) {
+	entry, isKnown := s.config.Index.Find(id)
+	if !isKnown || entry.Generation >= s.chain.Generation() {
+		return false, false
+	}
+	validity, windowStart := s.GetValidity(&entry), s.computeSealWindowStart(entry.Generation+1)
+	isBackdated = validity == orderset.Invalid && s.config.Index.IsHead(&entry, orderset.AllTargets, windowStart, s.GetValidity)
+	return validity == orderset.Valid && !s.IsUnlisted(&entry), isBackdated || s.upgrade.backdated.Contains(id)
+}

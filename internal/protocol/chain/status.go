@@ -104,14 +104,14 @@ func (s *Synchronizer) listNewestUnsealedOrders(maxCount int) []record.OrderID {
 }
 
 // ListUnsealedOrders returns the held orders that missed their seal, newest first: those in the retention window, and
-// older ones that would be heads at this device. The caller must not modify them.
+// older ones that would be heads which this peer keeps. The caller must not modify them.
 func (s *Synchronizer) ListUnsealedOrders() []record.OrderID {
 	if s.chain.Generation() > 1 && !s.unsealed.isValid {
 		s.unsealed = s.findUnsealedOrders()
 	}
 	ids := slices.Clip(s.unsealed.ids)
 	for _, entry := range s.unsealed.expired {
-		if s.config.Index.IsHead(&entry, orderset.Scope{Targets: s.config.Certificate.ListTargets()}, orderset.AnyTime, s.GetValidity) {
+		if s.config.Index.IsHead(&entry, s.getKeptScope(), orderset.AnyTime, s.GetValidity) {
 			ids = append(ids, entry.ID)
 		}
 	}
@@ -125,10 +125,20 @@ func (s *Synchronizer) findUnsealedOrders() unsealedCache {
 			cache.ids = append(cache.ids, entry.ID)
 		}
 	}
-	for _, entry := range slices.Backward(s.config.Index.ListHeads(orderset.Scope{Targets: s.config.Certificate.ListTargets()}, orderset.AnyTime, nil)) {
+	for _, entry := range slices.Backward(s.config.Index.ListHeads(s.getKeptScope(), orderset.AnyTime, nil)) {
 		if entry.IssuedAt < windowStart && s.GetValidity(entry) == orderset.Invalid {
 			cache.expired = append(cache.expired, *entry)
 		}
 	}
 	return cache
 }
+
+func (s *Synchronizer) getKeptScope() orderset.Scope {
+	if s.getScope != nil {
+		return s.getScope()
+	}
+	return orderset.Scope{Targets: s.config.Certificate.ListTargets(), IsAll: s.config.Certificate.Operator}
+}
+
+// SetKeptScope supplies the scope of the heads that the peer keeps. The default depends only on its certificate.
+func (s *Synchronizer) SetKeptScope(getScope func() orderset.Scope) { s.getScope = getScope }

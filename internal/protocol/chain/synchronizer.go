@@ -151,7 +151,8 @@ type Synchronizer struct {
 	forks                     forkState
 	abandoned                 []abandonedBranch
 	abandonedAmendments       []abandonedAmendments
-	unexaminedOrders          []record.OrderID // of the branch that is being left
+	unexaminedOrders          []record.OrderID      // of the branch that is being left
+	getScope                  func() orderset.Scope // may be nil
 	upgrade                   upgradeState
 	amendments                amendmentSet
 	sets                      []*pageSet

@@ -195,7 +195,7 @@ func (c *Comparer) advanceComparison(now time.Duration, l *link.Link, comparison
 	case comparison.isFinished && comparison.missing == nil && comparison.requestAt != wire.Never:
 		c.repairedAt, c.hasFleetHeads = now, c.hasFleetHeads || comparison.request.IsFleet
 		comparison.own, comparison.requestAt, comparison.busyUntil = headList{}, wire.Never, comparison.requestAt
-		c.config.OnRepaired()
+		c.config.OnRepaired(comparison.request.Scope)
 		c.config.OnProgress(now)
 		if c.IsDue(now) {
 			c.wakeAt(now)

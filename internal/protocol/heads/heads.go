@@ -43,7 +43,7 @@ type Config struct {
 	OnProgress func(now time.Duration)
 	OnCompared func()
 	// OnRepaired reports that this peer holds or has refused every head of a witness.
-	OnRepaired func()
+	OnRepaired func(Scope)
 }
 
 // Scope selects the heads of a comparison.

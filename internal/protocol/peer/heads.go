@@ -5,16 +5,34 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/fence"
 	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
+// fleetHeadsKey is in the journal once a comparison has brought the heads of all targets.
+const fleetHeadsKey = "heads"
+
+// HasAllHeads reports whether the peer with journal has copied the heads of all targets, and keeps them.
+func HasAllHeads(journal map[string][]byte) bool {
+	state, err := fence.DecodeState(journal[fence.JournalKey])
+	return len(journal[fleetHeadsKey]) > 0 || err == nil && state.IsWitness && !state.NeedsCopy
+}
+
+func (p *Peer) handleHeadsRepaired(scope heads.Scope) {
+	if p.reconciler.HandleHeadsRepaired(); scope.IsFleet && p.KeepsAllHeads() {
+		p.WriteJournal(nil, wire.JournalWrite{Key: fleetHeadsKey, Value: []byte{1}})
+	}
+}
+
 func (p *Peer) newHeadComparer(random *rand.Rand) *heads.Comparer {
+	p.chain.SetKeptScope(p.getKeptScope)
 	return heads.New(heads.Config{
 		OrderSet: p.orderSet, Chain: p.chain, Transfer: p.transfer, Successors: p.successors, Endpoint: p.endpoint, Random: random,
 		Targets: p.config.Certificate.ListTargets(), HasDiskCap: p.config.HasDiskCap, CanServe: p.canServeHeads,
 		OnStarted: p.requireSeals, OnProgress: func(now time.Duration) { p.witnesses.Wake(now) },
-		OnCompared: p.handleAllSubjectsChanged, OnRepaired: p.reconciler.HandleHeadsRepaired,
+		OnCompared: p.handleAllSubjectsChanged, OnRepaired: p.handleHeadsRepaired,
 		ListWitnessLinks: func(now time.Duration) []*link.Link {
 			return slices.DeleteFunc(slices.Clone(p.getWitnessContact(now).Links), func(l *link.Link) bool { return !p.chain.SupportsRanks(l) })
 		},

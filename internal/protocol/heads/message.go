@@ -145,7 +145,7 @@ func readHeads(reader *wire.Reader) (heads []Head, err error) {
 	for bound := record.MaxRank; reader.Len() > 0 && len(heads) < MaxPageLength; {
 		head := Head{Rank: readRank(reader)}
 		head.IssuedAt, head.PayloadSize = head.Rank.Version-readTime(reader, head.Rank.Version), reader.Count(record.MaxPayloadSize)
-		if !bound.IsAbove(head.Rank) {
+		if !bound.IsAbove(head.Rank) || head.Rank.Generation == 0 {
 			reader.Fail()
 		}
 		heads, bound = append(heads, head), head.Rank

@@ -13,7 +13,6 @@ import (
 type upgradeState struct {
 	// generation is the one that was current at the first start of a release whose seals list the heads.
 	generation uint32
-	isSaved    bool
 	// backdated holds the IDs of the older orders that had arrived after their rotation.
 	backdated record.Page
 }
@@ -21,15 +20,8 @@ type upgradeState struct {
 func (s *Synchronizer) loadUpgradeState() {
 	reader := wire.NewReader(s.config.State[upgradeStateName])
 	s.upgrade = upgradeState{generation: uint32(reader.Count(record.MaxGeneration)), backdated: s.config.State[backdatedStateName]}
-	if s.upgrade.isSaved = reader.Err() == nil; !s.upgrade.isSaved {
+	if reader.Err() != nil { // The write precedes that of any other chain.
 		s.upgrade.generation = s.chain.Generation()
-	}
-}
-
-// saveUpgradeState must precede the write of another chain.
-func (s *Synchronizer) saveUpgradeState() {
-	if !s.upgrade.isSaved {
-		s.upgrade.isSaved = true
 		s.saver.add(save{name: upgradeStateName, encode: func() []byte { return binary.AppendUvarint(nil, uint64(s.upgrade.generation)) }})
 	}
 }

@@ -128,12 +128,6 @@ func (s *Service) computeSurplus(c *Checkpoint) Digest {
 			summary.Add(&listing.ID)
 		}
 	}
-	for _, w := range s.streams {
-		if w.Link != nil && GetWitnessID(w.Link.Certificate()) == c.Witness {
-			s.config.Reconciler.AddAwaitedOrders(&summary, w.Link, c.getRange())
-			break
-		}
-	}
 	return convertSummary(summary).subtract(c.Digest)
 }
 

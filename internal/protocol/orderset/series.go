@@ -3,6 +3,7 @@ package orderset
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -46,21 +47,30 @@ func compareInSeries(a, b *Entry) int {
 	return cmp.Or(a.compareSeries(seriesKey{b.Subject, b.OneShot}), CompareRanks(b, a))
 }
 
+// buildSeriesTable groups the entries by series first. Within one, their keys have nearly the sequence of their ranks.
 func buildSeriesTable(entries []Entry, isSelected func(*Entry) bool) seriesTable {
-	var selected []uint32
-	for index := range entries {
-		if isSelected(&entries[index]) {
-			selected = append(selected, uint32(index))
+	var bySeries map[seriesKey][]uint32
+	for index := len(entries) - 1; index >= 0; index-- {
+		if entry := &entries[index]; isSelected(entry) {
+			if bySeries == nil {
+				bySeries = map[seriesKey][]uint32{}
+			}
+			key := seriesKey{entry.Subject, entry.OneShot}
+			bySeries[key] = append(bySeries[key], uint32(index))
 		}
 	}
-	if len(selected) == 0 {
+	if bySeries == nil {
 		return nil
 	}
-	slices.SortFunc(selected, func(a, b uint32) int { return compareInSeries(&entries[a], &entries[b]) })
-	table := seriesTable{anyTarget: selected}
-	for _, index := range selected {
-		for target := range strings.SplitSeq(entries[index].Targets.Encode(), targetSeparator) {
-			table[target] = append(table[target], index)
+	table, series := seriesTable{}, slices.Collect(maps.Values(bySeries))
+	slices.SortFunc(series, func(a, b []uint32) int { return compareInSeries(&entries[a[0]], &entries[b[0]]) })
+	for _, indexes := range series {
+		slices.SortFunc(indexes, func(a, b uint32) int { return CompareRanks(&entries[b], &entries[a]) })
+		table[anyTarget] = append(table[anyTarget], indexes...)
+		for _, index := range indexes {
+			for target := range strings.SplitSeq(entries[index].Targets.Encode(), targetSeparator) {
+				table[target] = append(table[target], index)
+			}
 		}
 	}
 	return table

@@ -256,9 +256,9 @@ func buildIndex(orderStore *store.Store) *orderset.Index {
 	for entry := range orderStore.Entries(0) {
 		if entry.State != store.StateLost {
 			entries = append(entries, orderset.Entry{
-				ID: entry.ID, IssuedAt: entry.IssuedAt, ExpiresAt: entry.ExpiresAt, ArrivedAt: entry.DeliveredAt, Generation: entry.Generation,
+				ID: entry.ID, IssuedAt: entry.IssuedAt, ExpiresAt: entry.ExpiresAt, Generation: entry.Generation,
 				Version: entry.Rank().Version, Tombstone: entry.Tombstone, Subject: orderset.NewSubject(entry.Subject),
-				SubjectHash: orderset.HashSubject(entry.Subject), Targets: orderset.NewTargetSet(entry.TargetGroups), OneShot: entry.OneShot,
+				Targets: orderset.NewTargetSet(entry.TargetGroups), OneShot: entry.OneShot,
 				PayloadSize: entry.PayloadSize, Pruned: entry.State == store.StatePruned, Damaged: entry.State == store.StateDamaged,
 			})
 		}

@@ -32,9 +32,6 @@ type Report struct {
 	// SignerNames are the administrators whose signatures this peer has verified.
 	SignerNames []string
 	Reporter    *record.Certificate
-
-	// order describes the order, with the arrival of the report.
-	order orderset.Entry
 }
 
 // reportKey names a report in an offer, by the prefixes of the order's ID and of the reporter's key.
@@ -174,7 +171,6 @@ func decodeReport(network record.NetworkID, encoded []byte) (report heldReport, 
 	return report, nil
 }
 
-// verifyReport sets report.order if the report is valid.
 func (s *Synchronizer) verifyReport(report *heldReport) error {
 	if err := s.VerifyCertificate(report.Reporter); err != nil {
 		return err
@@ -186,11 +182,7 @@ func (s *Synchronizer) verifyReport(report *heldReport) error {
 	if !verify(report.Reporter.DeviceKey[:], buildReportMessage(s.chain.NetworkID(), report.Envelope.ID(), report.Reporter.Encode()), report.encoded[:ed25519.SignatureSize]) {
 		return fmt.Errorf("%w of %q on the report of order %s", record.ErrInvalidSignature, report.Reporter.Name, report.Envelope.ID())
 	}
-	order, err := s.chain.VerifyEnvelope(report.Envelope, s.config.VerifySignature)
-	if err == nil {
-		report.order = orderset.NewEntry(order)
-		report.order.ArrivedAt, report.order.IsAcceptedSinceStart = s.now.Milliseconds(), true
-	}
+	_, err := s.chain.VerifyEnvelope(report.Envelope, s.config.VerifySignature)
 	return err
 }
 
@@ -262,16 +254,6 @@ func (s *Synchronizer) refreshReports() {
 	if table.hasSkipped {
 		table.hasSkipped = false
 		s.repeatSubscriptions()
-	}
-}
-
-// ReportedCommands yields the one-shot commands that other devices have reported, with their envelopes. The arrival of
-// each is that of its report.
-func (s *Synchronizer) ReportedCommands(yield func(orderset.Entry, *record.Envelope) bool) {
-	for index := range s.reports.held {
-		if held := &s.reports.held[index]; held.order.OneShot && !yield(held.order, held.Envelope) {
-			return
-		}
 	}
 }
 

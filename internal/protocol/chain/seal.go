@@ -52,11 +52,6 @@ func (s *Synchronizer) GetValidity(entry *orderset.Entry) orderset.Validity {
 	return orderset.Invalid
 }
 
-// IsOmittedFromSeal reports whether GetValidity returns anything but orderset.Valid for an order of an earlier generation.
-func (s *Synchronizer) IsOmittedFromSeal(entry *orderset.Entry) bool {
-	return entry.Generation < s.chain.Generation() && s.GetValidity(entry) != orderset.Valid
-}
-
 // IsUnlisted reports whether no seal or supplement lists the order, so that every peer which lacks it refuses it.
 func (s *Synchronizer) IsUnlisted(entry *orderset.Entry) bool {
 	return s.searchSeals(entry, s.searchSeal) == entryAbsent

@@ -82,9 +82,6 @@ type Config struct {
 	IsDialing func() bool
 	// GetWitnessContact describes the contact with the witnesses from the given time on.
 	GetWitnessContact func(since time.Duration) WitnessContact
-	// WallClock returns the device's Unix milliseconds, and EstimateWallTime those on which the clocks agree. Both may be nil.
-	WallClock        func(now time.Duration) int64
-	EstimateWallTime func(now time.Duration) (unixMilliseconds int64, isKnown bool)
 	// ReserveDownlink makes bulk transfers leave room for so many bytes.
 	ReserveDownlink func(size int)
 	// ReadOrder is orderset.OrderSet.Read.

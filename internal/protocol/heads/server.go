@@ -117,3 +117,10 @@ func (c *Comparer) handleOffer(now time.Duration, l *link.Link, body []byte) err
 	}
 	return nil
 }
+
+// HandleStorageRequest fetches an order from the peer on l that has published it again, if this peer has pruned it but should keep it.
+func (c *Comparer) HandleStorageRequest(now time.Duration, l *link.Link, id record.OrderID) {
+	if entry, _ := c.config.OrderSet.Index().Find(id); entry.Pruned && c.config.OrderSet.GetKeptScope().IsAll {
+		c.fetchHeads(now, l, []Head{{entry.Rank(), entry.IssuedAt, int(entry.PayloadSize)}}, func(*Head) bool { return false })
+	}
+}

@@ -1,9 +1,6 @@
 package orderset
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 	"strings"
 	"unique"
@@ -81,10 +78,8 @@ type Entry struct {
 	IssuedAt, ExpiresAt int64 // Unix milliseconds, as signed
 	Version             int64 // record.Header.GetVersion
 	Subject             Subject
-	SubjectHash         uint64
 	Targets             TargetSet
-	// ArrivedAt is in milliseconds: on the core's monotonic clock if IsAcceptedSinceStart, and otherwise
-	// the Unix time of the delivery, or 0 if that is unknown.
+	// ArrivedAt is in milliseconds on the core's monotonic clock. It is valid if IsAcceptedSinceStart.
 	ArrivedAt   int64
 	Generation  uint32
 	PayloadSize uint32
@@ -96,8 +91,6 @@ type Entry struct {
 	// Origin is valid if IsAcceptedSinceStart.
 	Origin               Origin
 	IsAcceptedSinceStart bool
-	// IsArrivalDelayed means that the order may have waited in the socket, for any time, while the process was suspended.
-	IsArrivalDelayed bool
 }
 
 // NewEntry returns the entry of order.
@@ -107,8 +100,7 @@ func NewEntry(order *record.VerifiedOrder) Entry { return DescribeHeader(order.I
 func DescribeHeader(id record.OrderID, header *record.Header) Entry {
 	return Entry{
 		ID: id, IssuedAt: header.IssuedAt, ExpiresAt: header.ExpiresAt, Version: header.GetVersion(),
-		SubjectHash: HashSubject(header.Subject),
-		Subject:     NewSubject(header.Subject), Targets: NewTargetSet(header.TargetGroups),
+		Subject: NewSubject(header.Subject), Targets: NewTargetSet(header.TargetGroups),
 		Generation: header.Generation, PayloadSize: uint32(header.PayloadSize), OneShot: header.OneShot, Tombstone: header.Tombstone,
 	}
 }
@@ -121,22 +113,8 @@ func (e *Entry) Rank() record.Rank {
 // CompareRanks is record.Rank.Compare for two entries.
 func CompareRanks(a, b *Entry) int { return a.Rank().Compare(b.Rank()) }
 
-// HashSubject returns Entry.SubjectHash. Only administrators choose subjects, so 64 bits suffice.
-func HashSubject(subject string) uint64 {
-	hash := sha256.Sum256([]byte(subject))
-	return binary.BigEndian.Uint64(hash[:])
-}
-
 // Key returns the position of e in an Index.
 func (e *Entry) Key() Key { return Key{e.IssuedAt, e.ID.Prefix()} }
-
-// Precedence returns the position of e in the order of supersession.
-func (e *Entry) Precedence() Precedence { return Precedence{e.Generation, e.Key()} }
-
-// Supersedes reports whether e replaces earlier, by their signed issue times, for a reader that obeys targets.
-func (e *Entry) Supersedes(earlier *Entry, targets []string) bool {
-	return Discounts(nil).Supersedes(e, earlier, targets)
-}
 
 // IsReadable reports whether this peer can prove the header of e and serve its payload, as far as it knows.
 func (e *Entry) IsReadable() bool { return !e.Pruned && !e.Damaged }
@@ -146,20 +124,6 @@ func (e *Entry) getStoredSize() int64 {
 		return 0
 	}
 	return int64(e.PayloadSize)
-}
-
-// Precedence ranks the orders of one subject: the highest is in force.
-type Precedence struct {
-	Generation uint32
-	Key
-}
-
-// MaxPrecedence is above the precedence of every order.
-var MaxPrecedence = Precedence{record.MaxGeneration + 1, MaxKey}
-
-// Compare returns -1, 0 or 1 if p is below, equal to or above other.
-func (p Precedence) Compare(other Precedence) int {
-	return cmp.Or(cmp.Compare(p.Generation, other.Generation), p.Key.Compare(other.Key))
 }
 
 // CanSupersede reports whether e supersedes lower at the devices that both address, if it is valid.

@@ -19,7 +19,6 @@ type Index struct {
 	base         *frozenRun
 	recent       run
 	payloadBytes int64
-	discounts    Discounts
 	time         windowTime
 }
 
@@ -34,7 +33,7 @@ func NewIndex(entries []Entry) *Index {
 
 // Clone returns an independent copy that shares the base of x.
 func (x *Index) Clone() *Index {
-	return &Index{base: x.base, recent: x.recent.clone(), payloadBytes: x.payloadBytes, discounts: x.discounts, time: x.time}
+	return &Index{base: x.base, recent: x.recent.clone(), payloadBytes: x.payloadBytes, time: x.time}
 }
 
 // Count returns the number of entries.
@@ -122,7 +121,7 @@ func (x *Index) setCondition(ids []record.OrderID, isPruned, isDamaged bool) {
 		entry := x.recent.find(&ids[i])
 		if entry == nil {
 			if !isBaseCopied {
-				x.base = &frozenRun{run{slices.Clone(x.base.entries), x.base.byID}, x.base.checkpoints, x.base.bySubject, x.base.series}
+				x.base = &frozenRun{run{slices.Clone(x.base.entries), x.base.byID}, x.base.checkpoints, x.base.series}
 				isBaseCopied = true
 			}
 			entry = x.base.find(&ids[i])

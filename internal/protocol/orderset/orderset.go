@@ -69,12 +69,8 @@ type Config struct {
 	GetValidity  ValidityTest
 	// IsPinned, if set, reports whether the peer may ever have changed branch. Read then verifies each order.
 	IsPinned func() bool
-	// IsResuming, if set, reports that the process has just been suspended, so the packets that arrive may be old.
-	IsResuming func(now time.Duration) bool
 	// IsWriteHeld, if set, reports whether the write of one order must wait for a state write.
 	IsWriteHeld func(*record.VerifiedOrder) bool
-	// BeforeInsert, if set, may call SetDiscounts before an accepted order moves the window.
-	BeforeInsert func(now time.Duration, entry *Entry)
 	// HasDiskFailed, if set, reports whether queued orders may be evicted, so that newer ones are still relayed.
 	HasDiskFailed func() bool
 	// OnVerified, if set, is called whenever the signatures of a header from the network have been checked.
@@ -305,10 +301,6 @@ func (l *OrderSet) Accept(now time.Duration, write Write) error {
 	}
 	entry := NewEntry(write.Order)
 	entry.ArrivedAt, entry.Origin, entry.IsAcceptedSinceStart = now.Milliseconds(), write.Origin, true
-	entry.IsArrivalDelayed = l.config.IsResuming != nil && l.config.IsResuming(now)
-	if _, isKnown := l.index.Find(entry.ID); !isKnown && l.config.BeforeInsert != nil {
-		l.config.BeforeInsert(now, &entry)
-	}
 	l.insertEntry(entry)
 	if len(l.writes.awaitingSeal) == 0 {
 		l.writes.sealExpiresAt = now + sealTimeout

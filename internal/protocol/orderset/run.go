@@ -142,8 +142,7 @@ func mergeRuns(large *frozenRun, small *run) *frozenRun {
 // frozenRun is a run that is never modified, with prefix sums for constant-time range sums.
 type frozenRun struct {
 	run
-	checkpoints []idSum // checkpoints[i] is the sum of the first i*checkpointInterval IDs
-	bySubject   *subjectIndex
+	checkpoints []idSum                      // checkpoints[i] is the sum of the first i*checkpointInterval IDs
 	series      *atomic.Pointer[seriesTable] // nil until its first use
 }
 
@@ -156,7 +155,7 @@ func freezeRun(source run) *frozenRun {
 			checkpoints = append(checkpoints, sum)
 		}
 	}
-	return &frozenRun{source, checkpoints, new(subjectIndex), new(atomic.Pointer[seriesTable])}
+	return &frozenRun{source, checkpoints, new(atomic.Pointer[seriesTable])}
 }
 
 // sumPrefix returns the sum of the first count IDs.

@@ -130,3 +130,6 @@ func (l *OrderSet) checkAge(entry *Entry, origin Origin) error {
 	}
 	return nil
 }
+
+// IsRetained reports whether a witness keeps entry, because it is inside the window or a head.
+func (l *OrderSet) IsRetained(entry *Entry) bool { return l.checkAge(entry, OriginPublish) == nil }

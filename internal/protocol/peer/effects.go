@@ -28,8 +28,6 @@ type Effects struct {
 	PublishResults []PublishResult
 	// IsEligibilityChanged means that Peer.AssessOrder may now release an order that it held. The driver wakes the consumers.
 	IsEligibilityChanged bool
-	// HasPrunedRequest means that a neighbor waits for an order of Peer.ListPrunedRequests.
-	HasPrunedRequest bool
 
 	packetData []byte // storage of Packets
 }
@@ -81,7 +79,7 @@ func (e *Effects) addPacket(to netip.AddrPort, datagram []byte) {
 
 // moveTo appends e to target and releases e's storage, which an idle peer should not hold.
 func (e *Effects) moveTo(target *Effects) {
-	if len(e.Packets)+len(e.StateWrites)+len(e.JournalWrites)+len(e.PublishResults) == 0 && !e.IsEligibilityChanged && !e.HasPrunedRequest {
+	if len(e.Packets)+len(e.StateWrites)+len(e.JournalWrites)+len(e.PublishResults) == 0 && !e.IsEligibilityChanged {
 		return
 	}
 	for _, packet := range e.Packets {
@@ -91,6 +89,5 @@ func (e *Effects) moveTo(target *Effects) {
 	target.JournalWrites = append(target.JournalWrites, e.JournalWrites...)
 	target.PublishResults = append(target.PublishResults, e.PublishResults...)
 	target.IsEligibilityChanged = target.IsEligibilityChanged || e.IsEligibilityChanged
-	target.HasPrunedRequest = target.HasPrunedRequest || e.HasPrunedRequest
 	*e = Effects{}
 }

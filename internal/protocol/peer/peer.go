@@ -144,7 +144,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		VerifySignature: config.VerifySignature, Intern: config.Intern,
 		GetTime: p.getWindowTime, GetKeptScope: p.getKeptScope, GetValidity: p.chain.GetValidity, OnChanged: p.handleOrderChanged,
 		IsPinned:   func() bool { return p.chain.IsPinned() || p.config.IsBranchUnknown },
-		IsResuming: p.isResuming, OnAccepted: p.handleAccepted, OnRevoked: p.handleRevoked,
+		OnAccepted: p.handleAccepted, OnRevoked: p.handleRevoked,
 		OnVerified: p.handleVerified, IsWriteHeld: p.isWriteHeld, HasDiskFailed: func() bool { return p.findDiskFailure() != nil },
 	})
 	p.orderSet.DropAbandoned(p.chain.ListAbandonedOrders())

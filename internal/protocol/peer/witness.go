@@ -48,7 +48,7 @@ func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand
 		AreHeadsDue:     func(now time.Duration) bool { return p.heads.IsDue(now) },
 		OnContact:       func(now time.Duration) { p.heads.HandleWitnessContact(now) },
 		Offer:           p.transfer.Offer, Compare: p.reconciler.Compare, OnStored: p.transfer.HandleHolder,
-		OnStorageRequested: p.reconciler.HandleRepublication,
+		OnStorageRequested: func(now time.Duration, l *link.Link, id record.OrderID) { p.heads.HandleStorageRequest(now, l, id) },
 	})
 }
 

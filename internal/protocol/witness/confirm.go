@@ -307,7 +307,7 @@ func (s *Service) isJobFinished(j *job) bool {
 		return false
 	}
 	entry, isHeld := s.config.OrderSet.Index().Find(record.OrderID(j.id))
-	canSpread := isHeld && entry.IssuedAt >= s.config.OrderSet.WindowStart()
+	canSpread := isHeld && s.config.OrderSet.IsRetained(&entry)
 	confirmation := s.summarizeJob(j)
 	return !j.isPublication || !canSpread || confirmation.IsConfirmed && confirmation.WitnessCount >= min(requiredHolderCount, s.contacts.count())
 }

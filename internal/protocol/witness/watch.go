@@ -41,7 +41,7 @@ func readStorageMessage(reader *wire.Reader) (id record.Hash, value byte) {
 	return id, reader.Byte()
 }
 
-// appendSuccessors appends the ID prefixes of held orders that may supersede id, those that certainly do first.
+// appendSuccessors appends the ID prefixes of held orders that may outrank id at one of its targets, those that certainly do first.
 func (s *Service) appendSuccessors(encoded []byte, id record.Hash) []byte {
 	index := s.config.OrderSet.Index()
 	entry, isOrder := index.Find(record.OrderID(id))
@@ -50,12 +50,12 @@ func (s *Service) appendSuccessors(encoded []byte, id record.Hash) []byte {
 	}
 	var candidates []*orderset.Entry
 	targets := entry.Targets.List()
-	for later := range index.IterateLater(&entry) {
+	for _, later := range index.ListHigher(&entry) {
 		isExamined := len(candidates) < maxExaminedSuccessorCount || later.Targets.Matches(targets)
 		if !isExamined || !later.IsReadable() || !s.config.Chain.IsSealed(*later) {
 			continue
 		}
-		if candidates = append(candidates, later); later.Targets == entry.Targets || later.Targets.Matches(nil) {
+		if candidates = append(candidates, later); later.Covers(&entry) {
 			break
 		}
 	}

@@ -58,8 +58,8 @@ func (c *Client) PinChain(ctx context.Context, armoredChain []byte) (status Stat
 	return status, err
 }
 
-// CloseSnapshot makes a recovering peer stop waiting for the witnesses that have not answered. That can repeat a
-// one-shot command or revert an actuator. It returns the status after the change.
+// CloseSnapshot makes a recovering peer stop waiting for the witnesses that have not answered. That can
+// revert an actuator. It returns the status after the change.
 func (c *Client) CloseSnapshot(ctx context.Context) (status Status, err error) {
 	err = c.Call(ctx, http.MethodPost, "/v1/recovery/close", nil, &status)
 	return status, err

@@ -263,7 +263,7 @@ func (c *Consumer) Acknowledge(ctx context.Context, acknowledgement Acknowledgem
 	return err
 }
 
-// ReportShutdown tells the daemon that this process will request no further order. It does not wait for a daemon that is down.
+// ReportShutdown tells the daemon that this process will request no further order. No decision depends on it.
 func (c *Consumer) ReportShutdown(ctx context.Context) error {
 	return c.client.Call(ctx, http.MethodDelete, c.buildPath("process", c.getOpening()), nil, nil)
 }

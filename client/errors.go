@@ -30,8 +30,7 @@ const (
 	// CodeLocal and CodeUnwitnessed mean that a record is stored and spreads, but has that PublishStatus.
 	CodeLocal       Code = "local"
 	CodeUnwitnessed Code = "unwitnessed"
-	// CodeIncomplete ends Client.ReadCurrentOrders if a matching subject may have a current order that was too old to fetch,
-	// or that a witness has pruned.
+	// CodeIncomplete ends Client.ReadCurrentOrders if the peer was away for over 30 days, and has yet to compare its heads.
 	CodeIncomplete Code = "incomplete"
 	// CodeUnavailable means that the request may succeed later, for example once
 	// the disk has space.

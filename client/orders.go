@@ -15,8 +15,7 @@ import (
 	"slices"
 )
 
-// GapUntilHeader accompanies status 203 of GET /v1/current. It has the value of CatchUpStatus.GapUntil,
-// or a later one while a recovered peer lacks setpoints that its witnesses have pruned.
+// GapUntilHeader accompanies status 203 of GET /v1/current. It has the value of CatchUpStatus.GapUntil.
 const GapUntilHeader = "Quorumcast-Gap-Until"
 
 // maxLineSize bounds one encoded order: a base64 payload plus metadata.
@@ -43,8 +42,8 @@ func (c *Client) ReadOrders(ctx context.Context, afterCursor string) iter.Seq2[O
 	return c.iterateOrders(ctx, "/v1/orders?after="+url.QueryEscape(afterCursor))
 }
 
-// ReadCurrentOrders iterates, in log order, over the order of each subject that
-// targets this device and is neither one-shot nor superseded. The subject must
+// ReadCurrentOrders iterates, in log order, over the setpoint of each subject that
+// targets this device and is not superseded. The subject must
 // match one of subjectPatterns, if there are any, as in ConsumerOptions.
 // An Error with CodeIncomplete follows the last order if a subject may be missing or outdated.
 func (c *Client) ReadCurrentOrders(ctx context.Context, subjectPatterns ...string) iter.Seq2[Order, error] {
@@ -98,7 +97,7 @@ func (c *Client) scanOrders(ctx context.Context, path string, handle func(Order)
 		line, err := reader.ReadSlice('\n')
 		if errors.Is(err, io.EOF) && len(line) == 0 {
 			if gapUntil := response.Header.Get(GapUntilHeader); gapUntil != "" {
-				return NewError(CodeIncomplete, "orders issued before %s were too old to fetch or are pruned at a witness, so a subject without a later order may be missing or outdated", gapUntil)
+				return NewError(CodeIncomplete, "orders issued before %s may be missing until this peer has compared its heads with a witness", gapUntil)
 			}
 			return nil
 		} else if err != nil {

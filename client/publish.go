@@ -30,7 +30,7 @@ const (
 	// StatusPossiblySuperseded means that a later order of the subject has other targets, which may include some or
 	// all devices of this one. Default consumers act on the order only at the remaining devices.
 	StatusPossiblySuperseded PublishStatus = "possibly_superseded"
-	// StatusOutranked means that a command of the subject has a higher rank and may share a device with this order.
+	// StatusOutranked means that higher commands of the subject address every device of this order.
 	// A device that has already run that command reports this order as overtaken.
 	StatusOutranked PublishStatus = "outranked"
 	// StatusUnavailable means that this peer has the order's ID, but that stations cannot get the order from it.
@@ -45,28 +45,24 @@ type PublishResult struct {
 	// Duplicate is true if the peer already held the record.
 	Duplicate bool          `json:"duplicate"`
 	Status    PublishStatus `json:"status"`
-	// SupersededBy is the ID of a later order of the same subject, for StatusSuperseded and StatusPossiblySuperseded.
+	// SupersededBy is the ID of a higher order of the subject, for StatusSuperseded, StatusOutranked and StatusPossiblySuperseded.
 	SupersededBy string `json:"superseded_by,omitempty"`
 	// TimeUnknown means that the peer could not check the order's issue time, because it does not know the time.
 	TimeUnknown bool `json:"time_unknown,omitempty"`
 	// VersionToExceed and Reason are those of Effect.
 	VersionToExceed int64  `json:"version_to_exceed,omitempty"`
 	Reason          string `json:"reason,omitempty"`
-	// PossiblyExpired is Effect.PossiblyExpired.
-	PossiblyExpired bool `json:"possibly_expired,omitempty"`
 }
 
 // Effect says what keeps default consumers from acting on an order. The zero value means that nothing is known to.
 type Effect struct {
-	// Status is StatusSuperseded, StatusExpired, StatusPossiblySuperseded or empty.
+	// Status is StatusSuperseded, StatusOutranked, StatusExpired, StatusPossiblySuperseded, StatusUnavailable or empty.
 	Status       PublishStatus `json:"status,omitempty"`
 	SupersededBy string        `json:"superseded_by,omitempty"`
-	// VersionToExceed, with SupersededBy, is the highest version of the subject that this peer knows.
+	// VersionToExceed, with SupersededBy, is the version of the highest order of the subject that this peer knows.
 	VersionToExceed int64 `json:"version_to_exceed,omitempty"`
 	// Reason explains StatusUnavailable.
 	Reason string `json:"reason,omitempty"`
-	// PossiblyExpired means that the order is valid by the clocks, but that another's issue time expires it at stations that know fewer than three.
-	PossiblyExpired bool `json:"possibly_expired,omitempty"`
 }
 
 // EffectResponse has an Effect for each of ConfirmationRequest.IDs.
@@ -76,7 +72,7 @@ type EffectResponse struct {
 
 // ApplyEffect sets the status to that of effect, or to defaultStatus if effect has none.
 func (r *PublishResult) ApplyEffect(defaultStatus PublishStatus, effect Effect) {
-	r.Status, r.SupersededBy, r.PossiblyExpired = cmp.Or(effect.Status, defaultStatus), effect.SupersededBy, effect.PossiblyExpired
+	r.Status, r.SupersededBy = cmp.Or(effect.Status, defaultStatus), effect.SupersededBy
 	r.VersionToExceed, r.Reason = effect.VersionToExceed, effect.Reason
 }
 

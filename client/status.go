@@ -48,7 +48,7 @@ type Status struct {
 	Cursor string `json:"cursor"`
 	// NewestIssuedAt is the highest issue time of a verified order.
 	NewestIssuedAt Timestamp `json:"newest_issued_at,omitzero"`
-	// WindowStart is the issue time before which orders are refused.
+	// WindowStart is the issue time before which only heads are accepted.
 	WindowStart Timestamp `json:"window_start,omitzero"`
 	// UnsealedOrders lists orders held here that missed the seal of a rotation.
 	UnsealedOrders []string `json:"unsealed_orders,omitempty"`
@@ -122,10 +122,7 @@ const (
 	ProblemPagesMissing       ProblemCode = "pages_missing"
 	ProblemUnsealedOrders     ProblemCode = "unsealed_orders"
 	ProblemRevocationsOmitted ProblemCode = "revocations_omitted"
-	ProblemSnapshotOpen       ProblemCode = "snapshot_open"
-	ProblemRecoveryStalled    ProblemCode = "recovery_stalled"
 	ProblemSuccessorOverdue   ProblemCode = "successor_overdue"
-	ProblemRankingDisputed    ProblemCode = "ranking_disputed"
 	ProblemTimeUnknown        ProblemCode = "time_unknown"
 	ProblemClockWrong         ProblemCode = "clock_wrong"
 	ProblemFenceOpen          ProblemCode = "fence_open"
@@ -137,8 +134,6 @@ const (
 	ProblemResultMissing      ProblemCode = "result_missing"
 	ProblemConsumerDead       ProblemCode = "consumer_dead"
 	ProblemOrderFailed        ProblemCode = "order_failed"
-	ProblemOrderReversed      ProblemCode = "order_reversed"
-	ProblemOrderSuspect       ProblemCode = "order_suspect"
 	ProblemCommandSkipped     ProblemCode = "command_skipped"
 )
 
@@ -159,7 +154,7 @@ type CatchUpStatus struct {
 	// UnavailableCount is a lower bound on the orders that neighbors list, but have pruned or do not serve.
 	UnavailableCount int `json:"unavailable_count"`
 	// Orders issued between GapFrom and GapUntil left the retention window while
-	// this peer was away, and may never be delivered here. GapFrom is zero if the log began after GapUntil.
+	// this peer was away, so orders in force may be missing. Both are zero once it has compared its heads with a witness.
 	GapFrom  Timestamp `json:"gap_from,omitzero"`
 	GapUntil Timestamp `json:"gap_until,omitzero"`
 }

@@ -9,50 +9,34 @@ import (
 
 // SubjectList tells a bridge which order of each subject its receiver should hold.
 type SubjectList struct {
-	// Revision changes whenever Subjects may have. It is empty while a subject is SubjectPending.
+	// Revision changes whenever Subjects may have.
 	Revision string          `json:"revision"`
 	Subjects []SubjectStatus `json:"subjects"`
-	// MarkedCommands is set only by Consumer.ListSubjects without a known revision.
-	MarkedCommands []MarkedCommand `json:"marked_commands,omitempty"`
 }
 
-// MarkedCommand is a one-shot command of the last 24 hours that was acknowledged with an Acknowledgement.Marker, and has not failed.
-type MarkedCommand struct {
-	ID      string `json:"id"`
-	Subject string `json:"subject"`
-	Marker  uint64 `json:"marker"`
-	Applied bool   `json:"applied,omitempty"`
-	// Last means that the consumer has got no order of the subject after this one.
-	Last bool `json:"last,omitempty"`
-}
-
-// SubjectStatus describes the current order of a subject for one consumer.
+// SubjectStatus describes the cursor of one consumer and subject.
 type SubjectStatus struct {
 	Subject string `json:"subject"`
-	// ID is empty if no order is current any more.
-	ID string `json:"id"`
-	// Rank is that of the cursor, and Fence is Delivery.Fence.
-	Rank  string `json:"rank,omitempty"`
-	Fence int64  `json:"fence"`
 	// State is SubjectAcknowledged, SubjectPending or SubjectVoid.
 	State string `json:"state"`
-	// HasPredecessor, with SubjectVoid, means that the consumer may have got another order that is unexpired and was not replaced.
+	// ID and Rank are those of the setpoint at the cursor, with SubjectAcknowledged.
+	ID   string `json:"id"`
+	Rank string `json:"rank,omitempty"`
+	// Fence is Delivery.Fence.
+	Fence int64 `json:"fence"`
+	// HasPredecessor is true with SubjectVoid: the receiver may hold an earlier order.
 	HasPredecessor bool `json:"has_predecessor,omitempty"`
-	// HasLaterCommand means that a one-shot command has followed the order, which is unexpired.
-	HasLaterCommand bool `json:"has_later_command,omitempty"`
-	// Marked means that the order is acknowledged, and that it or an earlier setpoint of any subject had an Acknowledgement.Marker.
-	Marked bool `json:"marked,omitempty"`
-	// Delivery is set only by Consumer.GetSubject, with SubjectAcknowledged, unless a one-shot command of the subject has followed. Its Attempt is 2.
+	// Delivery is set only by Consumer.GetSubject, with SubjectAcknowledged. Its Attempt is at least 2.
 	Delivery *Delivery `json:"delivery,omitempty"`
 }
 
 // The values of SubjectStatus.State.
 const (
-	// SubjectAcknowledged means that the consumer has acknowledged the order, and that it is still valid.
+	// SubjectAcknowledged means that the setpoint at the cursor was handed out, and is neither expired nor superseded.
 	SubjectAcknowledged = "acknowledged"
-	// SubjectPending means that the order is unacknowledged or held, or that its successor is arriving.
+	// SubjectPending means that this setpoint awaits its evidence or its repetition. The receiver keeps what it has.
 	SubjectPending = "pending"
-	// SubjectVoid means that the order has failed, has expired or is otherwise skipped.
+	// SubjectVoid means that the receiver should hold no order of the subject.
 	SubjectVoid = "void"
 )
 

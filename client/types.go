@@ -43,41 +43,31 @@ type Order struct {
 	Rank string `json:"rank"`
 	// Tombstone is true for an order that supersedes the lower ones of its subject, and that no actuator gets.
 	Tombstone bool `json:"tombstone,omitempty"`
-	// DiscountMilliseconds is subtracted from the IssuedAt of a postdated order to rank it among those of its subject.
-	DiscountMilliseconds int64 `json:"discount_ms,omitempty"`
 	// Targeted is true if the order has no targets, or names this device or one
 	// of its groups.
 	Targeted bool `json:"targeted"`
-	// Superseded is true if a later order has the same subject and targets this
-	// device. One-shot orders neither supersede nor are superseded. It is also true
-	// of every order of a branch that the peer has left by a pin.
+	// Superseded is true if a higher setpoint or tombstone has the same subject and targets this device.
+	// It is also true of every order of a branch that the peer has left by a pin.
 	Superseded bool `json:"superseded"`
 	// Abandoned is true for an order of a branch that the peer has left by a pin. It supersedes no order.
 	Abandoned bool `json:"abandoned,omitempty"`
-	// Expired is true if ExpiresAt has passed according to an order issued 5 minutes after it, a trusted
-	// clock, or most of the clocks of the device and its witnesses.
+	// Expired is true if the known time shows that ExpiresAt has passed.
 	Expired bool `json:"expired"`
-	// ExpiryUnknown is true if the order can expire, and too few clocks have answered to tell whether it has.
+	// ExpiryUnknown is true if the order can expire, and the known time does not show whether it has.
 	ExpiryUnknown bool `json:"expiry_unknown"`
-	// Recovered is true for the backlog after an empty or restored disk: this
-	// device may have acted on the order before.
+	// Recovered is true for an order from before a fence, on which this device may have acted. Such a command must not run.
 	Recovered bool `json:"recovered"`
-	// Held is empty, or says why nothing may act on the order yet: HeldRecovery,
-	// HeldUnsealed, HeldPublication, HeldClock, HeldBacklog or HeldRepair. A Consumer never receives such an entry.
+	// Held is empty, or says what the order would wait for at a consumer that has got nothing yet.
+	// A Consumer never receives a held order.
 	Held string `json:"held,omitempty"`
 	// Unavailable is empty, or says why Payload is nil: PayloadPruned or
 	// PayloadDamaged. A Consumer never receives such an entry.
 	Unavailable string `json:"unavailable,omitempty"`
 }
 
-// GetEffectiveTime returns the issue time by which the order supersedes others.
-func (o *Order) GetEffectiveTime() time.Time {
-	return time.UnixMilli(o.IssuedAt.UnixMilli() - o.DiscountMilliseconds)
-}
-
 // The values of Order.Unavailable.
 const (
-	// PayloadPruned means that retention or the disk cap removed the payload. The peer does not fetch it again.
+	// PayloadPruned means that retention or the disk cap removed the payload.
 	PayloadPruned = "pruned"
 	// PayloadIncomplete means that only the header has arrived. Only Client.ReadHeads returns such an order.
 	PayloadIncomplete = "incomplete"
@@ -93,45 +83,41 @@ const (
 	HeldIssueTime = "issue_time"
 	// HeldConfirmation lasts until a majority of the witnesses has confirmed that this disk is the device's latest.
 	HeldConfirmation = "confirmation"
-	// HeldRecovery lasts until the witnesses have told whether a lost disk held the order or a successor.
+	// HeldRecovery lasts until the fence has the witnesses' heads.
 	HeldRecovery = "recovery"
-	// HeldUnsealed means that the order was signed by replaced keys, and that no seal or supplement lists it.
+	// HeldUnsealed means that the order was signed by replaced keys, and that no known seal or supplement lists it.
 	HeldUnsealed = "unsealed"
-	// HeldPublication means that a successor has been published at this peer, which has neither accepted nor refused it yet.
-	HeldPublication = "publication"
-	// HeldClock lasts until the witnesses' clocks have answered, at most 10 s after a start or the order's arrival, or 20 s on a slow link.
+	// HeldClock lasts until the time is known well enough to judge the order.
 	HeldClock = "clock"
-	// HeldBacklog lasts until a witness has supplied the earlier orders that it had pruned, at most a minute after the order's arrival.
+	// HeldBacklog means that a command waits, for up to 10 s, for a lower order of its subject.
 	HeldBacklog = "backlog"
-	// HeldRepair lasts until an order that was unreadable has been fetched again.
+	// HeldRepair lasts until the order's body is on disk and readable.
 	HeldRepair = "repair"
 )
 
 // ConsumerOptions selects the orders that a consumer receives. The zero value
 // is the safe default for an actuator: every order that targets this device and
-// is neither superseded, expired nor a recovered one-shot command.
+// is neither superseded, expired nor a command from before a fence.
 type ConsumerOptions struct {
 	// Subjects lists patterns, of which one must match. The character '*'
 	// matches any text. An empty list matches every subject.
 	Subjects []string `json:"subjects,omitempty"`
 	// Groups is a subset of the device's groups; empty means all of them. Orders
 	// to this device by name, and to every device, always match.
-	Groups            []string `json:"groups,omitempty"`
-	IncludeSuperseded bool     `json:"include_superseded,omitempty"`
-	IncludeExpired    bool     `json:"include_expired,omitempty"`
-	// IncludeRecovered treats recovered orders like any others: one-shot
-	// commands among them are not skipped.
+	Groups []string `json:"groups,omitempty"`
+	// IncludeSuperseded makes the consumer an observer, which reads the log in sequence and must not move equipment.
+	IncludeSuperseded bool `json:"include_superseded,omitempty"`
+	IncludeExpired    bool `json:"include_expired,omitempty"`
+	// IncludeRecovered admits the commands from before a fence.
 	IncludeRecovered bool `json:"include_recovered,omitempty"`
-	// StartAtEnd makes a new consumer ignore the orders that the log already
-	// holds. It has no effect on an existing consumer. In the first 24 hours after a lost
-	// disk, the consumer may have existed, so those orders count as recovered instead.
+	// StartAtEnd makes a new consumer ignore the orders that the log already holds. It has no effect on an
+	// existing consumer, nor on an actuator of a device that has lost its disk, where the name may have existed.
 	StartAtEnd bool `json:"start_at_end,omitempty"`
 	// RetryDelaySeconds is the delay after the first failed attempt, or 0 for 1 s. It doubles up to 15 s.
 	RetryDelaySeconds float64 `json:"retry_delay_s,omitempty"`
-	// OneShotRetry is OneShotRetryNever, OneShotRetryAlways or empty. If it is empty, a one-shot
-	// command is handed out until it is acknowledged, and its failure is final.
+	// OneShotRetry is OneShotRetryAlways, or OneShotRetryNever, which is the default.
 	OneShotRetry string `json:"one_shot_retry,omitempty"`
-	// AwaitsResult means that the consumer forwards orders to an actuator. While that has reported no result, no other consumer's makes the device applied.
+	// AwaitsResult means that the consumer forwards orders to an actuator. One that gets no result has OutcomeNoResult.
 	AwaitsResult bool `json:"awaits_result,omitempty"`
 	// Display declares that the consumer moves no equipment, so that the device can be applied without its result.
 	Display bool `json:"display,omitempty"`
@@ -141,9 +127,9 @@ type ConsumerOptions struct {
 
 // The values of ConsumerOptions.OneShotRetry.
 const (
-	// OneShotRetryNever also fails a command that an earlier process of the consumer left unacknowledged.
+	// OneShotRetryNever repeats a command only after an attempt that certainly had no effect. An unacknowledged one fails.
 	OneShotRetryNever = "never"
-	// OneShotRetryAlways applies Acknowledgement.Retry to one-shot commands too.
+	// OneShotRetryAlways repeats a failed or unacknowledged command like a setpoint.
 	OneShotRetryAlways = "always"
 )
 
@@ -161,8 +147,7 @@ type ConsumerStatus struct {
 	// Epoch increases each time the consumer is opened. A request that carries
 	// an older epoch is refused.
 	Epoch uint64 `json:"epoch"`
-	// UnreadCount is the number of log entries that the consumer has yet to
-	// acknowledge or skip.
+	// UnreadCount is the number of orders that the consumer may still get, or has yet to acknowledge.
 	UnreadCount uint64 `json:"unread_count"`
 	// WaitingCount is the number of those that wait for nothing but the consumer. It includes the
 	// outstanding order, RunningCount orders with ResultRunning, and RetryingCount that failed.
@@ -190,14 +175,13 @@ type ConsumerStatus struct {
 	Unresolved []UnresolvedOrder `json:"unresolved,omitempty"`
 }
 
-// UnresolvedOrder is a failed order that is neither superseded nor expired, a failed, skipped, reversed or suspect one-shot command
-// until the newest issue time has advanced by 24 hours, or a skipped, reversed or suspect current setpoint, until 24 hours after its expiry.
-// An acknowledgement with ResultDismissed removes it.
+// UnresolvedOrder is an order that was not applied and needs attention. The report of a command ends after 24 hours, unless
+// it withholds a setpoint, and that of a setpoint when it is superseded. An acknowledgement with ResultDismissed ends either.
 type UnresolvedOrder struct {
 	ID      string `json:"id"`
 	Subject string `json:"subject"`
 	OneShot bool   `json:"one_shot"`
-	// Outcome is OutcomeFailed, OutcomeSkipped, OutcomeReversed or OutcomeSuspect.
+	// Outcome is one of the constants below.
 	Outcome string `json:"outcome"`
 	Reason  string `json:"reason"`
 }
@@ -214,10 +198,6 @@ const (
 	OutcomeUnverified = "unverified"
 	// OutcomeNoResult means that a consumer with AwaitsResult has forwarded the order, and that no result has followed.
 	OutcomeNoResult = "no_result"
-	// OutcomeReversed means that the consumer got an earlier order of the subject after this one.
-	OutcomeReversed = "reversed"
-	// OutcomeSuspect means that the consumer got the order while too few witnesses answered, and probably should not have.
-	OutcomeSuspect = "suspect"
 )
 
 // Delivery is an order that was handed to a consumer.
@@ -231,8 +211,8 @@ type Delivery struct {
 	Fence int64 `json:"fence"`
 	// BlockedCount is the number of earlier attempts that were acknowledged with Acknowledgement.Blocked.
 	BlockedCount uint32 `json:"blocked_count,omitempty"`
-	// ExpiresInSeconds is the time until ExpiresAt by the clocks that decide Expired, which may differ from
-	// this device's. It is nil if the order never expires, or if too few clocks have answered.
+	// ExpiresInSeconds is a lower bound of the time until ExpiresAt, by the known time, which may differ from this
+	// device's clock. It is nil if the order never expires, or if that bound is unknown or has passed.
 	ExpiresInSeconds *float64 `json:"expires_in_s,omitempty"`
 }
 
@@ -262,12 +242,10 @@ type Acknowledgement struct {
 	// Reason explains a failure. The peer keeps its first 200 bytes.
 	Reason string `json:"reason,omitempty"`
 	// Retry, with ResultFailed, asks for the order again after a delay, until it is superseded or
-	// expires. It has no effect on a one-shot command, except with OneShotRetryAlways.
+	// expires. For a command, it requires Undelivered or OneShotRetryAlways.
 	Retry bool `json:"retry,omitempty"`
-	// Undelivered, with ResultFailed, means that the attempt certainly had no effect, so an earlier order cannot undo it.
+	// Undelivered, with ResultFailed, means that the attempt certainly had no effect.
 	Undelivered bool `json:"undelivered,omitempty"`
 	// Blocked, with Undelivered, adds the attempt to Delivery.BlockedCount, so that a limit on attempts can exclude it.
 	Blocked bool `json:"blocked,omitempty"`
-	// Marker, unless it is 0, adds a one-shot command to SubjectList.MarkedCommands, or with ResultFailed removes it.
-	Marker uint64 `json:"marker,omitempty"`
 }

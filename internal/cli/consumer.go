@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	osexec "os/exec"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -40,9 +42,9 @@ func (f *consumerFlags) addTo(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringArrayVar(&f.options.Subjects, "subject", nil, "only subjects that match `PATTERN`, where '*' is any text; repeatable")
 	flags.StringArrayVar(&f.options.Groups, "group", nil, "obey only this `GROUP` of the device, and orders to the device or to all; repeatable")
-	flags.BoolVar(&f.options.IncludeSuperseded, "include-superseded", false, "do not skip superseded orders")
+	flags.BoolVar(&f.options.IncludeSuperseded, "include-superseded", false, "observe the log in sequence, superseded orders included; never for equipment")
 	flags.BoolVar(&f.options.IncludeExpired, "include-expired", false, "do not skip expired orders")
-	flags.BoolVar(&f.options.IncludeRecovered, "include-recovered", false, "treat the backlog after an empty or restored disk like other orders")
+	flags.BoolVar(&f.options.IncludeRecovered, "include-recovered", false, "do not skip the commands from before a fence, which may have run")
 	flags.BoolVar(&f.options.StartAtEnd, "start-at-end", false, "if the consumer is new, ignore the orders already in the log")
 	flags.DurationVar(&f.retryDelay, "retry-delay", time.Second, "delay after the first failed attempt; it doubles up to 15s")
 	flags.BoolVar(&f.isOneShotRetried, "retry-one-shot", false, "also repeat a one-shot command that failed or was interrupted, which may run it twice")
@@ -153,6 +155,9 @@ func writeConsumers(output io.Writer, consumers []client.ConsumerStatus) error {
 			consumer.SkippedCount, consumer.RetryingCount, state, cmp.Or(display.Escape(strings.Join(consumer.Options.Subjects, ", ")), "*"))
 	}
 	for _, consumer := range consumers {
+		for _, reason := range slices.Sorted(maps.Keys(consumer.HeldCounts)) {
+			fmt.Fprintf(table, "\n%s has %d orders that wait for %s\n", consumer.Name, consumer.HeldCounts[reason], describeHold(reason))
+		}
 		for _, order := range consumer.Unresolved {
 			fmt.Fprintf(table, "\n%s %s order %s\n  %s: %s\n", consumer.Name, order.Outcome, order.ID, display.Escape(order.Subject), display.Escape(order.Reason))
 		}
@@ -164,7 +169,7 @@ func newConsumerDismissCommand() *cobra.Command {
 	var dataDirectory, name string
 	command := &cobra.Command{
 		Use:   "dismiss --data DIR --name NAME ORDER_ID...",
-		Short: "Stop retrying failed orders, and stop listing failed or skipped ones as problems",
+		Short: "Stop retrying failed orders, and stop listing unresolved ones as problems",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, ids []string) error {
 			peer := client.New(dataDirectory)

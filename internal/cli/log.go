@@ -83,7 +83,7 @@ func reportMissingOrders(output io.Writer, isSynchronized bool, gapUntil client.
 		fmt.Fprintln(output, "warning: this peer is not synchronized, so later orders may exist; see 'quorumcast status'")
 	}
 	if !gapUntil.IsZero() {
-		fmt.Fprintf(output, "warning: orders issued before %s were too old to fetch, so a subject without a later order may be missing or outdated\n", gapUntil)
+		fmt.Fprintf(output, "warning: orders issued before %s may be missing until this peer has compared its heads with a witness\n", gapUntil)
 	}
 }
 

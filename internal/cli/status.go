@@ -50,10 +50,8 @@ func writeStatus(output io.Writer, status *client.Status) error {
 	fmt.Fprintf(table, "Orders:\t%d delivered, %.1f MB on disk\n", status.OrderCount, float64(status.Storage.DiskBytes)/1e6)
 	fmt.Fprintf(table, "Synchronized:\t%s\n", describeSynchronization(status))
 	fmt.Fprintf(table, "Current:\t%s\n", describeCheckpoint(status.Checkpoint))
-	if catchUp := status.CatchUp; !catchUp.GapFrom.IsZero() {
-		fmt.Fprintf(table, "Gap:\torders issued from %s to %s were too old to fetch\n", catchUp.GapFrom, catchUp.GapUntil)
-	} else if !catchUp.GapUntil.IsZero() {
-		fmt.Fprintf(table, "Gap:\torders issued before %s were too old to fetch when this log began\n", catchUp.GapUntil)
+	if gapUntil := status.CatchUp.GapUntil; !gapUntil.IsZero() {
+		fmt.Fprintf(table, "Gap:\torders issued before %s may be missing until this peer has compared its heads with a witness\n", gapUntil)
 	}
 	fmt.Fprintf(table, "Link:\t%s\n", status.Link.DescribeMeasurements())
 	fmt.Fprintf(table, "Deadline:\t%s\n", status.Link.DescribeCapacity())

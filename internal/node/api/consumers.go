@@ -99,12 +99,15 @@ func (s *server) serveConsumerSubjects(writer http.ResponseWriter, request *http
 }
 
 func (s *server) serveConsumerAcknowledge(writer http.ResponseWriter, request *http.Request) error {
-	var acknowledgement client.Acknowledgement
+	var acknowledgement struct {
+		client.Acknowledgement
+		Marker uint64 `json:"marker"` // Existing programs may send it.
+	}
 	epoch, err := getIntegerParameter(request, "epoch", 0)
 	if err := errors.Join(err, readJSON(request, &acknowledgement)); err != nil {
 		return err
 	}
-	if err := s.consumers.Acknowledge(request.PathValue("name"), epoch, acknowledgement); err != nil {
+	if err := s.consumers.Acknowledge(request.PathValue("name"), epoch, acknowledgement.Acknowledgement); err != nil {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)
@@ -123,7 +126,7 @@ func (p *metricsPage) addConsumers(consumers []client.ConsumerStatus) {
 			p.addSample(getValue(consumer), "consumer", consumer.Name)
 		}
 	}
-	addGauge("consumer_unread_orders", "Log entries that the consumer has yet to acknowledge or skip.",
+	addGauge("consumer_unread_orders", "Orders that the consumer may still get, or has yet to acknowledge.",
 		func(consumer client.ConsumerStatus) float64 { return float64(consumer.UnreadCount) })
 	addGauge("consumer_retrying_orders", "Orders that failed and await another attempt.",
 		func(consumer client.ConsumerStatus) float64 { return float64(consumer.RetryingCount) })

@@ -67,6 +67,10 @@ type Daemon struct {
 	consumers     *delivery.Consumers
 	listenAddress string
 	startedAt     time.Time
+	// origin is the zero of the core's monotonic time.
+	origin time.Time
+	// isClockReplaced means that Options.Now was set.
+	isClockReplaced bool
 	// branchError is not nil if the states of a pin were damaged at the start.
 	branchError error
 	// listenErrors holds, by name, the error of each listener that is not open yet.
@@ -99,13 +103,14 @@ func Start(options Options) (*Daemon, error) {
 	if options.FileSystem == nil {
 		options.FileSystem = store.OSFileSystem{}
 	}
-	if options.Now == nil && options.IsClockSynchronized == nil {
-		options.IsClockSynchronized = isClockSynchronized
-	}
-	if options.Now == nil {
+	isClockReplaced := options.Now != nil
+	if !isClockReplaced {
 		options.Now = time.Now
 	}
-	d := &Daemon{options: options, socket: options.Socket, startedAt: options.Now(), writer: newDiskWriter()}
+	if !isClockReplaced && options.IsClockSynchronized == nil {
+		options.IsClockSynchronized = isClockSynchronized
+	}
+	d := &Daemon{options: options, socket: options.Socket, startedAt: options.Now(), isClockReplaced: isClockReplaced, writer: newDiskWriter()}
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
 	if err := d.start(); err != nil {
 		return nil, errors.Join(err, d.Close())
@@ -133,6 +138,7 @@ func (d *Daemon) start() (err error) {
 	}
 	d.socket = socket
 	config := d.buildPeerConfig(states)
+	d.origin = time.Now()
 	core, err := d.options.NewCore(0, config)
 	if err != nil {
 		return fmt.Errorf("start the peer in %s: %w", d.options.Directory, err)
@@ -142,7 +148,7 @@ func (d *Daemon) start() (err error) {
 		return err
 	}
 	context.AfterFunc(d.ctx, timer.close)
-	d.loop = newEventLoop(core, socket, timer, d.writer, d.options.LossPercent)
+	d.loop = newEventLoop(core, d.origin, socket, timer, d.writer, d.options.LossPercent)
 	d.log = delivery.NewLog(d.store, d.loop.inspectCore)
 	d.loop.wakeConsumers, d.consumers = d.log.Wake, delivery.NewConsumers(d.ctx, d.log, d.store.ReadJournal(), d.Call)
 	d.loop.setThreadCount, d.loop.isOperator = d.options.SetThreadCount, d.identity.Certificate.Operator

@@ -49,9 +49,19 @@ func (d *Daemon) CloseRecovery() (err error) {
 
 func (d *Daemon) getClocks() witness.Clocks {
 	return witness.Clocks{
-		WallClock:          func(time.Duration) int64 { return d.options.Now().UnixMilli() },
-		IsWallClockTrusted: d.options.Config.Clock.Trusted, IsWallClockSynchronized: d.options.IsClockSynchronized,
+		WallClock: d.convertToWallTime, IsWallClockTrusted: d.options.Config.Clock.Trusted, IsWallClockSynchronized: d.options.IsClockSynchronized,
 	}
+}
+
+// convertToWallTime returns the Unix milliseconds of a time of the core, which may have passed. The present wall clock
+// would look like a forward step. So would a pause between two readings, so it uses the one that has both clocks.
+func (d *Daemon) convertToWallTime(at time.Duration) int64 {
+	reading := time.Now()
+	wallTime := reading
+	if d.isClockReplaced {
+		wallTime = d.options.Now()
+	}
+	return wallTime.Add(at - reading.Sub(d.origin)).UnixMilli()
 }
 
 // describeWitnesses adds the witnesses, the evidence and their problems to status.

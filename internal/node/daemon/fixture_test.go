@@ -262,7 +262,7 @@ func checkFixtureAuthority(p *testPeer, expected fixtureContent) {
 		p.t.Errorf("status %+v, expected the chain head and revocations of %+v, and no unsealed order", status, expected.Status)
 	}
 	problems := slices.DeleteFunc(status.Problems, func(problem client.Problem) bool {
-		return problem.Code == client.ProblemNoNeighbors || problem.Code == client.ProblemSnapshotOpen && status.Recovering
+		return problem.Code == client.ProblemNoNeighbors || problem.Code == client.ProblemFenceOpen && status.Recovering
 	})
 	isOrderFailure := func(problem client.Problem) bool { return problem.Code == client.ProblemOrderFailed }
 	if index := slices.IndexFunc(problems, isOrderFailure); index >= 0 {

@@ -60,11 +60,11 @@ type trafficCounters struct {
 	receivedPackets, receivedBytes, sentPackets, sentBytes, failedSends uint64
 }
 
-func newEventLoop(core *peer.Peer, socket batchSocket, timer *eventTimer, writer *diskWriter, lossPercent float64) *eventLoop {
+func newEventLoop(core *peer.Peer, origin time.Time, socket batchSocket, timer *eventTimer, writer *diskWriter, lossPercent float64) *eventLoop {
 	timer.setDelay(minTimerDelay)
 	return &eventLoop{
 		core: core, socket: socket, writer: writer, lossProbability: lossPercent / 100,
-		origin: time.Now(), timer: timer, publishWaiters: map[uint64]chan<- peer.PublishResult{},
+		origin: origin, timer: timer, publishWaiters: map[uint64]chan<- peer.PublishResult{},
 		readSignal: make(chan struct{}, 1),
 	}
 }

@@ -1,93 +1,87 @@
 package daemon
 
 import (
-	"errors"
-	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
-func TestLogWithPostdatedOrderAcceptsCurrentOrdersAgain(t *testing.T) {
+// A peer that does not know the time accepts a postdated order. That must neither move the window nor expire other
+// orders, and publishing names it to a drafter whose correction it outranks.
+func TestPostdatedOrderAffectsOnlyItsSubjectUntilAHigherVersionCorrectsIt(t *testing.T) {
 	t.Parallel()
-	t.Run("correction issued after the restart", func(t *testing.T) {
-		t.Parallel()
-		requireSuccess(t, checkCorrectionOfStoredOrder(t, func(elapsed time.Duration) time.Duration { return elapsed + time.Second }))
-	})
-	t.Run("correction issued before the restart", func(t *testing.T) {
-		t.Parallel()
-		knownbug.ExpectFailure(t, "S1", checkCorrectionOfStoredOrder(t, func(time.Duration) time.Duration { return time.Second }))
-	})
-}
-
-// checkCorrectionOfStoredOrder returns an error if a stored postdated order supersedes its correction. Any other wrong result fails the test.
-// Clocks in 1970 let the order in without a discount, as earlier releases did.
-func checkCorrectionOfStoredOrder(t *testing.T, getIssueOffset func(elapsed time.Duration) time.Duration) (violation error) {
-	startTime := time.Now()
-	restart := func(p *testPeer, clock int64) *testPeer {
-		p.stop()
-		p.Now = func() time.Time { return time.UnixMilli(clock).Add(time.Since(startTime)) }
-		p.Config.Listen = p.start().listenAddress
-		return p
+	now := time.Now().UnixMilli()
+	postdated := network.NewOrder("gate", now+(365*24*time.Hour).Milliseconds(), []byte("open"))
+	seed := enrollPeer(t, 1).start()
+	if result, err := seed.Publish(t.Context(), postdated.File); err != nil || !result.TimeUnknown {
+		t.Fatalf("result %+v, error %v, expected a warning that the time is unknown", result, err)
 	}
-	seed := restart(enrollPeer(t, 1), 0)
-	station := restart(enrollPeer(t, 2, seed), 0)
-	command := network.SignOrder(record.Header{Subject: "siren", IssuedAt: credentials.Epoch, ExpiresAt: credentials.Epoch + time.Hour.Milliseconds()}, nil)
-	station.waitForOrderCount(0)
-	station.publishOrders(command, newOrder("gate", 365*24*time.Hour, []byte("open")))
-	time.Sleep(time.Until(startTime.Add(2 * time.Second))) // The restart follows an issue offset of 1 s on any host.
-	restart(seed, credentials.Epoch)
-	restart(station, credentials.Epoch)
-	for _, p := range []*testPeer{seed, station} {
-		p.waitForStatus("the window to move back", func(status client.Status) bool { return status.WindowStart.UnixMilli() < credentials.Epoch })
-	}
+	station := enrollPeer(t, 2, seed).start()
+	station.waitForOrderCount(1)
+	station.publishOrders(network.SignOrder(record.Header{Subject: "siren", IssuedAt: now, ExpiresAt: now + time.Hour.Milliseconds()}, nil))
 
-	station.publishOrders(newOrder("gate", getIssueOffset(time.Since(startTime)), []byte("close")), command)
+	result, err := station.client.Publish(t.Context(), network.NewOrder("gate", now, []byte("close")).File.Armor())
+	if err != nil || result.Status != client.StatusSuperseded || result.SupersededBy != postdated.ID.String() {
+		t.Fatalf("result %+v, error %v, expected the postdated order as the successor", result, err)
+	}
+	station.publishOrders(network.SignOrder(record.Header{Subject: "gate", IssuedAt: now, Version: result.VersionToExceed + 1}, []byte("close")))
 	for _, p := range []*testPeer{seed, station} {
-		p.waitForStatus("3 orders", func(status client.Status) bool { return status.OrderCount == 3 && status.Synchronized })
-		if log := p.readLog(); !log[0].Expired && !log[1].Superseded && log[2].Superseded {
-			violation = errors.New("the postdated order supersedes its correction")
-			p.waitForStatus("the report of the dispute", func(status client.Status) bool {
-				return slices.ContainsFunc(status.Problems, func(problem client.Problem) bool { return problem.Code == client.ProblemRankingDisputed })
-			})
-		} else if log[0].Expired || !log[1].Superseded || log[2].Superseded || !log[1].GetEffectiveTime().Before(log[2].GetEffectiveTime()) {
-			t.Errorf("log %+v, expected a valid command, a superseded order and a current one", log)
-		} else {
-			p.waitForOrderCount(3) // The peer is healthy.
+		p.waitForOrderCount(4)
+		if log := p.readLog(); !log[0].Superseded || log[1].Expired || !log[2].Superseded || log[3].Superseded {
+			t.Errorf("log %+v, expected a valid order of siren, and only the last of gate in force", log)
+		}
+		if start := p.GetStatus().WindowStart; start.UnixMilli() > now {
+			t.Errorf("the window starts at %s, expected a time that has passed", start)
 		}
 	}
 	station.stop()
 	snapshot, err := OpenSnapshot(station.Directory)
 	requireSuccess(t, err)
 	defer snapshot.Close()
-	if start := snapshot.GetWindowStart(); start > credentials.Epoch {
-		t.Errorf("the saved window starts at %d, expected at most %d", start, credentials.Epoch)
+	if start := snapshot.GetWindowStart(); start > now {
+		t.Errorf("the saved window starts at %d, expected at most %d", start, now)
 	}
-	return violation
 }
 
-func TestPublishCallsNoCommandExpiredThatTheClocksCallValid(t *testing.T) {
+func TestPublishingNamesWhatKeepsAnOrderFromRunningAlsoForADuplicate(t *testing.T) {
 	t.Parallel()
-	startTime := time.Now()
-	start := func(p *testPeer) *testPeer {
-		p.Now = func() time.Time { return time.UnixMilli(credentials.Epoch).Add(time.Since(startTime)) }
-		p.Config.Listen = p.start().listenAddress
-		return p
+	const day = 24 * time.Hour
+	p, now := enrollPeer(t, 1), time.Now()
+	p.Config.Clock.Trusted = true
+	p.start()
+	sign := func(subject string, age time.Duration, isCommand bool, targets ...string) credentials.Order {
+		return network.SignOrder(record.Header{Subject: subject, IssuedAt: now.Add(-age).UnixMilli(), OneShot: isCommand, TargetGroups: targets}, nil)
 	}
-	station := start(enrollPeer(t, 2, start(enrollPeer(t, 1))))
-	command := network.SignOrder(record.Header{Subject: "siren", IssuedAt: credentials.Epoch, ExpiresAt: credentials.Epoch + (30 * time.Minute).Milliseconds()}, nil)
-	station.waitForOrderCount(0)
-	station.publishOrders(newOrder("gate", 59*time.Minute, []byte("open")), command)
-	station.waitForOrderCount(2)
-	station.waitForStatus("the clocks to answer", func(client.Status) bool {
-		order, _ := station.log.GetOrder(command.ID.String())
-		return order.Held == ""
-	})
-	if effect := station.FindEffect(record.Hash(command.ID)); effect.Status != "" || !effect.PossiblyExpired {
-		t.Errorf("effect %+v, expected no status, and a possible expiry", effect)
+	setpoint, command, partial := sign("a", 0, false), sign("b", 0, true), sign("c", 0, true, "north")
+	p.storeOrders(setpoint, command, partial)
+	expired := network.SignOrder(record.Header{Subject: "d", IssuedAt: now.Add(-day).UnixMilli(), ExpiresAt: now.Add(-time.Hour).UnixMilli()}, nil)
+	for name, test := range map[string]struct {
+		order, higher credentials.Order
+		status        client.PublishStatus
+	}{
+		"command below a setpoint":   {sign("a", time.Hour, true), setpoint, client.StatusSuperseded},
+		"setpoint below a command":   {sign("b", time.Hour, false), command, client.StatusOutranked},
+		"command below a command":    {sign("b", time.Minute, true), command, client.StatusOutranked},
+		"command for fewer stations": {sign("c", time.Hour, false), partial, client.StatusPossiblySuperseded},
+		"expired":                    {order: expired, status: client.StatusExpired},
+		"old head of this device":    {order: sign("e", 40*day, false), status: client.StatusLocal},
+		"old head of other devices":  {order: sign("f", 40*day, false, "south"), status: client.StatusUnavailable},
+	} {
+		expected := client.PublishResult{Type: "order", ID: test.order.ID.String(), Status: test.status}
+		if test.higher.File != nil {
+			expected.SupersededBy, expected.VersionToExceed = test.higher.ID.String(), now.UnixMilli()
+		}
+		for _, expected.Duplicate = range []bool{false, true} {
+			result, err := p.Publish(t.Context(), test.order.File)
+			if test.status == client.StatusUnavailable && client.HasCode(err, client.CodeRefused) {
+				continue
+			}
+			if expected.Reason = result.Reason; err != nil || result != expected {
+				t.Errorf("%s: result %+v, error %v, expected %+v", name, result, err, expected)
+			}
+		}
 	}
 }

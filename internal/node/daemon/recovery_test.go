@@ -26,7 +26,7 @@ func TestOpenSnapshotNamesMissingWitnessUntilOperatorClosesIt(t *testing.T) {
 	requireSuccess(t, os.RemoveAll(station.Directory.StorePath()))
 
 	station.start().waitForStatus("the answer of one witness", func(status client.Status) bool {
-		return status.OrderCount == 1 && hasProblem(status, client.ProblemSnapshotOpen) && !status.Synchronized &&
+		return status.OrderCount == 1 && hasProblem(status, client.ProblemFenceOpen) && !status.Synchronized &&
 			strings.Contains(status.Problems[0].Message, "witnesses "+silent.LocalAddr().String()+";")
 	})
 	relay.storeOrders(newOrder("horn", -24*time.Hour, nil)) // Its issue time does not make it backlog.

@@ -64,16 +64,12 @@ func (c *Consumers) Changed() <-chan struct{} { return c.log.Changed() }
 // subject, which gives it its name and its epochs.
 func ConvertOptions(options client.ConsumerOptions) actuator.Options {
 	encoded, _ := json.Marshal(options) // The API has decoded every field from JSON.
-	converted := actuator.Options{
+	return actuator.Options{
 		Subjects: options.Subjects, Groups: options.Groups, IncludesExpired: options.IncludeExpired, IncludesFenced: options.IncludeRecovered,
 		RetriesCommands: options.OneShotRetry == client.OneShotRetryAlways, StartsAtEnd: options.StartAtEnd,
 		RetryDelay:   time.Duration(options.RetryDelaySeconds * float64(time.Second)),
-		AwaitsResult: options.AwaitsResult, IsDisplay: options.Display, DriverData: string(encoded),
+		AwaitsResult: options.AwaitsResult, IsDisplay: options.Display, IsObserver: options.IncludeSuperseded, DriverData: string(encoded),
 	}
-	if options.IncludeSuperseded {
-		converted.Subjects, converted.IsDisplay = []string{""}, true
-	}
-	return converted
 }
 
 // decodeOptions is the inverse of ConvertOptions.
@@ -148,7 +144,9 @@ func (c *Consumers) Open(name string, options client.ConsumerOptions) (client.Co
 }
 
 // Resume is Open with the consumer's present options, or with the default ones if it does not exist.
-func (c *Consumers) Resume(name string) (client.ConsumerStatus, error) { return c.openConsumer(name, nil) }
+func (c *Consumers) Resume(name string) (client.ConsumerStatus, error) {
+	return c.openConsumer(name, nil)
+}
 
 func (c *Consumers) openConsumer(name string, options *client.ConsumerOptions) (status client.ConsumerStatus, err error) {
 	var epoch uint64

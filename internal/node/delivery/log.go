@@ -280,9 +280,7 @@ func describeOrder(now time.Duration, core Core, entry *store.Entry, options act
 		order.Held = heldReasons[assessment.Status]
 	}
 	// A reader that ignores Held must not take an order that an undated fence may cover for a new one.
-	fence := core.GetEvidence(now).Fence
-	isFenced := assessment.IsFenced || fence.Time == decision.Undated
-	order.Recovered = entry.Recovered || isFenced && (entry.OneShot || !fence.IsFirst)
+	order.Recovered = entry.Recovered || assessment.IsFenced || core.GetEvidence(now).Fence.Time == decision.Undated
 	return order, assessment.ReviewAt
 }
 

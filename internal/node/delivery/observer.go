@@ -238,7 +238,7 @@ func (r *observerRequest) startHandout(
 	pending *PendingEntry, entry *store.Entry, order *client.Order, evidence *decision.Evidence, onDone func(*actuator.Handout, error),
 ) {
 	previous := *pending
-	if pending.Attempt, pending.IsOutstanding, pending.retryAt = pending.Attempt+1, true, 0; order.Recovered {
+	if pending.Attempt, pending.IsOutstanding, pending.retryAt = pending.Attempt+1, true, 0; order.Recovered && !evidence.Fence.IsFirst {
 		pending.Attempt = max(pending.Attempt, 2)
 	}
 	handout := &actuator.Handout{Rank: entry.Rank(), Subject: entry.Subject, Attempt: pending.Attempt, IsCommand: entry.OneShot}

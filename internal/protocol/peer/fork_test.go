@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
@@ -93,7 +92,7 @@ func TestUndoingAPinHoldsTheOrdersOfThatBranchAgain(t *testing.T) {
 		t.Fatal("the first pin abandoned no order")
 	}
 	f.pinTrueChain(station)
-	if hold := station.assessOrder(order.ID).Hold; hold != eligibility.HoldNone {
+	if hold := station.assessOrder(order.ID).Status; hold.IsHeld() {
 		t.Errorf("hold %v, expected none", hold)
 	}
 	f.requireDelivery(order, 2*time.Minute, f.addPeer(cellularClass, station))

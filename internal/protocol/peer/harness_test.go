@@ -91,6 +91,7 @@ func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPe
 		},
 		OnBan: func(certificate *record.Certificate, _ error) { p.banned = append(p.banned, certificate.Serial) },
 	}
+	config.WallClock = new(steppingClock).read
 	f.startCore(p, config, pinned)
 	p.host.Node, p.host.DownlinkKbit = p, class.DownlinkKbit
 	f.peers = append(f.peers, p)
@@ -110,9 +111,6 @@ func (f *testFleet) restore(p *testPeer, backup *orderset.Index, pinned ...*test
 	config := p.config
 	config.Index, config.Pinned, config.LogEpoch, config.IsNeverRun = p.reloadIndex(backup), nil, config.LogEpoch+1, false
 	p.published = nil
-	if p.actuator != nil {
-		p.actuator.position, p.actuator.held, p.actuator.superseded = len(p.deliveries), nil, nil
-	}
 	clear(p.states)
 	clear(p.journal)
 	f.startCore(p, config, pinned)
@@ -137,7 +135,6 @@ func (p *testPeer) reloadIndex(index *orderset.Index) *orderset.Index {
 // startCore gives p a new core from config, with a fresh seed and pinned as its neighbors.
 func (f *testFleet) startCore(p *testPeer, config Config, pinned []*testPeer) {
 	_, _ = f.random.Read(config.Seed[:])
-	config.BootTime = f.Now()
 	for _, neighbor := range pinned {
 		config.Pinned = append(config.Pinned, neighbor.host.Address)
 	}
@@ -231,10 +228,8 @@ func (p *testPeer) Flush(now time.Duration) time.Duration {
 		}
 		p.writeJournal(now, effects.JournalWrites)
 		p.results = append(p.results, effects.PublishResults...)
-		if p.actuator != nil && (effects.IsEligibilityChanged || len(effects.OrderWrites) > 0) {
-			p.runActuator(now)
-		}
-		if len(effects.OrderWrites)+len(effects.OrderReads)+len(effects.StateWrites)+len(effects.JournalWrites) == 0 {
+		hasCalled := p.runActuator(now, effects.IsEligibilityChanged)
+		if !hasCalled && len(effects.OrderWrites)+len(effects.OrderReads)+len(effects.StateWrites)+len(effects.JournalWrites) == 0 {
 			p.checkInvariants()
 			return p.NextDeadline()
 		}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -185,7 +185,7 @@ func TestOrderIsHeldWhileItsRotationIsNotInUse(t *testing.T) {
 	station.setWitnesses(dead)
 	f.restart(station, neighbor)
 	f.Run(5 * time.Second)
-	if hold := station.assessOrder(forged.ID).Hold; hold != eligibility.HoldUnsealed || station.Chain().Generation() != 1 {
+	if hold := station.assessOrder(forged.ID).Status; hold != decision.StatusAwaitsSeal || station.Chain().Generation() != 1 {
 		t.Errorf("hold %v at generation %d, expected HoldUnsealed during the comparison", hold, station.Chain().Generation())
 	}
 }

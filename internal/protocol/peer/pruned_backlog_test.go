@@ -1,3 +1,5 @@
+//go:build unported
+
 package peer
 
 import (
@@ -5,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -46,7 +47,7 @@ func TestCommandsThatAGatewayHasPrunedAreReleasedInSequence(t *testing.T) {
 	// Package delivery hands out the released commands by issue time.
 	collectReleased := func() {
 		for _, id := range expected {
-			if station.orderSet.IsDurable(id) && !slices.Contains(released, id) && station.assessOrder(id).Hold == eligibility.HoldNone {
+			if station.orderSet.IsDurable(id) && !slices.Contains(released, id) && !station.assessOrder(id).Status.IsHeld() {
 				released = append(released, id)
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
@@ -28,8 +27,8 @@ func TestConfirmationWaitsForTheClocksThatDecideAnExpiry(t *testing.T) {
 	f.restart(entry, witnesses...)
 	f.requirePublication(entry, order.File, nil)
 	confirmation := f.confirmRecord(entry, record.Hash(order.ID))
-	if expiry := entry.assessOrder(order.ID).Expiry; !confirmation.IsConfirmed || expiry != eligibility.ExpiryReached {
-		t.Errorf("confirmation %+v with expiry %v, expected a confirmed and expired order", confirmation, expiry)
+	if isExpired := entry.assessOrder(order.ID).IsExpired; !confirmation.IsConfirmed || !isExpired {
+		t.Errorf("confirmation %+v with isExpired %v, expected a confirmed and expired order", confirmation, isExpired)
 	}
 }
 

@@ -10,9 +10,9 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
@@ -156,8 +156,10 @@ func TestOneHostilePartnerCannotRepeatOldCommand(t *testing.T) {
 		f.requireDelivery(command, liveDeadline, append(relays, station)...)
 		f.Run(time.Hour)
 		relays[2].filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-			if message.Kind == witness.KindListing {
-				message.Body = (&witness.Listing{Below: orderset.MaxPrecedence, Generation: 1, IsLast: true}).Encode()
+			if message.Kind == registration.KindAnswer {
+				answer, _ := registration.DecodeAnswer(message.Body)
+				answer.Later = nil
+				message.Body = answer.Encode()
 			}
 			return true
 		}

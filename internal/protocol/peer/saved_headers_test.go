@@ -53,7 +53,7 @@ func TestShutdownSavesEveryVerifiedHeader(t *testing.T) {
 	}
 	f.restart(station)
 	station.actuator = new(testActuator)
-	station.runActuator(f.Now())
+	station.Flush(f.Now())
 	if err := station.compareActions(); err != nil {
 		t.Error(err)
 	}
@@ -69,7 +69,7 @@ func TestFullTableOfHeadersKeepsTheSuccessorOfAHeldOrder(t *testing.T) {
 	for index := range maxPendingCount {
 		station.verifyHeader(t, f.keys.NewOrder(fmt.Sprint("pump/", index), credentials.Epoch+600_000, nil))
 	}
-	if successor := station.AssessOrder(f.Now(), earlier.ID, nil).PendingSuccessor; successor != later.ID {
+	if successor, _ := station.FindSuccessor(f.Now(), earlier.ID); successor != later.ID {
 		t.Errorf("pending successor %s, expected %s", successor, later.ID)
 	}
 }

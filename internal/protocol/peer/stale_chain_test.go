@@ -48,7 +48,7 @@ func TestVerifiedHeaderSurvivesAnImmediateCrash(t *testing.T) {
 	}
 	f.restart(station)
 	station.actuator = new(testActuator)
-	station.runActuator(f.Now())
+	station.Flush(f.Now())
 	knownbug.ExpectFailure(t, "K12", station.compareActions())
 }
 

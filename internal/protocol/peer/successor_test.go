@@ -9,6 +9,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -57,7 +58,7 @@ func TestVerifiedHeaderSupersedesAcrossRestartAndIsReportedWhenOverdue(t *testin
 	f.requireDelivery(open, liveDeadline, station)
 	f.settle()
 	f.requireActions(station)
-	if overdue := station.Status(f.Now()).OverdueOrders; !slices.Equal(overdue, []record.OrderID{closing.ID}) || !station.assessOrder(open.ID).IsSuccessorOverdue {
+	if overdue := station.Status(f.Now()).OverdueOrders; !slices.Equal(overdue, []record.OrderID{closing.ID}) || !station.successors.IsOverdue(f.Now(), closing.ID) {
 		t.Errorf("overdue orders %v, assessment %+v, expected %s in both", overdue, station.assessOrder(open.ID), closing.ID)
 	}
 	f.publishAt(closing, stale)
@@ -158,7 +159,7 @@ func TestPublicationSupersedesBeforeItsWrite(t *testing.T) {
 	successor := f.newAction("close", 0)
 	f.publishAt(successor, station)
 	station.actuator = new(testActuator)
-	if station.runActuator(f.Now()); station.orderSet.IsDurable(successor.ID) {
+	if station.Flush(f.Now()); station.orderSet.IsDurable(successor.ID) {
 		t.Fatal("the successor was written during the comparison of chains")
 	}
 	f.requireActions(station)
@@ -167,7 +168,7 @@ func TestPublicationSupersedesBeforeItsWrite(t *testing.T) {
 
 	last := f.newAction("stop", 0)
 	f.publishAt(last, station)
-	if pending := station.assessOrder(successor.ID).PendingSuccessor; pending != last.ID || station.orderSet.IsDurable(last.ID) {
+	if pending, _ := station.FindSuccessor(f.Now(), successor.ID); pending != last.ID || station.orderSet.IsDurable(last.ID) {
 		t.Errorf("pending successor %s, durable %t, expected %s and false", pending, station.orderSet.IsDurable(last.ID), last.ID)
 	}
 }
@@ -193,7 +194,7 @@ func TestNamingOneSuccessorOftenAllowsFewHeaderRequests(t *testing.T) {
 	}
 	request := link.Message{Kind: successor.KindHeaderRequest, Body: binary.BigEndian.AppendUint64(nil, closing.ID.Prefix())}
 	for range 50 {
-		relay.buildWrapper(relay.endpoint.FindLink(station.getSerial()), open.ID.Prefix())
+		relay.buildWrapper(relay.endpoint.FindLink(station.getSerial()), transfer.KindEnvelope, open.ID.Prefix())
 		station.endpoint.FindLink(relay.getSerial()).Send(request)
 	}
 	if f.Run(time.Minute); headerCount == 0 || headerCount > 4 {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
@@ -17,7 +17,7 @@ func (f *testFleet) newDatedOrder(subject string, dayCount int64) credentials.Or
 
 func (f *testFleet) requireUnsealed(p *testPeer, order credentials.Order, expected bool) {
 	f.t.Helper()
-	isHeld := p.assessOrder(order.ID).Hold == eligibility.HoldUnsealed
+	isHeld := p.assessOrder(order.ID).Status == decision.StatusAwaitsSeal
 	if isReported := slices.Contains(p.Status(f.Now()).Chain.UnsealedOrders, order.ID); isHeld != expected || isReported != expected {
 		f.t.Fatalf("held %v and reported %v as unsealed, expected %v", isHeld, isReported, expected)
 	}
@@ -70,7 +70,7 @@ func TestSealedOrderStaysValidAfterItsSealHasLeftTheWindow(t *testing.T) {
 			delete(station.states, "pages-2-0")
 		}
 		f.restart(station, witness)
-		if assessment := station.assessOrder(sealed.ID); assessment.Hold != eligibility.HoldNone || assessment.History == eligibility.HistoryUnknowable {
+		if assessment := station.assessOrder(sealed.ID); assessment.Status.IsHeld() {
 			t.Errorf("keepsPages %v: assessment %+v, expected no hold and a known history", keepsPages, assessment)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
@@ -59,7 +58,7 @@ func BenchmarkSnapshotClose(b *testing.B) {
 				station.setWitnesses(witnesses...)
 				f.restore(station, nil)
 				start := f.Now()
-				f.RunUntil(time.Hour, func() bool { return station.assessOrder(history[0].ID).Hold != eligibility.HoldSnapshotOpen })
+				f.RunUntil(time.Hour, func() bool { return !station.GetEvidence(f.Now()).IsStartAwaited })
 				return f.Now() - start
 			})
 		})

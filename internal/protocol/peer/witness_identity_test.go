@@ -73,7 +73,7 @@ func TestAnotherDeviceAtTheAddressOfAWitnessClosesNoSnapshot(t *testing.T) {
 	earlier := f.replaceDevice(relays[0], relays[1:]...)
 	f.restoreWithDirectory(station)
 	f.Run(time.Hour)
-	f.requireOpenSnapshot(station, 1)
+	f.requireOpenFence(station, 1)
 	f.revokeAt(relays[1], earlier)
 	f.requireEndOfRecovery(time.Minute, station)
 }
@@ -83,12 +83,12 @@ func TestAnswerOfARevokedWitnessLeavesTheQuorum(t *testing.T) {
 	f, station, witnesses := newWipedStation(t, 1)
 	setOffline(false, witnesses[:2]...)
 	f.Run(5 * time.Minute)
-	f.requireOpenSnapshot(station, 2)
+	f.requireOpenFence(station, 2)
 	f.revokeAt(witnesses[1], witnesses[0].config.Certificate)
 	f.settle()
 	setOffline(false, witnesses[2])
 	f.Run(5 * time.Minute)
-	f.requireOpenSnapshot(station, 2)
+	f.requireOpenFence(station, 2)
 }
 
 func TestClocksOfRevokedWitnessesExpireNothing(t *testing.T) {

@@ -140,8 +140,8 @@ func (c *checker) checkBacklogOrder(observed event, disk *diskHistory) {
 		backlog = c.listBacklog(disk)
 	}
 	isBacklog := slices.ContainsFunc(backlog, func(other entry) bool { return other.ID == order.ID })
-	if order.OneShot && (isBacklog || order.Fenced) {
-		c.reportViolation(ruleBacklog, observed, "received the old one-shot order %.8s as attempt %d, fenced %t", order.ID, order.Attempt, order.Fenced)
+	if order.OneShot && (isBacklog || order.Recovered) {
+		c.reportViolation(ruleBacklog, observed, "received the old one-shot order %.8s as attempt %d, recovered %t", order.ID, order.Attempt, order.Recovered)
 	}
 	if (isBacklog || order.Recovered) && isSuperseded(c.orders[order.ID], backlog, observed.Peer) {
 		c.reportViolation(ruleBacklog, observed, "received order %.8s, which the backlog supersedes", order.ID)

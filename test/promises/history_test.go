@@ -85,7 +85,6 @@ type entry struct {
 	ExpiryUnknown bool      `json:"expiry_unknown,omitzero"`
 	Held          string    `json:"held,omitzero"`
 	Recovered     bool      `json:"recovered,omitzero"`
-	Fenced        bool      `json:"fenced,omitzero"`
 	Unavailable   string    `json:"unavailable,omitzero"`
 	// IsInformed is set only for kindSigned: the desk has drafted the order with the control room's data directory.
 	IsInformed bool `json:"informed,omitzero"`

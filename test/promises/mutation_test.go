@@ -35,7 +35,6 @@ func buildValidHistory() []event {
 		held := slices.Clone(log)
 		for index := range held {
 			held[index].Recovered, held[index].DeliveredAt = disk > 0, issuedAt.Add(time.Duration(deliveredAt)*time.Second)
-			held[index].Fenced = disk > 0 && held[index].OneShot
 			addEvent(deliveredAt, event{Kind: kindFollowed, Peer: peer, Disk: disk, Entry: held[index]})
 			for _, name := range []string{archiveConsumer, actuatorConsumer} {
 				if handed := held[index]; name == archiveConsumer || slices.Contains(actuated, handed.ID) {
@@ -140,8 +139,8 @@ func TestCheckerAcceptsValidHistoryAndDetectsEachViolation(t *testing.T) {
 		{"superseded without a successor in the survey", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Entry.ID, e.Detail = "open", "superseded" }},
 		{"skip without a reason", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Reason = "" }},
 		{"skip with exit status 0", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.ExitStatus = 0 }},
-		{"old one-shot command without the flag", ruleBacklog, kindHanded, 1, 1, "siren", func(e *event) { e.Detail, e.Entry.Fenced = actuatorConsumer, false }},
-		{"fenced one-shot command", ruleBacklog, kindHanded, 1, 0, "siren", func(e *event) { e.Entry.Fenced = true }},
+		{"old one-shot command without the flag", ruleBacklog, kindHanded, 1, 1, "siren", func(e *event) { e.Detail, e.Entry.Recovered = actuatorConsumer, false }},
+		{"fenced one-shot command", ruleBacklog, kindHanded, 1, 0, "siren", func(e *event) { e.Entry.Recovered = true }},
 		{"other version", ruleAuthentic, kindFollowed, 1, 0, "", func(e *event) { e.Entry.Version++ }},
 		{"raised version without known orders", ruleRank, kindSigned, 0, 0, "siren", func(e *event) { e.Entry.Version++ }},
 		{"order drafted below a known one", ruleRank, kindOffline, 1, 0, "", func(e *event) {

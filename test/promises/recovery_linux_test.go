@@ -43,9 +43,9 @@ func (r *run) waitForOrder(id string) {
 	r.waitForPeers("every peer has order "+id, func(p *peer) bool { return slices.Contains(p.getFollowedIDs(), id) })
 }
 
-func checkOnlyEntryIsFenced(t *testing.T, station *peer) {
-	if log := station.readLog(); len(log) != 1 || !log[0].Fenced {
-		t.Errorf("peer %d: log %+v, expected one entry with fenced set", station.index, log)
+func checkOnlyEntryIsRecovered(t *testing.T, station *peer) {
+	if log := station.readLog(); len(log) != 1 || !log[0].Recovered {
+		t.Errorf("peer %d: log %+v, expected one entry with recovered set", station.index, log)
 	}
 }
 
@@ -88,7 +88,7 @@ func (r *run) recoverSlowPeers(random *rand.Rand, backlogOrderCount int, backlog
 }
 
 // A station delivers an order that misses a seal, loses its disk, and synchronizes before the supplement
-// exists. The adopted order must be flagged as fenced, also after a restart, or a one-shot command is repeated.
+// exists. The adopted order must be flagged as recovered, also after a restart, or a one-shot command is repeated.
 func TestOrderAdoptedAfterRecoveryIsRecoveredBacklog(t *testing.T) {
 	checkTimeline(t, 0, func(r *run, random *rand.Rand) {
 		outgoing, controlRoom, station := r.authority, r.peers[controlRoomIndex], r.peers[1]
@@ -115,7 +115,7 @@ func TestOrderAdoptedAfterRecoveryIsRecoveredBacklog(t *testing.T) {
 		station.restartProcess(syscall.SIGKILL, 0, func() {})
 		r.adoptUnsealedOrders(outgoing.number, "rotation")
 		r.waitForOrder(issued.ID)
-		checkOnlyEntryIsFenced(t, station)
+		checkOnlyEntryIsRecovered(t, station)
 	})
 }
 
@@ -141,7 +141,7 @@ func TestTwoEmptyPeersDoNotEndEachOthersRecovery(t *testing.T) {
 		}
 		r.waitForOrder(issued.ID)
 		for _, station := range stations {
-			checkOnlyEntryIsFenced(t, station)
+			checkOnlyEntryIsRecovered(t, station)
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -87,13 +88,14 @@ func (e *leech) buildRequest(now time.Duration) (message link.Message, found boo
 }
 
 // buildWitnessRequests asks for what is served outside package transfer and ahead of its traffic: the longest page of heads,
-// the fleet's and its own in turn, and the largest envelopes as the headers of successors.
+// the fleet's and its own in turn, that of tokens, and the largest envelopes as the headers of successors.
 func (e *leech) buildWitnessRequests(now time.Duration) []link.Message {
 	request := heads.Request{
 		Salt: leechSalt, Scope: heads.Scope{IsFleet: e.stepCount%8 == 3, Before: e.workload.GetIssuedAt(now - e.timeZero)},
 		Bound: record.MaxRank, Limit: heads.MaxPageLength,
 	}
-	messages := []link.Message{{Kind: heads.KindRequest, Body: request.Encode()}}
+	tokens := registration.Page{IsRequest: true, SizeLimit: registration.MaxPageSize}
+	messages := []link.Message{{Kind: heads.KindRequest, Body: request.Encode()}, {Kind: registration.KindPage, Body: tokens.Encode()}}
 	for range leechHeaderCount {
 		if order := e.drawHeldOrder(now, func(order *workload.Order) int { return len(order.Envelope) }); order != nil {
 			messages = append(messages, link.Message{Kind: successor.KindHeaderRequest, Body: binary.BigEndian.AppendUint64(nil, order.ID.Prefix())})

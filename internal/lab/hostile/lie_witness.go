@@ -8,6 +8,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
@@ -23,7 +24,7 @@ const (
 
 // answerAsWitness answers a question of package witness at once, and reports whether kind is one. It confirms the
 // storage of every record. If the victim takes it for a witness, it also states a time at which every command has
-// expired.
+// expired, and that it has no token.
 func (e *lie) answerAsWitness(now time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
 	reader, reply := wire.NewReader(body), link.Message{Copies: 1}
 	switch kind {
@@ -32,11 +33,28 @@ func (e *lie) answerAsWitness(now time.Duration, l *link.Link, kind wire.Kind, b
 	case witness.KindTimeRequest:
 		falseTime := e.workload.GetIssuedAt(now - e.timeZero + falseClockOffset)
 		reply.Kind, reply.Body = witness.KindTime, binary.BigEndian.AppendUint64(slices.Clone(body), uint64(falseTime))
+	case registration.KindRequest:
+		reply.Kind, reply.Body = registration.KindAnswer, e.answerTokenRequest(l, body).Encode()
+	case registration.KindPage:
+		request, _ := registration.DecodePage(body) // An honest peer's messages are well formed.
+		reply.Kind, reply.Body = registration.KindPage, registration.Page{FirstSerial: request.FirstSerial, IsLast: true}.Encode()
 	default:
 		return false
 	}
 	e.sendMessage(l, reply)
 	return true
+}
+
+// answerTokenRequest refuses a third of the victims. It tells the others that no later token exists, and that it has stored theirs.
+func (e *lie) answerTokenRequest(l *link.Link, body []byte) registration.Answer {
+	request, _ := registration.DecodeRequest(body)
+	answer := registration.Answer{Nonce: request.Nonce, Status: registration.StatusRead}
+	if e.selectMode(e.links.Get(l), 3) == 0 {
+		answer.Status = registration.StatusUnavailable
+	} else if request.Signature != nil {
+		answer.Status = registration.StatusStored
+	}
+	return answer
 }
 
 // answerHeadsRequest tells half of the victims that they have every head. The others get invented heads without end.

@@ -3,6 +3,7 @@ package hostile_test
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -175,6 +177,12 @@ func TestLyingWitnessFalsifiesEveryAnswer(t *testing.T) {
 		page, err := heads.DecodePage(m.body)
 		return err == nil && len(page.Heads) > 0 && !c.isRealOrder(page.Heads[0].Rank.ID.Prefix())
 	})
+	for _, status := range []registration.Status{registration.StatusUnavailable, registration.StatusRead} {
+		c.requireMessage(t, fmt.Sprintf("an answer of status %d without a token", status), registration.KindAnswer, func(m receivedMessage) bool {
+			answer, err := registration.DecodeAnswer(m.body)
+			return err == nil && answer.Status == status && answer.Later == nil
+		})
+	}
 	c.requireMessage(t, "a time in the next year", witness.KindTime, func(m receivedMessage) bool {
 		return int64(wire.NewReader(m.body[8:]).Uint64()) > c.GetIssuedAt(365*24*time.Hour)
 	})
@@ -203,7 +211,7 @@ func TestForgeCorruptsWhatALeafCannotCheckAtOnce(t *testing.T) {
 func TestLeechAsksEveryService(t *testing.T) {
 	t.Parallel()
 	c := captureMessages(t, newScenario(scenario.BehaviorLeech))
-	for _, kind := range []wire.Kind{transfer.KindRequest, reconcile.KindQuery, heads.KindRequest, successor.KindHeaderRequest} {
+	for _, kind := range []wire.Kind{transfer.KindRequest, reconcile.KindQuery, heads.KindRequest, registration.KindPage, successor.KindHeaderRequest} {
 		if count := len(c.messages[kind]); count < durationSeconds/2 {
 			t.Errorf("%d messages of kind %#x, expected at least %d", count, kind, durationSeconds/2)
 		}

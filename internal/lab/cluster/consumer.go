@@ -39,6 +39,8 @@ func (d *consumerDriver) HandleSkip(id record.OrderID, reason checker.SkipReason
 	d.pending.skips = append(d.pending.skips, skipEvent{id, reason})
 }
 
+func (*consumerDriver) HandleHold(record.OrderID, string) {}
+
 func (d *consumerDriver) HandleStartTimeout() { d.pending.hasStartTimeout = true }
 
 func (d *consumerDriver) HandleCallEnd(err error) {

@@ -29,6 +29,8 @@ type Observer interface {
 	// HandleHandout gets the time of the request on the core's clock.
 	HandleHandout(requestedAt time.Duration, id record.OrderID, attempt uint32)
 	HandleSkip(id record.OrderID, reason checker.SkipReason)
+	// HandleHold gets the reason of each receipt that shows an order as held.
+	HandleHold(id record.OrderID, reason string)
 	HandleStartTimeout()
 	// HandleCallEnd means that Run can take the next step, unless there is an error.
 	HandleCallEnd(err error)
@@ -162,7 +164,10 @@ var skipReasons = map[actuator.Reason]checker.SkipReason{
 // reportSkip returns false while the receipt says that the consumer may still get the order.
 func (c *Consumer) reportSkip(now time.Duration, id record.OrderID) bool {
 	switch state, reason := c.core.Actuators().GetReceipt(now, id); {
-	case state == survey.StatePending || state == survey.StateHeld:
+	case state == survey.StatePending:
+		return false
+	case state == survey.StateHeld:
+		c.observer.HandleHold(id, reason)
 		return false
 	case state == survey.StateSkipped:
 		c.observer.HandleSkip(id, skipReasons[actuator.Reason(reason)])

@@ -75,6 +75,18 @@ func (o *consumerObserver) HandleSkip(id record.OrderID, reason checker.SkipReas
 	}
 }
 
+func (o *consumerObserver) HandleHold(id record.OrderID, reason string) {
+	if o.logger == nil || o.loggedHolds[id] == reason {
+		return
+	}
+	if o.loggedHolds == nil {
+		o.loggedHolds = map[record.OrderID]string{}
+	}
+	orderIndex, _, _ := o.simulation.checker.FindOrder(id)
+	o.loggedHolds[id] = reason
+	o.logger.Info("order held", "order", orderIndex, "reason", reason)
+}
+
 func (o *consumerObserver) HandleStartTimeout() {
 	o.simulation.checker.RecordStartTimeout(o.index, o.now)
 }

@@ -8,6 +8,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -50,6 +51,8 @@ type node struct {
 	// logger is nil unless the peer is logged or traced.
 	logger   *slog.Logger
 	isTraced bool
+	// loggedHolds has the last logged reason of each held order.
+	loggedHolds map[record.OrderID]string
 }
 
 // runUntil runs the node's events before end, and returns the time of its next event.

@@ -187,6 +187,7 @@ func (d *Daemon) openStore() (states map[string][]byte, err error) {
 		return nil, err
 	}
 	d.rebuildAbandonedState(states)
+	d.migrateStates(states)
 	return states, nil
 }
 

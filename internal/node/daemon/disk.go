@@ -227,30 +227,6 @@ func (d *Daemon) logDeliveries(entries []store.Entry) {
 	}
 }
 
-// pruneLog uses the window of the orders on disk, which is the one that a restart rebuilds.
-func (d *Daemon) pruneLog() {
-	listUnconfirmed := sync.OnceValue(func() (ids []record.OrderID) {
-		d.Call(func(_ time.Duration, core *peer.Peer) { ids = core.ListUnconfirmedOrders() })
-		return ids
-	})
-	var windowStart int64
-	d.Call(func(now time.Duration, core *peer.Peer) { windowStart = core.GetPruningStart(now) })
-	entries, err := d.store.Prune(windowStart, func(id record.OrderID) bool {
-		return slices.Contains(listUnconfirmed(), id)
-	})
-	if err != nil {
-		d.options.Logger.Error("pruning failed", "error", err)
-	}
-	if len(entries) == 0 {
-		return
-	}
-	ids := make([]record.OrderID, len(entries))
-	for index, entry := range entries {
-		ids[index] = entry.ID
-	}
-	d.Call(func(_ time.Duration, core *peer.Peer) { core.OrderSet().MarkPruned(ids) })
-}
-
 func buildIndex(orderStore *store.Store) *orderset.Index {
 	entries := make([]orderset.Entry, 0, orderStore.LastSequence())
 	for entry := range orderStore.Entries(0) {

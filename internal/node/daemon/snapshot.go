@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/node/migration"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/fence"
@@ -22,9 +23,9 @@ type Snapshot struct {
 	// and saves nothing.
 	Authority *chain.Synchronizer
 
-	abandonedIDs map[record.OrderID]bool
-	index        *orderset.Index
-	journal      map[string][]byte
+	abandonedIDs, discountedIDs map[record.OrderID]bool
+	index                       *orderset.Index
+	journal                     map[string][]byte
 }
 
 // OpenSnapshot changes no file and does not read the device key. The caller
@@ -50,6 +51,12 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 	if err != nil {
 		return nil, errors.Join(err, orderStore.Close())
 	}
+	snapshot := newSnapshot(certificate, enrolled, orderStore, states)
+	snapshot.journal = snapshot.readMigratedJournal(states)
+	return snapshot, nil
+}
+
+func newSnapshot(certificate *record.Certificate, enrolled *record.Chain, orderStore *store.Store, states map[string][]byte) *Snapshot {
 	index, ignore := buildIndex(orderStore), func(time.Duration) {}
 	authority := chain.New(0, chain.Config{
 		Chain: enrolled, Certificate: certificate, Index: index, State: states, IsLeaf: func() bool { return true },
@@ -60,7 +67,10 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 		index.Remove(id)
 		abandonedIDs[id] = true
 	}
-	return &Snapshot{certificate, orderStore, authority, abandonedIDs, index, orderStore.ReadJournal()}, nil
+	return &Snapshot{
+		Certificate: certificate, Store: orderStore, Authority: authority,
+		abandonedIDs: abandonedIDs, discountedIDs: migration.ListDiscountedOrders(states), index: index,
+	}
 }
 
 // Close releases the log.

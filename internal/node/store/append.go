@@ -177,7 +177,7 @@ func (s *Store) commitRecords(summary *segment, records []pendingRecord, addedIn
 		if sequence, _ := s.numbering.findSequence(header.entryNumber); sequence > s.table.count {
 			delivered = append(delivered, header.toEntry(sequence))
 		} else {
-			s.config.Logger.Info("stored a log entry again, to repair it or to keep it from pruning", "sequence", sequence, "order_id", header.id)
+			s.config.Logger.Debug("stored a log entry again, to repair it or to keep it from pruning", "sequence", sequence, "order_id", header.id)
 		}
 		summary.newestIssuedAt = max(summary.newestIssuedAt, header.issuedAt)
 		s.applyRecord(header)
@@ -208,11 +208,6 @@ func (s *Store) assignSequences(records []pendingRecord) []pendingRecord {
 			}
 			original, _ := s.getMetadata(sequence)
 			pending.startID, pending.deliveredAt = original.startID, original.deliveredAt
-			if pending.flags&flagPublished != 0 {
-				original.flags &^= flagRefetched
-			} else if original.state == StatePruned {
-				original.flags |= flagRefetched
-			}
 			pending.flags = original.flags&^(flagBatchStart|rankFlags) | pending.flags&rankFlags
 		}
 		pending.entryNumber = s.numbering.findEntryNumber(sequence)

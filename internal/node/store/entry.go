@@ -42,9 +42,7 @@ type Entry struct {
 	Tombstone    bool
 	Recovered    bool
 	Published    bool
-	// Refetched means that the order was pruned, and then fetched from a neighbor again.
-	Refetched bool
-	State     State
+	State        State
 
 	startID uint32
 }
@@ -60,7 +58,7 @@ func (m *metadata) toEntry(sequence uint64) Entry {
 		IssuedAt: m.issuedAt, ExpiresAt: m.expiresAt, DeliveredAt: m.deliveredAt,
 		Subject: subject, TargetGroups: targetGroups, Version: version, Tombstone: m.flags&flagTombstone != 0,
 		OneShot: m.flags&flagOneShot != 0, Recovered: m.flags&flagRecovered != 0, Published: m.flags&flagPublished != 0,
-		Refetched: m.flags&flagRefetched != 0, State: m.state, startID: m.startID,
+		State: m.state, startID: m.startID,
 	}
 }
 

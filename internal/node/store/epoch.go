@@ -91,8 +91,13 @@ func (s *Store) readEpochEvidence() (evidence epochEvidence, err error) {
 	return evidence, err
 }
 
+// hasOtherOwner takes the never-run file for another device's enrollment if the store names no owner. A release that
+// writes markers removes that file before its first append.
 func (s *Store) hasOtherOwner(evidence *epochEvidence) bool {
-	return evidence.savedOwner != nil && string(evidence.savedOwner) != s.config.Owner
+	if evidence.savedOwner == nil {
+		return s.config.Owner != "" && evidence.hasNeverRunFile && evidence.markers.newest.entryCount > 0
+	}
+	return string(evidence.savedOwner) != s.config.Owner
 }
 
 // findLoss returns why the store may lack something that it once held, or "".

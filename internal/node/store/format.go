@@ -31,7 +31,7 @@ const (
 	// it in the segment was synced when it was written.
 	flagBatchStart
 	flagPublished
-	flagRefetched
+	_ // Earlier releases set this bit on an order that was fetched again after its pruning.
 	// flagRanked marks a header that determines the order's rank. Releases that predate versions did not set it.
 	flagRanked
 	// flagVersioned means that the last label is the order's version. Otherwise the version is the issue time.

@@ -157,7 +157,7 @@ func TestPowerLossDuringARefetchKeepsEveryEntry(t *testing.T) {
 			requireNoError(t, err)
 		}
 		stored, err := s.Read(1)
-		if status := s.Status(); err != nil || !stored.Refetched || !bytes.Equal(stored.Payload, order.Payload) ||
+		if status := s.Status(); err != nil || !bytes.Equal(stored.Payload, order.Payload) ||
 			status.EntryCount != 20 || status.DamagedCount+status.LostCount > 0 {
 			t.Fatalf("power loss at operation %d: entry %+v, error %v, status %+v", faultCount, stored.Entry, err, status)
 		}

@@ -13,7 +13,8 @@ import (
 
 // Prune removes the bodies of every segment whose orders were all issued before windowStart (Unix milliseconds).
 // While the log exceeds Config.MaxDiskBytes it then removes further segments, oldest orders first. It keeps each
-// order for which mustKeep, which may be nil, returns true. mustKeep may read the store. Prune returns the
+// order for which mustKeep, which may be nil, returns true: such orders move to the end of the log, or keep their segment
+// until windowStart changes or the cap is exceeded. mustKeep may read the store. Prune returns the
 // entries that it moved to StatePruned, also with an error. It does no I/O if there is nothing to remove.
 func (s *Store) Prune(windowStart int64, mustKeep func(record.OrderID) bool) (pruned []Entry, err error) {
 	s.writeMutex.Lock()
@@ -31,12 +32,13 @@ func (s *Store) Prune(windowStart int64, mustKeep func(record.OrderID) bool) (pr
 		if summary.newestIssuedAt >= windowStart && !s.needsPruningForCap(keptBytes) {
 			break
 		}
-		keptIDs := slices.DeleteFunc(listOrders()[summary.number], func(id record.OrderID) bool { return mustKeep == nil || !mustKeep(id) })
-		var kept []pendingRecord
-		if s.exceedsCap() {
-			kept = s.readForRelocation(summary, keptIDs)
+		if summary.keptAtWindowStart == windowStart && !s.exceedsCap() {
+			continue
 		}
+		keptIDs := slices.DeleteFunc(listOrders()[summary.number], func(id record.OrderID) bool { return mustKeep == nil || !mustKeep(id) })
+		kept := s.readForRelocation(summary, keptIDs)
 		if len(kept) < len(keptIDs) {
+			s.markSegmentKept(index, windowStart)
 			keptBytes += int64(summary.dataSize)
 			continue
 		}
@@ -53,6 +55,12 @@ func (s *Store) Prune(windowStart int64, mustKeep func(record.OrderID) bool) (pr
 	defer s.mutex.Unlock()
 	s.isCapUnmet = isCapUnmet
 	return pruned, err
+}
+
+func (s *Store) markSegmentKept(segmentIndex int, windowStart int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.segments[segmentIndex].keptAtWindowStart = windowStart
 }
 
 // listPruningCandidates returns the indexes of the unpruned segments, oldest orders first. The last one is among them only

@@ -28,10 +28,12 @@ type segment struct {
 	dataSize       int
 	indexSize      int
 	newestIssuedAt int64
+	// keptAtWindowStart is the argument of the latest Prune that has left the segment for its kept orders.
+	keptAtWindowStart int64
 }
 
 func newSegment(number uint32) segment {
-	return segment{number: number, newestIssuedAt: math.MinInt64}
+	return segment{number: number, newestIssuedAt: math.MinInt64, keptAtWindowStart: math.MinInt64}
 }
 
 func (s *Store) buildSegmentPath(number uint32, extension string) string {

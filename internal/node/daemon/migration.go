@@ -1,0 +1,62 @@
+package daemon
+
+import (
+	"sync"
+
+	"marrowbasin.example/quorumcast/internal/node/migration"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// migrateStates converts the states of an earlier release, and removes them from states.
+func (d *Daemon) migrateStates(states map[string][]byte) {
+	getSnapshot := sync.OnceValue(func() *Snapshot { return newSnapshot(d.identity.Certificate, d.identity.Chain, d.store, states) })
+	source := migration.Source{
+		Log: d.store, States: states, Targets: d.identity.Certificate.ListTargets(),
+		IsInvalid: func(id record.OrderID) bool { return getSnapshot().isInvalid(id) },
+	}
+	if err := source.Migrate(d.store); err != nil {
+		d.options.Logger.Error("cannot finish the upgrade of the data directory; the next start continues it", "error", err)
+	}
+}
+
+// readMigratedJournal returns the journal with which a daemon would start.
+func (s *Snapshot) readMigratedJournal(states map[string][]byte) map[string][]byte {
+	source := migration.Source{Log: s.Store, States: states, Targets: s.Certificate.ListTargets(), IsInvalid: s.isInvalid}
+	return source.ReadJournal()
+}
+
+func (s *Snapshot) isInvalid(id record.OrderID) bool {
+	entry, isHeld := s.index.Find(id)
+	return !isHeld || s.Authority.GetValidity(&entry) == orderset.Invalid
+}
+
+// DoubtfulHeads has the heads that the administrators should issue again, by their defect.
+type DoubtfulHeads struct {
+	// Discounted ones were postdated. An earlier release ranked them lower, so another order may have run last.
+	Discounted []*orderset.Entry
+	// Unlisted ones are of an earlier generation and in no seal, so every peer that lacks them refuses them.
+	Unlisted []*orderset.Entry
+	// Pruned ones have no body on this disk.
+	Pruned []*orderset.Entry
+}
+
+// ListDoubtfulHeads examines the heads of all targets. It omits tombstones, and the orders that have expired at the
+// wall time now, which need no body. A command counts only if it is discounted.
+func (s *Snapshot) ListDoubtfulHeads(now int64) (heads DoubtfulHeads) {
+	for _, entry := range s.index.ListHeads(orderset.AllTargets, orderset.AnyTime, s.Authority.GetValidity) {
+		if s.discountedIDs[entry.ID] {
+			heads.Discounted = append(heads.Discounted, entry)
+		}
+		if entry.OneShot || entry.Tombstone || entry.ExpiresAt != 0 && entry.ExpiresAt <= now {
+			continue
+		}
+		if s.Authority.IsUnlisted(entry) {
+			heads.Unlisted = append(heads.Unlisted, entry)
+		}
+		if entry.Pruned {
+			heads.Pruned = append(heads.Pruned, entry)
+		}
+	}
+	return heads
+}

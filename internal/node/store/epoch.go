@@ -185,6 +185,12 @@ func (s *Store) planEpochWrites(evidence *epochEvidence, isEpochNew bool) (write
 	planRemoval := func(path string) {
 		writes = append(writes, func() error { return removeFile(fileSystem, path) })
 	}
+	writeOwner := func(owner string) func() error {
+		return func() error { return writeStateFile(fileSystem, s.buildStatePath(ownerStateName), []byte(owner)) }
+	}
+	if evidence.savedOwner == nil && s.hasOtherOwner(evidence) {
+		writes = append(writes, writeOwner("unknown")) // replaces the evidence of the never-run file
+	}
 	if evidence.hasNeverRunFile && !s.isNeverRun {
 		planRemoval(s.config.NeverRunPath)
 	}
@@ -236,9 +242,7 @@ func (s *Store) planEpochWrites(evidence *epochEvidence, isEpochNew bool) (write
 		planRemoval(s.config.NeverRunPath)
 	}
 	if string(evidence.savedOwner) != s.config.Owner {
-		writes = append(writes, func() error {
-			return writeStateFile(fileSystem, s.buildStatePath(ownerStateName), []byte(s.config.Owner))
-		})
+		writes = append(writes, writeOwner(s.config.Owner))
 	}
 	if !evidence.hasDamagedInode && !s.hasGuard() {
 		writes = append(writes, func() error { return s.writeGuard(s.buildStatePath(guardStateName)) })

@@ -98,6 +98,7 @@ func printAuditReport(output io.Writer, report *audit.Report, isListed bool) {
 			fmt.Fprintf(output, "ORDER %s\n", order.ID)
 			printField(output, "Subject", `"%s"`, display.Escape(order.Subject))
 			printField(output, "Issued", "%s", order.IssuedAt)
+			printRankFields(output, &record.Header{IssuedAt: order.IssuedAt.UnixMilli(), Version: order.Version, Tombstone: order.Tombstone})
 			printField(output, "Signers", "%s (generation %d, %s)", joinEscaped(order.Signers), order.Generation, order.Standing)
 			for _, device := range slices.Sorted(maps.Keys(order.DeliveredAt)) {
 				printField(output, "Delivered", "%s at %s", order.DeliveredAt[device], display.Escape(device))

@@ -42,12 +42,15 @@ type orderDescription struct {
 	Subject       string           `json:"subject"`
 	TargetGroups  []string         `json:"target_groups,omitempty"`
 	OneShot       bool             `json:"one_shot"`
+	Tombstone     bool             `json:"tombstone,omitempty"`
+	Version       int64            `json:"version"`
 	ExpiresAt     client.Timestamp `json:"expires_at,omitzero"`
 	PayloadSHA256 record.Hash      `json:"payload_sha256"`
 	Payload       []byte           `json:"payload"`
 	// StationCount is the number of targeted devices in fleet, a local roster. Both are nil without one.
 	StationCount *int `json:"station_count,omitempty"`
 	fleet        *roster.Roster
+	header       *record.Header
 }
 
 type amendmentDescription struct {
@@ -107,7 +110,10 @@ func describeRecord(chain *record.Chain, file *record.File) (*recordDescription,
 
 // describeOrderHeader leaves the payload fields empty.
 func describeOrderHeader(header *record.Header) *orderDescription {
-	return &orderDescription{Subject: header.Subject, TargetGroups: header.TargetGroups, OneShot: header.OneShot, ExpiresAt: client.NewTimestamp(header.ExpiresAt)}
+	return &orderDescription{
+		Subject: header.Subject, TargetGroups: header.TargetGroups, OneShot: header.OneShot, Tombstone: header.Tombstone,
+		Version: header.GetVersion(), ExpiresAt: client.NewTimestamp(header.ExpiresAt), header: header,
+	}
 }
 
 func describeQuorums(quorums []record.Quorum) (descriptions []quorumDescription) {
@@ -226,8 +232,9 @@ func (d *orderDescription) printFields(output io.Writer) {
 		printField(output, "Stations", "%d of the roster's %d", *d.StationCount, len(d.fleet.Devices()))
 	}
 	if d.OneShot {
-		printField(output, "One-shot", "yes: it neither supersedes other orders nor is superseded")
+		printField(output, "One-shot", "yes: it runs at most once, supersedes no order, and is superseded by a higher setpoint")
 	}
+	printRankFields(output, d.header)
 	if d.ExpiresAt.IsZero() {
 		printField(output, "Expires", "never")
 	} else {
@@ -237,8 +244,11 @@ func (d *orderDescription) printFields(output io.Writer) {
 
 func (d *orderDescription) print(output io.Writer, isFull bool) {
 	d.printFields(output)
-	printField(output, "Payload", "%s", d.formatPayloadDigest())
-	printPayload(output, d.Payload, maxPayloadRowCount, isFull)
+	if !d.Tombstone {
+		printField(output, "Payload", "%s", d.formatPayloadDigest())
+		printPayload(output, d.Payload, maxPayloadRowCount, isFull)
+	}
+	printOrderWarnings(output, []*record.Header{d.header})
 }
 
 func (d *orderDescription) listTargetLabels() (labels []string) {

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -22,6 +20,8 @@ const (
 	maxAlignedCellWidth     = 40
 	maxBatchPayloadRowCount = 8
 )
+
+const cellSeparator = "  "
 
 // batchDescription is recordDescription for a batch.
 type batchDescription struct {
@@ -63,6 +63,7 @@ func (d *batchDescription) print(output io.Writer, isFull bool) {
 	for _, line := range summarizeLines(signatureLines, len(d.Orders)) {
 		printField(output, "Signatures", "%s", line)
 	}
+	printBatchRankFields(output, d.files)
 	for _, interaction := range drafting.ListInteractions(d.files, d.fleet) {
 		printField(output, "WARNING", "%s", d.formatInteraction(interaction.EarlierIndex, interaction.LaterIndex))
 	}
@@ -72,16 +73,16 @@ func (d *batchDescription) print(output io.Writer, isFull bool) {
 }
 
 func (d *batchDescription) formatInteraction(firstIndex, secondIndex int) string {
-	first, second := d.Orders[firstIndex], d.Orders[secondIndex]
 	text := fmt.Sprintf("orders %d and %d have the same subject: a station that both target ", firstIndex+1, secondIndex+1)
-	if first.OneShot || second.OneShot {
-		return text + "executes both, in either sequence"
+	getRank := func(index int) record.Rank { return d.Orders[index].header.GetRank(record.OrderID(d.Orders[index].ID)) }
+	lowerIndex, higherIndex := firstIndex, secondIndex
+	if getRank(firstIndex).IsAbove(getRank(secondIndex)) {
+		lowerIndex, higherIndex = secondIndex, firstIndex
 	}
-	finalIndex := secondIndex
-	if cmp.Or(first.IssuedAt.Compare(second.IssuedAt.Time), bytes.Compare(first.ID[:], second.ID[:])) > 0 {
-		finalIndex = firstIndex
+	if d.Orders[higherIndex].OneShot {
+		return text + fmt.Sprintf("executes order %d last, and skips order %d if that arrives after it", higherIndex+1, lowerIndex+1)
 	}
-	return text + fmt.Sprintf("gives order %d precedence", finalIndex+1)
+	return text + fmt.Sprintf("gives order %d precedence, and may never execute order %d", higherIndex+1, lowerIndex+1)
 }
 
 // printTable writes one row for each order, and returns the number of payloads that it truncated.
@@ -90,32 +91,48 @@ func (d *batchDescription) printTable(output io.Writer, isFull bool) (truncatedC
 	for index, order := range d.Orders {
 		rows = append(rows, append([]string{strconv.Itoa(index + 1), fmt.Sprintf("%.8s", order.ID)}, order.listCells()...))
 	}
+	widths := computeColumnWidths(rows)
+	printRow := func(row []string, payloadCell string) {
+		fmt.Fprintln(output, formatRow(row, widths)+cellSeparator+payloadCell)
+	}
+	printRow(rows[0], "PAYLOAD")
+	for index, order := range d.Orders {
+		switch {
+		case order.Tombstone:
+			printRow(rows[index+1], "none: TOMBSTONE")
+		case len(order.Payload) <= payloadLineWidth:
+			printRow(rows[index+1], quoteText(string(order.Payload)))
+		default:
+			printRow(rows[index+1], order.formatPayloadDigest())
+			if printPayload(output, order.Payload, maxBatchPayloadRowCount, isFull) {
+				truncatedCount++
+			}
+		}
+		if hasOwnVersion(order.header) {
+			fmt.Fprintf(output, "     version %s\n", formatVersion(order.header))
+		}
+		order.printExtensions(output)
+	}
+	return truncatedCount
+}
+
+func computeColumnWidths(rows [][]string) []int {
 	widths := make([]int, len(rows[0]))
 	for _, row := range rows {
 		for index, cell := range row {
 			widths[index] = max(widths[index], min(utf8.RuneCountInString(cell), maxAlignedCellWidth))
 		}
 	}
-	printRow := func(row []string, payloadCell string) {
-		var line []byte
-		for index, cell := range row {
-			line = fmt.Appendf(line, "  %-*s", widths[index], cell)
-		}
-		fmt.Fprintf(output, "%s  %s\n", line, payloadCell)
+	return widths
+}
+
+// formatRow puts cellSeparator before each cell, and pads it to its element of widths.
+func formatRow(row []string, widths []int) string {
+	var line []byte
+	for index, cell := range row {
+		line = fmt.Appendf(append(line, cellSeparator...), "%-*s", widths[index], cell)
 	}
-	printRow(rows[0], "PAYLOAD")
-	for index, order := range d.Orders {
-		if len(order.Payload) <= payloadLineWidth {
-			printRow(rows[index+1], quoteText(string(order.Payload)))
-		} else {
-			printRow(rows[index+1], order.formatPayloadDigest())
-			if printPayload(output, order.Payload, maxBatchPayloadRowCount, isFull) {
-				truncatedCount++
-			}
-		}
-		order.printExtensions(output)
-	}
-	return truncatedCount
+	return string(line)
 }
 
 // listCells returns the cells from SUBJECT to EXPIRES.

@@ -90,3 +90,11 @@ func createOutputFile(path string, content []byte) error {
 	}
 	return err
 }
+
+// checkNotRecord keeps a slip in the name of a report from destroying a chain or a record.
+func checkNotRecord(path string) error {
+	if label, _ := safefile.Parse(path, record.MaxFileSize, record.ReadArmorLabel); label != "" {
+		return fmt.Errorf("%s holds a %s and is not overwritten; choose another file name", path, label)
+	}
+	return nil
+}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +19,7 @@ import (
 
 type orderOptions struct {
 	targetOptions
+	knownOrderOptions
 	chainPath, payloadPath, sheetPath, outputPath string
 	subject, issuedAt, expiresAt                  string
 	expiresIn                                     time.Duration
@@ -31,6 +33,9 @@ func newOrderCommand() *cobra.Command {
 		Use:   "create --chain CHAIN (--subject TEXT --payload FILE | --from SHEET) --out RECORD",
 		Short: "Draft an unsigned order, or a batch of orders from a spreadsheet",
 		Long: `Draft an unsigned order, or a batch of orders from a spreadsheet.
+
+With --data or --known, each order outranks the known ones of its subject, even if a
+clock is wrong, and the command shows what it replaces. Otherwise its issue time decides.
 
 SHEET is CSV or tab-separated text, with a header and one order in each row:
 
@@ -47,24 +52,26 @@ is one file, which sign, inspect, verify, merge and publish take like a record.`
 	}
 	flags := create.Flags()
 	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
-	flags.StringVar(&options.subject, "subject", "", "`TEXT` that names what the order controls; a later order with the same subject supersedes this one")
+	flags.StringVar(&options.subject, "subject", "", "`TEXT` that names what the order controls; a later setpoint with the same subject supersedes this one")
 	flags.StringVar(&options.payloadPath, "payload", "", "`FILE` of up to 65536 bytes, or - for standard input")
 	flags.StringVar(&options.sheetPath, "from", "", "`SHEET` of orders, or - for standard input")
 	flags.StringVar(&options.outputPath, "out", "", "`RECORD` file to write")
 	flags.StringArrayVar(&options.groups, "group", nil, "device `GROUP` that the order targets (repeatable; default: every device)")
 	flags.StringArrayVar(&options.devices, "device", nil, "`NAME` of a device that the order targets (repeatable)")
-	flags.BoolVar(&options.isOneShot, "one-shot", false, "the order neither supersedes others nor is superseded")
+	flags.BoolVar(&options.isOneShot, "one-shot", false, "a command, which runs at most once and supersedes no other order")
 	flags.DurationVar(&options.expiresIn, "expires-in", 0, fmt.Sprintf("`DURATION` of validity, such as 30m or 12h (default: %s with --one-shot, otherwise no expiry)", drafting.DefaultOneShotLifetime))
 	flags.StringVar(&options.expiresAt, "expires-at", "", "end of validity, as an RFC 3339 `TIME`")
 	flags.BoolVar(&options.hasNoExpiry, "no-expiry", false, "a one-shot command never expires")
 	flags.StringVar(&options.issuedAt, "issued-at", "", "issue `TIME` in RFC 3339 (default: now)")
+	flags.StringVar(&options.dataPath, "data", "", "learn the subjects' versions from the peer with data directory `DIR`, running or not")
+	flags.StringArrayVar(&options.knownPaths, "known", nil, "learn them from a `FILE` of 'state --export', or of a signed order or batch (repeatable)")
 	options.addFlags(create)
 	requireFlags(create, "chain", "out")
 	create.MarkFlagsOneRequired("subject", "from")
 	create.MarkFlagsMutuallyExclusive("subject", "from")
 	create.MarkFlagsRequiredTogether("subject", "payload")
 	create.MarkFlagsMutuallyExclusive("expires-in", "expires-at", "no-expiry")
-	return newParentCommand("order", "Draft orders", create)
+	return newParentCommand("order", "Draft and cancel orders", create, newOrderCancelCommand())
 }
 
 // orderDrafter holds the inputs that a single order and a sheet share.
@@ -77,6 +84,8 @@ type orderDrafter struct {
 	defaults drafting.Draft
 	// issueTime is a Unix time in milliseconds.
 	issueTime int64
+	// replacements has an element for each drafted order, or is nil without a source of known orders.
+	replacements []drafting.Replacement
 }
 
 func runOrderCreate(command *cobra.Command, options *orderOptions) (err error) {
@@ -87,7 +96,8 @@ func runOrderCreate(command *cobra.Command, options *orderOptions) (err error) {
 	if drafter.fleet, err = options.loadRoster(output, drafter.chain, options.chainPath, hasSheet || options.hasTargetFlags()); err != nil {
 		return err
 	}
-	if isSameFile(options.outputPath, options.sheetPath) || isSameFile(options.outputPath, options.rosterPath) {
+	isOutput := func(path string) bool { return isSameFile(options.outputPath, path) }
+	if isOutput(options.sheetPath) || isOutput(options.rosterPath) || slices.ContainsFunc(options.knownPaths, isOutput) {
 		return fmt.Errorf("%s is an input and is not overwritten; choose another --out", options.outputPath)
 	}
 	if err := drafter.parseFlags(); err != nil {
@@ -101,7 +111,25 @@ func runOrderCreate(command *cobra.Command, options *orderOptions) (err error) {
 	if err != nil {
 		return err
 	}
-	return saveDocumentDraft(output, drafter.chain, options.chainPath, documentFile{options.outputPath, document}, drafter.fleet)
+	return saveDocumentDraft(output, drafter.chain, options.chainPath, documentFile{options.outputPath, document}, drafter.fleet, func() {
+		printReplacements(output, document, drafter.replacements)
+	})
+}
+
+// learnVersions is called after the input is read, like getIssueTime.
+func (d *orderDrafter) learnVersions(drafts []drafting.Draft) error {
+	if !d.command.Flags().Changed("data") && len(d.knownPaths) == 0 {
+		return nil
+	}
+	defer d.closeLog()
+	if err := d.openLog(d.command, d.chain); err != nil {
+		return err
+	}
+	known, err := d.readKnownOrders(d.chain, drafting.ListSubjects(drafts))
+	if err == nil {
+		d.replacements = learnVersions(d.command.ErrOrStderr(), d.chain, drafts, known, d.fleet)
+	}
+	return err
 }
 
 func (o *orderOptions) hasTargetFlags() bool { return len(o.groups)+len(o.devices) > 0 }
@@ -129,11 +157,14 @@ func (d *orderDrafter) parseFlags() (err error) {
 func (d *orderDrafter) getIssueTime() int64 { return cmp.Or(d.issueTime, time.Now().UnixMilli()) }
 
 func (d *orderDrafter) draftOrder() (_ *record.Document, err error) {
-	draft := d.defaults
-	if draft.Payload, err = readInput(d.command, d.payloadPath, record.MaxPayloadSize); err != nil {
+	drafts := []drafting.Draft{d.defaults}
+	if drafts[0].Payload, err = readInput(d.command, d.payloadPath, record.MaxPayloadSize); err != nil {
 		return nil, fmt.Errorf("read payload: %w", err)
 	}
-	file, err := draft.Build(d.chain, d.getIssueTime())
+	if err := d.learnVersions(drafts); err != nil {
+		return nil, err
+	}
+	file, err := drafts[0].Build(d.chain, d.getIssueTime())
 	if err != nil {
 		return nil, err
 	}
@@ -158,6 +189,9 @@ func (d *orderDrafter) draftBatch() (*record.Document, error) {
 	}
 	if len(ignoredColumns) > 0 {
 		fmt.Fprintf(d.command.OutOrStdout(), "Ignored columns: %s\n", joinEscaped(ignoredColumns))
+	}
+	if err := d.learnVersions(drafts); err != nil {
+		return nil, err
 	}
 	batch, err := drafting.BuildBatch(d.chain, drafts, d.getIssueTime(), d.fleet)
 	if err != nil {

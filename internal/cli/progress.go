@@ -13,17 +13,18 @@ import (
 
 // saveDraft writes a new record, and shows it with the next command. fleet may be nil.
 func saveDraft(output io.Writer, chain *record.Chain, chainPath string, item recordItem, fleet *roster.Roster) error {
-	return saveDocumentDraft(output, chain, chainPath, documentFile{item.path, record.NewDocument(item.file)}, fleet)
+	return saveDocumentDraft(output, chain, chainPath, documentFile{item.path, record.NewDocument(item.file)}, fleet, func() {})
 }
 
-// saveDocumentDraft is saveDraft for a record or a batch.
-func saveDocumentDraft(output io.Writer, chain *record.Chain, chainPath string, document documentFile, fleet *roster.Roster) error {
+// saveDocumentDraft is saveDraft for a record or a batch. printContext adds unsigned facts to the review.
+func saveDocumentDraft(output io.Writer, chain *record.Chain, chainPath string, document documentFile, fleet *roster.Roster, printContext func()) error {
 	if err := writeDocuments([]documentFile{document}); err != nil {
 		return err
 	}
 	if err := printDocument(output, chain, document, fleet, false); err != nil {
 		return err
 	}
+	printContext()
 	firstItem := listItems(document)[0] // The orders of a new batch all need the same signatures.
 	if firstItem.file.Header() != nil {
 		printTransferWarning(output, document.Files(), fleet)

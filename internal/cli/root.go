@@ -70,7 +70,7 @@ func newRootCommand() *cobra.Command {
 		newDoctorCommand(), newRecoveryCommand(), newChainCommand(), newAuditCommand())
 
 	addCommandGroup(root, "Read and act on orders:",
-		newLogCommand(), newCurrentCommand(), newConsumerCommand())
+		newStateCommand(), newLogCommand(), newCurrentCommand(), newConsumerCommand())
 
 	addUsageToArgumentErrors(root)
 	refuseSecondRoster(root)

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -30,6 +31,10 @@ type verification struct {
 	Standing   audit.Standing      `json:"standing,omitempty"`
 	Quorums    []quorumDescription `json:"quorums,omitempty"`
 	Error      string              `json:"error,omitempty"`
+	// Version, Tombstone and Warnings describe an order. The warnings say why it may not take effect although it is authorized.
+	Version   int64    `json:"version,omitempty"`
+	Tombstone bool     `json:"tombstone,omitempty"`
+	Warnings  []string `json:"warnings,omitempty"`
 	// Orders holds the result of each order of a batch.
 	Orders []verification `json:"orders,omitempty"`
 }
@@ -42,7 +47,10 @@ func newVerifyCommand() *cobra.Command {
 		Long: `Check offline that records are authorized, and exit with status 0 only if all are.
 
 An order of a superseded generation also needs --proof: the rotation that sealed
-it, or the supplement that adopted it.`,
+it, or the supplement that adopted it.
+
+A WARNING says why an authorized order may not take effect, or why 'publish' may
+refuse it. Whether a higher order exists is known only to a peer: see 'state'.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			return runVerify(command.OutOrStdout(), paths, &options)
@@ -80,6 +88,9 @@ func runVerify(output io.Writer, paths []string, options *verifyOptions) error {
 func verifyRecord(chain *record.Chain, evidence *audit.Evidence, document documentFile, index int) (result verification, err error) {
 	file := document.Files()[index]
 	result = verification{Type: file.Type().String(), ID: file.ID(), Generation: file.Generation()}
+	if header := file.Header(); header != nil {
+		result.Version, result.Tombstone, result.Warnings = header.GetVersion(), header.Tombstone, listOrderWarnings(header, time.Now())
+	}
 	if quorums, err := chain.ListQuorums(file); err == nil {
 		result.Quorums = describeQuorums(quorums)
 	}
@@ -123,6 +134,7 @@ func verifyBatch(output io.Writer, chain *record.Chain, evidence *audit.Evidence
 	for _, line := range summarizeLines(quorumLines, len(files)) {
 		printField(output, "Signatures", "%s", line)
 	}
+	printBatchRankFields(output, files)
 	return err
 }
 
@@ -149,6 +161,10 @@ func verifyFile(output io.Writer, chain *record.Chain, evidence *audit.Evidence,
 	}
 	for _, quorum := range result.Quorums {
 		printField(output, "Signatures", "%s", quorum)
+	}
+	if header := file.Header(); header != nil {
+		printRankFields(output, header)
+		printOrderWarnings(output, []*record.Header{header})
 	}
 	locate := func(name string) string { return quoteArguments(filepath.Join(options.exportPath, name)) }
 	for _, principal := range principals {

@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,7 +8,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"sort"
 	"strings"
 	"sync"
 	"time"
@@ -34,7 +31,7 @@ type Report struct {
 	Generation uint32           `json:"generation"`
 	Head       record.Hash      `json:"head"`
 	Logs       []LogReport      `json:"logs"`
-	// Orders lists the authorized orders by issue time.
+	// Orders lists the authorized orders by rank.
 	Orders []OrderReport `json:"orders"`
 	// Surveys lists the verified receipts.
 	Surveys []SurveyReport `json:"surveys,omitempty"`
@@ -60,12 +57,18 @@ type OrderReport struct {
 	Subject    string           `json:"subject"`
 	IssuedAt   client.Timestamp `json:"issued_at"`
 	Generation uint32           `json:"generation"`
+	Version    int64            `json:"version"`
+	Tombstone  bool             `json:"tombstone,omitempty"`
 	Signers    []string         `json:"signers"`
 	Standing   Standing         `json:"standing"`
 	// DeliveredAt is by device name, and by that device's clock.
 	DeliveredAt map[string]client.Timestamp `json:"delivered_at"`
 	// UnverifiedDeliveredAt is DeliveredAt for the logs with an Exclusion.
 	UnverifiedDeliveredAt map[string]client.Timestamp `json:"unverified_delivered_at,omitempty"`
+}
+
+func (r *OrderReport) getRank() record.Rank {
+	return record.Rank{Generation: r.Generation, Version: r.Version, ID: r.ID}
 }
 
 // orderListing is what the delivery logs say about one archived order.
@@ -137,10 +140,7 @@ func VerifyArchive(archive string, network record.NetworkID) (*Report, error) {
 		v.addFailure("order %s is in a signed delivery log, but its file is missing or changed", id)
 	}
 	slices.Sort(v.report.Failures)
-	orders := v.report.Orders
-	sort.Slice(orders, func(a, b int) bool {
-		return cmp.Or(orders[a].IssuedAt.Compare(orders[b].IssuedAt.Time), bytes.Compare(orders[a].ID[:], orders[b].ID[:])) < 0
-	})
+	slices.SortFunc(v.report.Orders, func(a, b OrderReport) int { return a.getRank().Compare(b.getRank()) })
 	return v.report, nil
 }
 
@@ -216,6 +216,7 @@ func (v *archiveVerifier) addOrder(fileName string, text []byte) error {
 	}
 	order := OrderReport{
 		ID: record.OrderID(file.ID()), Subject: file.Header().Subject, IssuedAt: client.NewTimestamp(file.IssuedAt()), Generation: file.Generation(),
+		Version: file.Header().GetVersion(), Tombstone: file.Header().Tombstone,
 	}
 	verified, err := v.evidence.chain.VerifyOrderFile(file, nil)
 	v.mutex.Lock()

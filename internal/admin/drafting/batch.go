@@ -80,10 +80,9 @@ func hasCommonElement[T int | string](first, second []T) bool {
 // BuildBatch returns the unsigned orders of drafts, in the same sequence. fleet may be nil.
 //
 // Orders arrive in any sequence, so two for one subject and station could move an actuator twice. BuildBatch refuses
-// them unless it can tell that they have no station in common. In case a station later joins both groups, the later
-// draft is issued 1 ms after the earlier one, and so supersedes it.
+// them unless it can tell that they have no station in common. The orders of one subject ascend in rank.
 func BuildBatch(chain *record.Chain, drafts []Draft, issuedAt int64, fleet *roster.Roster) (*record.Document, error) {
-	audiences, issueOffsets, indexesBySubject := make([]audience, len(drafts)), make([]int64, len(drafts)), map[string][]int{}
+	audiences, indexesBySubject := make([]audience, len(drafts)), map[string][]int{}
 	for index := range drafts {
 		draft, subject := &drafts[index], record.FoldName(drafts[index].Subject)
 		audiences[index] = newAudience(draft.Targets, fleet)
@@ -91,22 +90,36 @@ func BuildBatch(chain *record.Chain, drafts []Draft, issuedAt int64, fleet *rost
 			if err := checkConflict(&drafts[earlierIndex], draft, audiences[index].findOverlap(&audiences[earlierIndex])); err != nil {
 				return nil, errors.Join(err, audiences[earlierIndex].targetErr, audiences[index].targetErr, audiences[index].checkFormerCertificates(&audiences[earlierIndex]))
 			}
-			if audiences[index].hasGroup || audiences[earlierIndex].hasGroup { // Group membership can change.
-				issueOffsets[index] = max(issueOffsets[index], issueOffsets[earlierIndex]+1)
-			}
 		}
 		indexesBySubject[subject] = append(indexesBySubject[subject], index)
 	}
-	orders := make([]*record.File, len(drafts))
-	if err := parallel.ForEach(len(drafts), func(index int) (err error) {
-		if orders[index], err = drafts[index].Build(chain, issuedAt+issueOffsets[index]); err != nil {
-			return fmt.Errorf("line %d: %w", drafts[index].Line, err)
-		}
-		return nil
-	}); err != nil {
+	orders, err := buildAscending(chain, drafts, issuedAt)
+	if err != nil {
 		return nil, err
 	}
 	return record.NewBatch(orders)
+}
+
+// buildAscending gives each draft a version above that of the previous one of its subject. It is also issued 1 ms later,
+// so that stations that ignore versions agree on the sequence.
+func buildAscending(chain *record.Chain, drafts []Draft, issuedAt int64) ([]*record.File, error) {
+	drafts = slices.Clone(drafts)
+	issueTimes, previousIndexes := slices.Repeat([]int64{issuedAt}, len(drafts)), map[string]int{}
+	for index := range drafts {
+		draft := &drafts[index]
+		if previous, hasPrevious := previousIndexes[draft.Subject]; hasPrevious {
+			issueTimes[index] = issueTimes[previous] + 1
+			draft.HighestVersion = max(draft.HighestVersion, record.ComputeVersion(issueTimes[previous], drafts[previous].HighestVersion))
+		}
+		previousIndexes[draft.Subject] = index
+	}
+	orders := make([]*record.File, len(drafts))
+	return orders, parallel.ForEach(len(drafts), func(index int) (err error) {
+		if orders[index], err = drafts[index].Build(chain, issueTimes[index]); err != nil {
+			return fmt.Errorf("line %d: %w", drafts[index].Line, err)
+		}
+		return nil
+	})
 }
 
 // checkConflict takes two drafts whose subjects are equal under record.FoldName.

@@ -49,16 +49,35 @@ type Draft struct {
 	Subject string
 	Payload []byte
 	// Targets becomes record.Header.TargetGroups.
-	Targets   []string
-	IsOneShot bool
-	Expiry    Expiry
+	Targets                []string
+	IsOneShot, IsTombstone bool
+	Expiry                 Expiry
+	// HighestVersion is the highest known version of the subject in the chain's generation, or 0.
+	HighestVersion int64
 	// Line is the line number of the draft's row in a sheet.
 	Line int
+
+	// isSubjectExact marks the subject of an existing order, which must not be normalized.
+	isSubjectExact bool
+}
+
+func (d *Draft) getSubject() string {
+	if d.isSubjectExact {
+		return d.Subject
+	}
+	return normalizeSubject(d.Subject)
 }
 
 // Build returns the unsigned order, with a random nonce. issuedAt is a Unix time in milliseconds.
 func (d *Draft) Build(chain *record.Chain, issuedAt int64) (*record.File, error) {
-	header := record.Header{Subject: normalizeSubject(d.Subject), TargetGroups: d.Targets, OneShot: d.IsOneShot, IssuedAt: issuedAt, ExpiresAt: d.Expiry.Deadline}
+	header := record.Header{
+		Subject: d.getSubject(), TargetGroups: d.Targets, OneShot: d.IsOneShot, Tombstone: d.IsTombstone,
+		IssuedAt: issuedAt, ExpiresAt: d.Expiry.Deadline, Version: record.ComputeVersion(issuedAt, d.HighestVersion),
+	}
+	if header.Version > record.MaxVersion {
+		return nil, fmt.Errorf("subject %q has reached the highest version, %d; only an order of the next generation can outrank that, so rotate first",
+			header.Subject, d.HighestVersion)
+	}
 	if d.Expiry.Lifetime != 0 {
 		header.ExpiresAt = issuedAt + d.Expiry.Lifetime.Milliseconds()
 	} else if d.IsOneShot && d.Expiry == (Expiry{}) { // A back-dated command gets the whole default lifetime too.

@@ -116,7 +116,7 @@ func TestLaterRowOfOneSubjectIsIssuedLater(t *testing.T) {
 		{"s,1,north,\ns,2,south,", fleet, fleet, "1 ms, []"},
 		{"s,1,north,\ns,1,west,", fleet, fleet, "1 ms, [{0 1}]"},
 		{"s,1,north,\ns,2,,\"b, east\"", fleet, fleet, "1 ms, []"},
-		{"s,1,,a\ns,2,,c", nil, nil, "0 ms, []"},
+		{"s,1,,a\ns,2,,c", nil, nil, "1 ms, []"},
 	} {
 		batch, err := draftBatch("subject,payload,group,device\n"+testCase.rows, testCase.draftingFleet)
 		if err != nil {

@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const tombstoneMeaning = "it has no payload, and cancels every lower order of its subject at its targets; " +
+	"equipment that has already moved stays as it is"
+
+func hasOwnVersion(header *record.Header) bool { return header.GetVersion() != header.IssuedAt }
+
+// formatVersion relates the version to the issue time, so that a signer can tell a corrected clock from an excessive version.
+func formatVersion(header *record.Header) string {
+	const dayMilliseconds = 24 * 60 * 60 * 1000
+	lead := header.GetVersion() - header.IssuedAt
+	leadText := fmt.Sprintf("%d days", lead/dayMilliseconds)
+	if lead < 2*dayMilliseconds {
+		leadText = (time.Duration(lead) * time.Millisecond).String()
+	}
+	return fmt.Sprintf("%d: it ranks as if issued at %s, %s after its issue time", header.GetVersion(), formatTime(header.GetVersion()), leadText)
+}
+
+// printRankFields writes nothing for a setpoint or command whose version is its issue time.
+func printRankFields(output io.Writer, header *record.Header) {
+	if hasOwnVersion(header) {
+		printField(output, "Version", "%s", formatVersion(header))
+	}
+	if header.Tombstone {
+		printField(output, "TOMBSTONE", tombstoneMeaning)
+	}
+}
+
+// listOrderWarnings returns the reasons why an order may not take effect although it is authorized. now is by this machine's clock.
+func listOrderWarnings(header *record.Header, now time.Time) (warnings []string) {
+	if header.Tombstone {
+		warnings = append(warnings, "a tombstone needs an upgraded fleet: a station of a release without ranks refuses it, "+
+			"and still acts on the cancelled order; 'quorumcast coverage' shows the stations' releases")
+	} else if hasOwnVersion(header) {
+		warnings = append(warnings, "this version needs an upgraded fleet: a station of a release without ranks compares issue times, "+
+			"and may keep the earlier order; 'quorumcast coverage' shows the stations' releases")
+	}
+	switch issuedAt := time.UnixMilli(header.IssuedAt); {
+	case header.ExpiresAt != 0 && header.ExpiresAt <= now.UnixMilli():
+		warnings = append(warnings, "the order has expired, so no station will act on it")
+	case issuedAt.After(now.Add(record.MaxPublicationSkew)):
+		warnings = append(warnings, fmt.Sprintf("the issue time is over %s ahead of this clock, and 'publish' refuses such an order; "+
+			"correct the wrong clock", record.MaxPublicationSkew))
+	case issuedAt.Before(now.Add(-orderset.Retention)):
+		warnings = append(warnings, "the order is over 30 days old, so 'publish' refuses it unless it is the highest of its subject at some target")
+	}
+	return warnings
+}
+
+// printOrderWarnings writes each distinct warning of headers once.
+func printOrderWarnings(output io.Writer, headers []*record.Header) {
+	var warnings []string
+	for _, header := range headers {
+		warnings = append(warnings, listOrderWarnings(header, time.Now())...)
+	}
+	for _, warning := range summarizeLines(warnings, len(headers)) {
+		printField(output, "WARNING", "%s", warning)
+	}
+}
+
+// printBatchRankFields summarizes the versions, tombstones and warnings of a batch.
+func printBatchRankFields(output io.Writer, files []*record.File) {
+	var headers []*record.Header
+	var furthest *record.Header
+	versionCount, tombstoneCount := 0, 0
+	for _, file := range files {
+		header := file.Header()
+		if headers = append(headers, header); header.Tombstone {
+			tombstoneCount++
+		}
+		if hasOwnVersion(header) {
+			if versionCount++; furthest == nil || header.GetVersion()-header.IssuedAt > furthest.GetVersion()-furthest.IssuedAt {
+				furthest = header
+			}
+		}
+	}
+	if furthest != nil {
+		printField(output, "Versions", "%d of %d orders have their own; the furthest ahead is %s", versionCount, len(files), formatVersion(furthest))
+	}
+	if tombstoneCount > 0 {
+		printField(output, "TOMBSTONES", "%d of %d orders are one: %s", tombstoneCount, len(files), tombstoneMeaning)
+	}
+	printOrderWarnings(output, headers)
+}

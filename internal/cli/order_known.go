@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"marrowbasin.example/quorumcast/internal/admin/drafting"
+	"marrowbasin.example/quorumcast/internal/admin/inforce"
+	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// maxPayloadCellSize is how many bytes of a payload one line about an order shows.
+const maxPayloadCellSize = 60
+
+// knownOrderOptions are the flags that name the sources of earlier orders.
+type knownOrderOptions struct {
+	dataPath   string
+	knownPaths []string
+	log        *inforce.Log // nil until openLog, and without --data
+}
+
+// openLog has no effect without --data. The caller must call closeLog.
+func (o *knownOrderOptions) openLog(command *cobra.Command, chain *record.Chain) (err error) {
+	if !command.Flags().Changed("data") {
+		return nil
+	}
+	if o.dataPath == "" {
+		return errors.New("--data is empty")
+	}
+	if o.log, err = inforce.OpenLog(datadir.Directory(o.dataPath), time.Now().UnixMilli()); err == nil {
+		err = suggestNextStep(o.log.CheckChain(chain))
+	}
+	if err != nil {
+		return fmt.Errorf("--data %s: %w", o.dataPath, err)
+	}
+	warnOfMissingOrders(command.Context(), command.ErrOrStderr(), o.dataPath)
+	return nil
+}
+
+func (o *knownOrderOptions) closeLog() {
+	if o.log != nil {
+		o.log.Close()
+	}
+}
+
+// readKnownOrders returns the result of inforce.GroupBySubject for subjects. It requires openLog.
+func (o *knownOrderOptions) readKnownOrders(chain *record.Chain, subjects map[string]bool) (map[string][]*inforce.Order, error) {
+	var orders []*inforce.Order
+	for _, path := range o.knownPaths {
+		listed, err := inforce.ReadFile(path, chain, subjects, time.Now().UnixMilli())
+		if err != nil {
+			return nil, fmt.Errorf("--known: %w", suggestNextStep(err))
+		}
+		orders = append(orders, listed...)
+	}
+	if o.log != nil {
+		orders = append(orders, o.log.ListOrders(subjects)...)
+	}
+	return inforce.GroupBySubject(orders), nil
+}
+
+// warnOfMissingOrders names each reason why the peer may lack an order in force.
+func warnOfMissingOrders(ctx context.Context, warnings io.Writer, dataPath string) {
+	if status, err := getPeerStatus(ctx, dataPath); err != nil {
+		fmt.Fprintln(warnings, "Warning: this peer is not running, so it may lack later orders.")
+	} else if !status.Synchronized {
+		fmt.Fprintln(warnings, "Warning: this peer is not synchronized, so it may lack later orders; see 'quorumcast status'.")
+	}
+	if certificate, err := datadir.Directory(dataPath).LoadCertificate(); err == nil && !certificate.Operator {
+		fmt.Fprintln(warnings, "Warning: this is not an operator's peer, so it may lack other stations' orders that are over 30 days old.")
+	}
+}
+
+// learnVersions is drafting.LearnVersions, and prints its warnings.
+func learnVersions(warnings io.Writer, chain *record.Chain, drafts []drafting.Draft, known map[string][]*inforce.Order,
+	fleet *roster.Roster,
+) []drafting.Replacement {
+	replacements, failures := drafting.LearnVersions(chain, drafts, known, fleet)
+	for _, failure := range failures[:min(len(failures), maxListedItemCount)] {
+		fmt.Fprintf(warnings, "Warning: an earlier order is ignored, and may outrank the draft: %s\n", display.EscapeMessage(failure.Error()))
+	}
+	return replacements
+}
+
+// printReplacements takes a Replacement for each order of document.
+func printReplacements(output io.Writer, document *record.Document, replacements []drafting.Replacement) {
+	newCount := 0
+	for index, replacement := range replacements {
+		label, prefix := "Replaces", formatRowPrefix(document, index)
+		if document.Files()[index].Header().OneShot {
+			label = "Follows"
+		}
+		for _, order := range replacement.Orders {
+			printField(output, label, "%s%s", prefix, summarizeOrder(order))
+		}
+		if remainingCount := replacement.Count - len(replacement.Orders); remainingCount > 0 {
+			printField(output, label, "%s%s; 'quorumcast state' lists them", prefix, formatCount(remainingCount, "other order"))
+		} else if replacement.Count == 0 {
+			newCount++
+		}
+	}
+	if newCount > 0 && document.IsBatch() {
+		printField(output, "Replaces", "no known order for %d of %d orders", newCount, len(replacements))
+	} else if newCount > 0 {
+		printField(output, "Replaces", "no known order of this subject at these targets")
+	}
+}
+
+func formatRowPrefix(document *record.Document, index int) string {
+	if !document.IsBatch() {
+		return ""
+	}
+	return fmt.Sprintf("#%d: ", index+1)
+}
+
+// summarizeOrder returns text such as: setpoint 3fccdf2108f2 "close" for group "north", issued 5m0s ago.
+func summarizeOrder(order *inforce.Order) string {
+	text := fmt.Sprintf("%s %.*s", getOrderKind(order), shortIDLength, order.Rank.ID)
+	if !order.IsTombstone {
+		text += " " + formatPayloadCell(order)
+	}
+	text += fmt.Sprintf(" for %s, issued %s", formatTargets(order.Targets), formatAge(time.UnixMilli(order.IssuedAt)))
+	if order.IsExpired {
+		text += ", expired"
+	}
+	return text
+}
+
+func getOrderKind(order *inforce.Order) string {
+	switch {
+	case order.IsTombstone:
+		return "tombstone"
+	case order.IsOneShot:
+		return "command"
+	}
+	return "setpoint"
+}
+
+func formatTargets(targets []string) string {
+	return strings.Join((&orderDescription{TargetGroups: targets}).listTargetLabels(), ", ")
+}
+
+func formatPayloadCell(order *inforce.Order) string {
+	switch {
+	case order.IsTombstone:
+		return "none"
+	case order.Unavailable != "":
+		return "(" + display.Escape(order.Unavailable) + ")"
+	case len(order.Payload) > maxPayloadCellSize:
+		return fmt.Sprintf("%s... (%d bytes in all)", quoteText(string(order.Payload[:maxPayloadCellSize])), len(order.Payload))
+	}
+	return quoteText(string(order.Payload))
+}

@@ -1,0 +1,275 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/admin/inforce"
+	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/parallel"
+	"marrowbasin.example/quorumcast/record"
+)
+
+type stateOptions struct {
+	dataPath, rosterPath, deviceName, exportPath string
+	isJSON, includesEnded                        bool
+}
+
+// stateLine is the JSON form of a head. The fields that client.Order has too mean the same.
+type stateLine struct {
+	Subject         string           `json:"subject"`
+	ID              record.OrderID   `json:"id"`
+	Payload         []byte           `json:"payload"`
+	Rank            string           `json:"rank"`
+	Version         int64            `json:"version"`
+	IssuedAt        client.Timestamp `json:"issued_at"`
+	ExpiresAt       client.Timestamp `json:"expires_at,omitzero"`
+	TargetGroups    []string         `json:"target_groups,omitempty"`
+	OneShot         bool             `json:"one_shot"`
+	Tombstone       bool             `json:"tombstone,omitempty"`
+	Expired         bool             `json:"expired"`
+	Unavailable     string           `json:"unavailable,omitempty"`
+	StationCount    *int             `json:"station_count,omitempty"`
+	HasExceptions   bool             `json:"has_exceptions,omitempty"`
+	HasLaterCommand bool             `json:"has_later_command,omitempty"`
+}
+
+func newStateCommand() *cobra.Command {
+	var options stateOptions
+	command := &cobra.Command{
+		Use:   "state --data DIR [--roster FILE] [--device NAME] [--json]",
+		Short: "Print the orders in force, for the fleet or for one station",
+		Long: `Print the orders in force, for the fleet or for one station. The peer need not be running.
+
+An order is in force where it is the highest setpoint of its subject, or a command above
+that, and has not expired. This is what was ordered; 'coverage' asks the stations.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if command.Flags().Changed("export") {
+				return exportHeads(command, &options)
+			}
+			return runState(command, &options)
+		},
+	}
+	addDataFlag(command, &options.dataPath)
+	flags := command.Flags()
+	flags.StringVar(&options.rosterPath, "roster", "", "roster `FILE` that gives the stations' groups")
+	flags.StringVar(&options.deviceName, "device", "", "print only the orders in force at the station with this `NAME`")
+	flags.BoolVar(&options.isJSON, "json", false, "print JSON Lines, with whole payloads")
+	flags.BoolVar(&options.includesEnded, "all", false, "also print the expired orders and tombstones that nothing has replaced")
+	flags.StringVar(&options.exportPath, "export", "", "instead, write the signed orders to `FILE`, for 'order create --known'")
+	for _, name := range []string{"roster", "device", "json"} {
+		command.MarkFlagsMutuallyExclusive("export", name)
+	}
+	return command
+}
+
+func runState(command *cobra.Command, options *stateOptions) error {
+	// With 60,000 stations, the roster takes as long to read as the orders.
+	var fleet *roster.Roster
+	var orders []*inforce.Order
+	var log *inforce.Log
+	err := parallel.ForEachWith(2, 2, func(index int) (err error) {
+		if index == 0 {
+			fleet, err = readOptionalRoster(options.rosterPath)
+		} else {
+			orders, log, err = readHeadCandidates(command.Context(), options.dataPath)
+		}
+		return err
+	})
+	if log != nil {
+		defer log.Close()
+	}
+	if err != nil {
+		return err
+	}
+	selectHeads := func(orders []*inforce.Order) []inforce.Head { return inforce.SelectHeads(orders, fleet) }
+	if command.Flags().Changed("device") {
+		deviceTargets, err := findDeviceTargets(options, fleet)
+		if err != nil {
+			return err
+		}
+		selectHeads = func(orders []*inforce.Order) []inforce.Head { return inforce.SelectDeviceHeads(orders, deviceTargets) }
+	}
+	heads := listHeads(orders, selectHeads)
+	headCount := len(heads)
+	heads = slices.DeleteFunc(heads, func(head inforce.Head) bool { return !options.includesEnded && (head.IsExpired || head.IsTombstone) })
+	if log != nil {
+		if err := parallel.ForEach(len(heads), func(index int) error { return log.LoadPayload(heads[index].Order) }); err != nil {
+			return err
+		}
+	}
+	warnOfMissingOrders(command.Context(), command.ErrOrStderr(), options.dataPath)
+	if options.isJSON {
+		return writeStateLines(command.OutOrStdout(), heads)
+	}
+	return printStateTable(command.OutOrStdout(), heads, headCount-len(heads))
+}
+
+// readHeadCandidates asks the daemon, which also knows the orders whose bodies are in transit. If that is not running,
+// it reads the disk, and returns the open log.
+func readHeadCandidates(ctx context.Context, dataPath string) (orders []*inforce.Order, log *inforce.Log, err error) {
+	for order, err := range client.New(dataPath).ReadHeads(ctx) {
+		if errors.Is(err, client.ErrUnavailable) || client.HasCode(err, client.CodeNotFound) {
+			if log, err = inforce.OpenLog(datadir.Directory(dataPath), time.Now().UnixMilli()); err != nil {
+				return nil, nil, err
+			}
+			return log.ListCandidates(), log, nil
+		} else if err != nil {
+			return nil, nil, err
+		}
+		converted, err := inforce.ConvertOrder(&order)
+		if err != nil {
+			return nil, nil, err
+		}
+		orders = append(orders, converted)
+	}
+	return orders, nil, nil
+}
+
+// listHeads returns the results of selectHeads by subject, and then by ascending rank.
+func listHeads(orders []*inforce.Order, selectHeads func([]*inforce.Order) []inforce.Head) []inforce.Head {
+	bySubject := inforce.GroupBySubject(orders)
+	subjects := slices.Sorted(maps.Keys(bySubject))
+	heads := make([][]inforce.Head, len(subjects))
+	_ = parallel.ForEach(len(subjects), func(index int) error { // Nothing here fails.
+		heads[index] = selectHeads(bySubject[subjects[index]])
+		slices.Reverse(heads[index])
+		return nil
+	})
+	return slices.Concat(heads...)
+}
+
+func findDeviceTargets(options *stateOptions, fleet *roster.Roster) ([]string, error) {
+	target := record.FormatDeviceTarget(options.deviceName)
+	if fleet != nil {
+		if err := fleet.CheckTargets([]string{target}); err != nil {
+			return nil, fmt.Errorf("--device: %w", err)
+		}
+		return fleet.Devices()[fleet.ListTargeted([]string{target})[0]].GetEffectiveCertificate().ListTargets(), nil
+	}
+	certificate, err := datadir.Directory(options.dataPath).LoadCertificate()
+	if err != nil {
+		return nil, err
+	} else if !slices.Contains(certificate.ListTargets(), target) {
+		return nil, fmt.Errorf("the groups of device %q are unknown; add --roster FILE", options.deviceName)
+	}
+	return certificate.ListTargets(), nil
+}
+
+func writeStateLines(output io.Writer, heads []inforce.Head) error {
+	const chunkLength = 256
+	chunks := slices.Collect(slices.Chunk(heads, chunkLength))
+	return printInOrder(output, len(chunks), func(output io.Writer, index int) error {
+		var text bytes.Buffer
+		encoder := json.NewEncoder(&text)
+		for _, head := range chunks[index] {
+			line := stateLine{
+				Subject: head.Subject, ID: head.Rank.ID, Payload: head.Payload, Rank: head.Rank.String(), Version: head.Rank.Version,
+				IssuedAt: client.NewTimestamp(head.IssuedAt), ExpiresAt: client.NewTimestamp(head.ExpiresAt), TargetGroups: head.Targets,
+				OneShot: head.IsOneShot, Tombstone: head.IsTombstone, Expired: head.IsExpired, Unavailable: head.Unavailable,
+				HasExceptions: head.HasExceptions, HasLaterCommand: head.HasLaterCommand,
+			}
+			if head.IsTombstone || head.Unavailable != "" {
+				line.Payload = nil
+			} else if line.Payload == nil {
+				line.Payload = []byte{}
+			}
+			if head.StationCount >= 0 {
+				line.StationCount = &head.StationCount
+			}
+			if err := encoder.Encode(line); err != nil {
+				return err
+			}
+		}
+		_, err := text.WriteTo(output)
+		return err
+	})
+}
+
+func printStateTable(output io.Writer, heads []inforce.Head, omittedCount int) error {
+	rows := make([][]string, len(heads)+1)
+	rows[0] = []string{"SUBJECT", "ID", "KIND", "TARGETS", "STATIONS", "ISSUED", "EXPIRES", "PAYLOAD"}
+	_ = parallel.ForEach(len(heads), func(index int) error { // Nothing here fails.
+		rows[index+1] = listStateCells(&heads[index])
+		return nil
+	})
+	buffered, widths := bufio.NewWriter(output), computeColumnWidths(rows)
+	if len(heads) > 0 {
+		for _, row := range rows {
+			fmt.Fprintln(buffered, formatRow(row[:len(row)-1], widths)[len(cellSeparator):]+cellSeparator+row[len(row)-1])
+		}
+	}
+	inForceCount := len(slices.DeleteFunc(heads, func(head inforce.Head) bool { return head.IsExpired || head.IsTombstone }))
+	if fmt.Fprintf(buffered, "%s in force.", formatCount(inForceCount, "order")); omittedCount > 0 {
+		fmt.Fprintf(buffered, " --all adds %d that have expired or are tombstones.", omittedCount)
+	}
+	fmt.Fprintln(buffered)
+	return buffered.Flush()
+}
+
+func listStateCells(head *inforce.Head) []string {
+	stationCount, expiry, payload := "unknown", "never", formatPayloadCell(head.Order)
+	if head.StationCount >= 0 {
+		stationCount = strconv.Itoa(head.StationCount)
+	}
+	if head.IsExpired {
+		expiry = "EXPIRED"
+	} else if head.ExpiresAt != 0 {
+		expiry = formatAge(time.UnixMilli(head.ExpiresAt))
+	}
+	var notes []string
+	if head.HasExceptions {
+		notes = append(notes, "except where a row below applies")
+	}
+	if head.HasLaterCommand {
+		notes = append(notes, "a later command may have changed it")
+	}
+	if len(notes) > 0 {
+		payload += " [" + strings.Join(notes, "; ") + "]"
+	}
+	return []string{
+		quoteText(head.Subject), head.Rank.ID.String()[:shortIDLength], getOrderKind(head.Order), formatTargets(head.Targets),
+		stationCount, formatAge(time.UnixMilli(head.IssuedAt)), expiry, payload,
+	}
+}
+
+func exportHeads(command *cobra.Command, options *stateOptions) error {
+	log, err := inforce.OpenLog(datadir.Directory(options.dataPath), time.Now().UnixMilli())
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	var orders []*inforce.Order
+	for _, head := range listHeads(log.ListCandidates(), func(orders []*inforce.Order) []inforce.Head { return inforce.SelectHeads(orders, nil) }) {
+		orders = append(orders, head.Order)
+	}
+	content, omittedCount := log.Export(orders)
+	if err := checkNotRecord(options.exportPath); err != nil {
+		return err
+	}
+	if err := writeOutputFile(options.exportPath, content); err != nil {
+		return err
+	}
+	if warnOfMissingOrders(command.Context(), command.ErrOrStderr(), options.dataPath); omittedCount > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: the file lacks %s that this peer has pruned or cannot read.\n", formatCount(omittedCount, "order"))
+	}
+	fmt.Fprintf(command.OutOrStdout(), "%s: %s\nNext: quorumcast order create --known %s ...\n", display.Escape(options.exportPath),
+		formatCount(len(orders)-omittedCount, "signed order"), quoteArguments(options.exportPath))
+	return nil
+}

@@ -16,7 +16,7 @@ import (
 
 const vectorPath = "testdata/vectors.json"
 
-var updateVectors = flag.Bool("update", false, "rewrite "+vectorPath)
+var updateVectors = flag.Bool("update", false, "write the vector files that do not exist")
 
 // vectorFile is documented in docs/record-format.md. Byte strings are hexadecimal.
 type vectorFile struct {
@@ -25,13 +25,15 @@ type vectorFile struct {
 }
 
 type vector struct {
-	Name     string `json:"name"`
-	Type     string `json:"type"`
-	Chain    string `json:"chain,omitempty"`
-	Encoded  string `json:"encoded"`
-	Payload  string `json:"payload,omitempty"`
-	Expected string `json:"expected"`
-	ID       string `json:"id,omitempty"`
+	Name      string `json:"name"`
+	Type      string `json:"type"`
+	Chain     string `json:"chain,omitempty"`
+	Encoded   string `json:"encoded"`
+	Payload   string `json:"payload,omitempty"`
+	Expected  string `json:"expected"`
+	ID        string `json:"id,omitempty"`
+	Rank      string `json:"rank,omitempty"`
+	Tombstone bool   `json:"tombstone,omitempty"`
 }
 
 var vectorResults = map[string]error{
@@ -194,20 +196,24 @@ func (f *vectorFile) addRotations(first, second *credentials.Network) {
 	f.add("rotation", "second", "fewer revoked devices", "malformed", encodeRotation(second, third, forgetful.Encode()))
 }
 
-func readVectors() (f vectorFile) {
-	must(0, json.Unmarshal(must(os.ReadFile(vectorPath)), &f))
+func readVectors() vectorFile { return readVectorFile(vectorPath) }
+
+func readVectorFile(path string) (f vectorFile) {
+	must(0, json.Unmarshal(must(os.ReadFile(path)), &f))
 	return f
 }
 
-func TestPublishedVectors(t *testing.T) {
-	generated := append(must(json.MarshalIndent(generateVectors(), "", "  ")), '\n')
-	if *updateVectors {
-		must(0, os.WriteFile(vectorPath, generated, 0o644))
+func TestPublishedVectors(t *testing.T) { checkVectorFile(t, vectorPath, generateVectors()) }
+
+func checkVectorFile(t *testing.T, path string, vectors *vectorFile) {
+	generated := append(must(json.MarshalIndent(vectors, "", "  ")), '\n')
+	if _, err := os.Stat(path); err != nil && *updateVectors {
+		must(0, os.WriteFile(path, generated, 0o644))
 	}
-	if !bytes.Equal(generated, must(os.ReadFile(vectorPath))) {
-		t.Errorf("the encoders no longer produce %s; a released format must not change", vectorPath)
+	if !bytes.Equal(generated, must(os.ReadFile(path))) {
+		t.Errorf("the encoders no longer produce %s; a released format must not change", path)
 	}
-	published := readVectors()
+	published := readVectorFile(path)
 	for _, v := range published.Vectors {
 		t.Run(v.Type+"/"+v.Name, func(t *testing.T) {
 			id, err := published.evaluate(v)

@@ -14,6 +14,10 @@ const tombstoneMeaning = "it has no payload, and cancels every lower order of it
 
 func hasOwnVersion(header *record.Header) bool { return header.GetVersion() != header.IssuedAt }
 
+func isPostdated(header *record.Header, now time.Time) bool {
+	return header.IssuedAt > now.Add(record.MaxPublicationSkew).UnixMilli()
+}
+
 // formatVersion relates the version to the issue time, so that a signer can tell a corrected clock from an excessive version.
 func formatVersion(header *record.Header) string {
 	const dayMilliseconds = 24 * 60 * 60 * 1000
@@ -44,13 +48,13 @@ func listOrderWarnings(header *record.Header, now time.Time) (warnings []string)
 		warnings = append(warnings, "this version needs an upgraded fleet: a station of a release without ranks compares issue times, "+
 			"and may keep the earlier order; 'quorumcast coverage' shows the stations' releases")
 	}
-	switch issuedAt := time.UnixMilli(header.IssuedAt); {
+	switch {
 	case header.ExpiresAt != 0 && header.ExpiresAt <= now.UnixMilli():
 		warnings = append(warnings, "the order has expired, so no station will act on it")
-	case issuedAt.After(now.Add(record.MaxPublicationSkew)):
+	case isPostdated(header, now):
 		warnings = append(warnings, fmt.Sprintf("the issue time is over %s ahead of this clock, and 'publish' refuses such an order; "+
 			"correct the wrong clock", record.MaxPublicationSkew))
-	case issuedAt.Before(now.Add(-orderset.Retention)):
+	case header.IssuedAt < orderset.ComputeWindowStart(now.UnixMilli()):
 		warnings = append(warnings, "the order is over 30 days old, so 'publish' refuses it unless it is the highest of its subject at some target")
 	}
 	return warnings

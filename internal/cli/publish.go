@@ -63,6 +63,9 @@ func newPublishCommand() *cobra.Command {
 			for _, published := range publications {
 				err = errors.Join(err, published.write(command, isJSON))
 			}
+			if slices.ContainsFunc(publications, func(published *publication) bool { return published.TimeUnknown }) {
+				fmt.Fprintln(command.ErrOrStderr(), "Warning: this peer does not know the time, so it did not check that no issue time is in the future.")
+			}
 			saveConfirmedRevocations(publications)
 			reportUnsealedOrders(command, peer, publications)
 			return summarizePublications(publications, err)

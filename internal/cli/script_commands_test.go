@@ -57,6 +57,17 @@ var scriptCommands = map[string]func(script *testscript.TestScript, isNegated bo
 		}
 		script.Check(os.WriteFile(script.MkAbs(arguments[0]), []byte(strings.Repeat(text, count)), 0o600))
 	},
+	// set-time VARIABLE DURATION sets VARIABLE to the RFC 3339 time at that offset from now.
+	"set-time": func(script *testscript.TestScript, _ bool, arguments []string) {
+		offset, err := time.ParseDuration(arguments[1])
+		script.Check(err)
+		script.Setenv(arguments[0], time.Now().Add(offset).Format(time.RFC3339))
+	},
+	// publish-signed DIR RECORD signs with ana, raj and wen, and publishes at that one peer.
+	"publish-signed": func(script *testscript.TestScript, _ bool, arguments []string) {
+		signRecord(script, false, []string{arguments[1], "ana", "raj", "wen"})
+		script.Check(script.Exec("quorumcast", "publish", "--local", "--data", arguments[0], arguments[1]))
+	},
 	// tamper RECORD OLD NEW changes signed bytes, and keeps the signatures and a valid armor checksum.
 	"tamper": func(script *testscript.TestScript, _ bool, arguments []string) {
 		document, err := readDocument(script.MkAbs(arguments[0]))

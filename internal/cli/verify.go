@@ -12,11 +12,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/internal/admin/audit"
+	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/record"
 )
 
 type verifyOptions struct {
+	knownOrderOptions
 	chainPath, exportPath string
 	proofPaths            []string
 	isJSON                bool
@@ -50,22 +52,24 @@ An order of a superseded generation also needs --proof: the rotation that sealed
 it, or the supplement that adopted it.
 
 A WARNING says why an authorized order may not take effect, or why 'publish' may
-refuse it. Whether a higher order exists is known only to a peer: see 'state'.`,
+refuse it. An order that 'publish' refuses for its future issue time fails. With
+--data, so does one that has expired or that the peer knows to be superseded.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			return runVerify(command.OutOrStdout(), paths, &options)
+			return runVerify(command, paths, &options)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
 	flags.StringArrayVar(&options.proofPaths, "proof", nil, "rotation or supplement `RECORD` that lists the order (repeatable)")
 	flags.StringVar(&options.exportPath, "export-signatures", "", "new `DIR` for the files that ssh-keygen -Y verify needs")
+	flags.StringVar(&options.dataPath, "data", "", "also check that orders would take effect, by the peer with data directory `DIR`")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	requireFlags(command, "chain")
 	return command
 }
 
-func runVerify(output io.Writer, paths []string, options *verifyOptions) error {
+func runVerify(command *cobra.Command, paths []string, options *verifyOptions) error {
 	if len(paths) > 1 && options.exportPath != "" {
 		return fmt.Errorf("--export-signatures needs one record, got %d", len(paths))
 	}
@@ -79,13 +83,52 @@ func runVerify(output io.Writer, paths []string, options *verifyOptions) error {
 			return fmt.Errorf("--proof %s: %w", proof.path, err)
 		}
 	}
-	return reportEachFile(output, paths, options.isJSON, func(output io.Writer, path string) error {
+	defer options.closeLog()
+	if err := options.openLog(command, chain); err != nil {
+		return err
+	}
+	return reportEachFile(command.OutOrStdout(), paths, options.isJSON, func(output io.Writer, path string) error {
 		return verifyFile(output, chain, evidence, path, options)
 	})
 }
 
+// listSuccessors returns, for each order of document, one of the peer's that supersedes it, or nil.
+func (o *verifyOptions) listSuccessors(document documentFile) []*inforce.Order {
+	files := document.Files()
+	successors, subjects := make([]*inforce.Order, len(files)), map[string]bool{}
+	if o.log == nil || files[0].Header() == nil {
+		return successors
+	}
+	for _, file := range files {
+		subjects[file.Header().Subject] = true
+	}
+	known := inforce.GroupBySubject(o.log.ListOrders(subjects))
+	for index, file := range files {
+		order := inforce.NewOrder(record.OrderID(file.ID()), file.Header(), nil, 0)
+		successors[index] = inforce.FindSuccessor(order, known[order.Subject], nil)
+	}
+	return successors
+}
+
+// checkEffect returns the reason why "publish" would fail for an authorized order. successor may be nil.
+func (o *verifyOptions) checkEffect(header *record.Header, successor *inforce.Order, now time.Time) error {
+	switch {
+	case isPostdated(header, now):
+		return fmt.Errorf("%w: the order is issued at %s, over %s ahead of this clock, and 'publish' refuses it until then",
+			record.ErrIssuedInFuture, formatTime(header.IssuedAt), record.MaxPublicationSkew)
+	case successor != nil:
+		return fmt.Errorf("the order is authorized, but superseded by %s; if it should take effect, "+
+			"draft it again with 'quorumcast order create --data DIR'", successor.Rank.ID)
+	case o.log != nil && header.ExpiresAt != 0 && header.ExpiresAt <= now.UnixMilli():
+		return fmt.Errorf("the order is authorized, but expired at %s; draft a new order", formatTime(header.ExpiresAt))
+	}
+	return nil
+}
+
 // verifyRecord checks the record at index of document. The result holds the text of the error too.
-func verifyRecord(chain *record.Chain, evidence *audit.Evidence, document documentFile, index int) (result verification, err error) {
+func (o *verifyOptions) verifyRecord(chain *record.Chain, evidence *audit.Evidence, document documentFile, index int,
+	successor *inforce.Order,
+) (result verification, err error) {
 	file := document.Files()[index]
 	result = verification{Type: file.Type().String(), ID: file.ID(), Generation: file.Generation()}
 	if header := file.Header(); header != nil {
@@ -96,6 +139,8 @@ func verifyRecord(chain *record.Chain, evidence *audit.Evidence, document docume
 	}
 	if result.Standing, err = evidence.Verify(file); errors.Is(err, audit.ErrSealUnknown) {
 		err = fmt.Errorf("%w; give the rotation's file as --proof", err)
+	} else if err == nil && file.Header() != nil {
+		err = o.checkEffect(file.Header(), successor, time.Now())
 	}
 	if result.IsValid = err == nil; err != nil {
 		err = fmt.Errorf("%s: %w", document.formatLocation(index), suggestNextStep(err))
@@ -111,14 +156,14 @@ func verifyBatch(output io.Writer, chain *record.Chain, evidence *audit.Evidence
 	}
 	files := batch.Files()
 	result := verification{Type: batch.Label(), ID: batch.ID(), Generation: files[0].Generation(), Orders: make([]verification, len(files))}
-	failures := make([]error, len(files))
+	failures, successors := make([]error, len(files)), options.listSuccessors(batch)
 	_ = parallel.ForEach(len(files), func(index int) error { // A failure does not stop the others.
-		result.Orders[index], failures[index] = verifyRecord(chain, evidence, batch, index)
+		result.Orders[index], failures[index] = options.verifyRecord(chain, evidence, batch, index, successors[index])
 		return nil
 	})
 	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 	if result.IsValid = len(failures) == 0; !result.IsValid {
-		err = fmt.Errorf("%d of %d orders are not authorized; the first is %w", len(failures), len(files), failures[0])
+		err = fmt.Errorf("%d of %d orders are not valid; the first is %w", len(failures), len(files), failures[0])
 		result.Error = err.Error()
 	}
 	if options.isJSON {
@@ -146,7 +191,7 @@ func verifyFile(output io.Writer, chain *record.Chain, evidence *audit.Evidence,
 		return verifyBatch(output, chain, evidence, document, options)
 	}
 	file := document.Files()[0]
-	result, err := verifyRecord(chain, evidence, document, 0)
+	result, err := options.verifyRecord(chain, evidence, document, 0, options.listSuccessors(document)[0])
 	var principals []string
 	if err == nil && options.exportPath != "" {
 		if principals, err = audit.ExportSignatures(options.exportPath, chain, file); err != nil {

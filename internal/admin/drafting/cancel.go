@@ -3,7 +3,6 @@ package drafting
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
@@ -59,9 +58,14 @@ func (c *Canceller) CancelOrders(orders []*inforce.Order) ([]Cancellation, error
 			continue
 		}
 		audience := inforce.NewAudience(order.Targets, c.Fleet)
-		others := slices.DeleteFunc(slices.Clone(c.Known[order.Subject]), func(other *inforce.Order) bool {
-			return isCancelled[other.Rank.ID] || !audience.MayOverlap(other.Targets)
-		})
+		var others []*inforce.Order
+		for _, other := range c.Known[order.Subject] {
+			if audience.MayOverlap(other.Targets) && !isCancelled[other.Rank.ID] {
+				if others = append(others, other); !other.Rank.IsAbove(order.Rank) {
+					break
+				}
+			}
+		}
 		if err := c.checkHigherOrders(order, others); err != nil {
 			return nil, fmt.Errorf("order %s is not cancelled: %w", order.Rank.ID, err)
 		}
@@ -78,10 +82,8 @@ func (c *Canceller) checkHigherOrders(cancelled *inforce.Order, others []*inforc
 	if len(others) == 0 || !others[0].Rank.IsAbove(cancelled.Rank) {
 		return nil
 	}
-	for _, other := range others {
-		if other.Rank.IsAbove(cancelled.Rank) && !other.IsOneShot && inforce.NewAudience(other.Targets, c.Fleet).Includes(cancelled.Targets) {
-			return fmt.Errorf("%w by order %s", ErrSuperseded, other.Rank.ID)
-		}
+	if successor := inforce.FindSuccessor(cancelled, others, c.Fleet); successor != nil {
+		return fmt.Errorf("%w by order %s", ErrSuperseded, successor.Rank.ID)
 	}
 	return fmt.Errorf("%w, %s", ErrOutranked, others[0].Rank.ID)
 }

@@ -36,15 +36,16 @@ func LearnVersions(chain *record.Chain, drafts []Draft, known map[string][]*info
 	replacements = make([]Replacement, len(drafts))
 	headsBySubject := map[string][]inforce.Head{}
 	var needed []*inforce.Order
-	for index := range drafts {
-		subject := drafts[index].getSubject()
-		heads, isSelected := headsBySubject[subject]
-		if !isSelected {
-			heads = inforce.SelectHeads(known[subject], fleet)
-			headsBySubject[subject], needed = heads, append(needed, known[subject][:min(len(known[subject]), maxReplacedCount)]...)
-		}
-		replacements[index] = findReplacement(drafts[index].Targets, heads, fleet)
-		needed = append(needed, replacements[index].Orders...)
+	for subject := range ListSubjects(drafts) {
+		headsBySubject[subject] = inforce.SelectHeads(known[subject], fleet)
+		needed = append(needed, known[subject][:min(len(known[subject]), maxReplacedCount)]...)
+	}
+	_ = parallel.ForEach(len(drafts), func(index int) error { // Nothing here fails.
+		replacements[index] = findReplacement(drafts[index].Targets, headsBySubject[drafts[index].getSubject()], fleet)
+		return nil
+	})
+	for _, replacement := range replacements {
+		needed = append(needed, replacement.Orders...)
 	}
 	isVerified, warnings := verifyOrders(chain, needed)
 	for index := range drafts {

@@ -38,9 +38,6 @@ func (l *Log) Export(orders []*Order) (content []byte, omittedCount int) {
 	lines := make([][]byte, len(orders))
 	_ = parallel.ForEach(len(orders), func(index int) error { // A failure only omits its order.
 		if envelope, payload, err := l.snapshot.Store.ReadOrder(orders[index].Rank.ID); err == nil {
-			if len(payload) <= record.MaxInlinePayloadSize {
-				payload = nil
-			}
 			lines[index] = encodeLine(exportLine{Subject: orders[index].Subject, Envelope: envelope, Payload: payload})
 		}
 		return nil

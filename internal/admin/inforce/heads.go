@@ -108,8 +108,11 @@ func SelectHeads(orders []*Order, fleet *roster.Roster) (heads []Head) {
 		if isReplaced {
 			continue
 		}
-		_, hasLaterCommand, _ := commands.compareTargets(order.Targets)
-		heads = append(heads, Head{order, stationCount, hasExceptions, hasLaterCommand && !order.IsOneShot})
+		head := Head{Order: order, StationCount: stationCount, HasExceptions: hasExceptions}
+		if !order.IsOneShot && commands.targets != nil {
+			_, head.HasLaterCommand, _ = commands.compareTargets(order.Targets)
+		}
+		heads = append(heads, head)
 		if index+1 < len(orders) {
 			all.addTargets(order.Targets)
 			sameKind.addTargets(order.Targets)
@@ -134,17 +137,24 @@ func SelectDeviceHeads(orders []*Order, deviceTargets []string) (heads []Head) {
 }
 
 // Audience is the set of stations that one order targets. It is not safe for concurrent use.
-type Audience struct{ union targetUnion }
+type Audience struct {
+	union   targetUnion
+	targets []string
+}
 
 // NewAudience takes record.Header.TargetGroups. fleet may be nil.
 func NewAudience(targets []string, fleet *roster.Roster) *Audience {
-	audience := &Audience{targetUnion{fleet: fleet}}
+	audience := &Audience{targetUnion{fleet: fleet}, targets}
 	audience.union.addTargets(targets)
 	return audience
 }
 
 // MayOverlap reports whether an order for targets may address a station of the audience.
 func (a *Audience) MayOverlap(targets []string) bool {
+	// One subject can have an order for each of 60,000 devices, and their names decide without the roster.
+	if len(targets) > 0 && len(a.targets) > 0 && !a.union.hasGroup && !hasGroup(targets) {
+		return slices.ContainsFunc(targets, func(target string) bool { return slices.Contains(a.targets, target) })
+	}
 	_, mayHaveAny, _ := a.union.compareTargets(targets)
 	return mayHaveAny
 }
@@ -157,4 +167,19 @@ func (a *Audience) Includes(targets []string) bool {
 	}
 	hasAll, _, _ := a.union.compareTargets(targets)
 	return hasAll
+}
+
+// FindSuccessor returns the first of others that is a higher setpoint or tombstone for every station of order, or nil.
+// others are of the same subject, by descending rank. fleet may be nil.
+func FindSuccessor(order *Order, others []*Order, fleet *roster.Roster) *Order {
+	audience := NewAudience(order.Targets, fleet)
+	for _, other := range others {
+		if !other.Rank.IsAbove(order.Rank) {
+			break
+		}
+		if !other.IsOneShot && audience.MayOverlap(other.Targets) && NewAudience(other.Targets, fleet).Includes(order.Targets) {
+			return other
+		}
+	}
+	return nil
 }

@@ -50,8 +50,7 @@ func (l *Log) isValid(entry *store.Entry) bool {
 	if entry.State == store.StateLost || l.snapshot.IsAbandoned(entry.ID) {
 		return false
 	}
-	return entry.Generation == l.snapshot.Chain().Generation() ||
-		!l.snapshot.Authority.IsOmittedFromSeal(&orderset.Entry{ID: entry.ID, IssuedAt: entry.IssuedAt, Generation: entry.Generation})
+	return !l.snapshot.Authority.IsOmittedFromSeal(&orderset.Entry{ID: entry.ID, IssuedAt: entry.IssuedAt, Generation: entry.Generation})
 }
 
 func (l *Log) iterateOrders(isSelected func(*store.Entry) bool) iter.Seq[*Order] {
@@ -98,9 +97,10 @@ func (l *Log) ListCandidates() []*Order {
 }
 
 // LoadPayload sets the Payload or the Unavailable of one of the log's orders, without verifying it. It is safe for concurrent use.
-func (l *Log) LoadPayload(order *Order) (err error) {
-	_, order.Payload, err = l.snapshot.Store.ReadOrder(order.Rank.ID)
-	switch {
+func (l *Log) LoadPayload(order *Order) error {
+	entry, _ := l.snapshot.Store.FindEntry(order.Rank.ID)
+	stored, err := l.snapshot.Store.Read(entry.Sequence)
+	switch order.Payload = stored.Payload; {
 	case errors.Is(err, store.ErrPruned):
 		order.Unavailable = client.PayloadPruned
 	case errors.Is(err, store.ErrDamaged):

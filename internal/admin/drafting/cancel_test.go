@@ -1,0 +1,162 @@
+package drafting
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/admin/inforce"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// parseHistory reads orders by ascending rank, separated by semicolons. Each is a payload, followed by targets and flags.
+// The orders to cancel have the payload "mistake".
+func parseHistory(text string) (known map[string][]*inforce.Order, mistakes []*inforce.Order) {
+	var orders []*inforce.Order
+	for index, description := range strings.Split(text, ";") {
+		words := strings.Fields(description)
+		order := &inforce.Order{
+			Rank:    record.Rank{Generation: 1, Version: credentials.Epoch + 1000 + int64(index), ID: record.OrderID{byte(index)}},
+			Subject: "gate ", Payload: []byte(words[0]), IssuedAt: credentials.Epoch, DeliveredAt: credentials.Epoch,
+		}
+		isPublished := true
+		for _, word := range words[1:] {
+			switch word {
+			case "command":
+				order.IsOneShot = true
+			case "tombstone":
+				order.IsTombstone = true
+			case "expired":
+				order.IsExpired = true
+			case "expiring":
+				order.ExpiresAt = credentials.Epoch + 5000
+			case "old":
+				order.IssuedAt -= (45 * 24 * time.Hour).Milliseconds()
+			case "late":
+				order.DeliveredAt++
+			case "unpublished":
+				isPublished, order.DeliveredAt = false, 0
+			default:
+				order.Targets = append(order.Targets, word)
+			}
+		}
+		if isPublished {
+			orders = append(orders, order)
+		}
+		if words[0] == "mistake" {
+			mistakes = append(mistakes, order)
+		}
+	}
+	return inforce.GroupBySubject(orders), mistakes
+}
+
+func TestCancellationRepeatsOnlyTheHighestOrderOfEveryTarget(t *testing.T) {
+	fleet := parseRoster(t, "name,serial,groups\na,1,north\nb,2,north\nc,3,south")
+	for _, testCase := range []struct{ history, withRoster, withoutRoster string }{
+		{"open; mistake", "open", "open"},
+		{"older; open; mistake command", "open", "open"},
+		{"open; mistake unpublished", "open", "open"},
+		{"open; mistake; mistake", "open,open", "open,open"},
+		{"open expiring; mistake north", "open until 5000", "open until 5000"},
+		{"mistake", "tombstone", "tombstone"},
+		{"older; open expired; mistake", "tombstone", "tombstone"},
+		{"open; close command; mistake", "tombstone", "tombstone"},
+		{"open; none tombstone; mistake", "tombstone", "tombstone"},
+		{"open north; mistake", "tombstone", "tombstone"},
+		{"open north; exception DEVICE:a; mistake north", "tombstone", "tombstone"},
+		{"open DEVICE:a DEVICE:b; mistake north", "tombstone", "tombstone"},
+		{"open north; mistake DEVICE:a", "open", "tombstone"},
+		{"open north; other south; mistake north", "open", "tombstone"},
+		{"open DEVICE:a; other DEVICE:b; mistake DEVICE:a; later DEVICE:c", "open", "open"},
+		{"open old; mistake", "open", "open"},
+		{"open old late; mistake", "tombstone", "tombstone"},
+		{"open old late; mistake unpublished", "open", "open"},
+		{"open; mistake north; correction", ErrSuperseded.Error(), ErrSuperseded.Error()},
+		{"open; mistake north; correction DEVICE:a", ErrOutranked.Error(), ErrOutranked.Error()},
+		{"open; mistake; close command", ErrOutranked.Error(), ErrOutranked.Error()},
+	} {
+		known, mistakes := parseHistory(testCase.history)
+		canceller := Canceller{Chain: testChain, Fleet: fleet, Known: known, Now: credentials.Epoch}
+		for _, expected := range []string{testCase.withRoster, testCase.withoutRoster} {
+			if actual := describeCancellations(t, &canceller, mistakes); actual != expected && !strings.Contains(actual, ": "+expected) {
+				t.Errorf("%q, roster %t: %q, expected %q", testCase.history, canceller.Fleet != nil, actual, expected)
+			}
+			canceller.Fleet = nil
+		}
+		if canceller.ForcesTombstone = true; !strings.HasPrefix(describeCancellations(t, &canceller, mistakes), "tombstone") {
+			t.Errorf("%q: ForcesTombstone gave no tombstone", testCase.history)
+		}
+	}
+}
+
+// describeCancellations also checks that each cancellation has its order's subject and targets, and outranks it.
+func describeCancellations(t *testing.T, canceller *Canceller, mistakes []*inforce.Order) string {
+	cancellations, err := canceller.CancelOrders(mistakes)
+	if err != nil {
+		return err.Error()
+	}
+	var drafts []Draft
+	for _, cancellation := range cancellations {
+		drafts = append(drafts, cancellation.Draft)
+	}
+	document, err := BuildCancellations(testChain, drafts, credentials.Epoch)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var descriptions []string
+	for index, file := range document.Files() {
+		header, mistake, description := file.Header(), mistakes[index], string(file.Payload())
+		if header.Subject != mistake.Subject || fmt.Sprint(header.TargetGroups) != fmt.Sprint(mistake.Targets) || header.OneShot ||
+			header.GetVersion() <= mistakes[len(mistakes)-1].Rank.Version {
+			t.Errorf("header %+v does not cancel %+v", header, mistake)
+		}
+		if header.Tombstone {
+			description = "tombstone"
+		} else if header.ExpiresAt != 0 {
+			description += fmt.Sprint(" until ", header.ExpiresAt-credentials.Epoch)
+		}
+		descriptions = append(descriptions, description)
+	}
+	return strings.Join(descriptions, ",")
+}
+
+func TestRowsOfOneSubjectAscendByRankAndByIssueTime(t *testing.T) {
+	for _, highestVersion := range []int64{0, credentials.Epoch, credentials.Epoch + 60000} {
+		drafts, err := parseSheet("subject,payload,devices,one_shot\npump,run,a,no\npump,stop,a,yes\npump,purge,*,yes", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for index := range drafts {
+			drafts[index].HighestVersion = highestVersion
+		}
+		batch, err := BuildBatch(testChain, drafts, credentials.Epoch, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		previousVersion, previousIssuedAt := highestVersion, int64(0)
+		for index, file := range batch.Files() {
+			header := file.Header()
+			if header.GetVersion() <= previousVersion || header.IssuedAt <= previousIssuedAt || highestVersion == 0 && header.Version != 0 {
+				t.Errorf("row %d: version %d and issue time %d, after %d and %d", index, header.Version, header.IssuedAt, previousVersion, previousIssuedAt)
+			}
+			previousVersion, previousIssuedAt = header.GetVersion(), header.IssuedAt
+		}
+	}
+}
+
+func TestVersionIsLearnedOnlyInTheChainsGeneration(t *testing.T) {
+	known, _ := parseHistory("open north; close south")
+	known = map[string][]*inforce.Order{"gate": known["gate "]}
+	second, _ := credentials.New(1).Rotate(credentials.RotationOptions{})
+	for chain, expected := range map[*record.Chain]int64{testChain: credentials.Epoch + 1001, second.Chain: 0} {
+		drafts := []Draft{{Subject: " gate", Targets: []string{"north"}}}
+		if LearnVersions(chain, drafts, known, nil); drafts[0].HighestVersion != expected {
+			t.Errorf("generation %d: highest version %d, expected %d", chain.Generation(), drafts[0].HighestVersion, expected)
+		}
+	}
+	if _, err := (&Draft{Subject: "gate", HighestVersion: record.MaxVersion}).Build(testChain, credentials.Epoch); err == nil {
+		t.Error("an order was drafted that cannot outrank the highest version")
+	}
+}

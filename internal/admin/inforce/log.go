@@ -16,7 +16,8 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// Log is a read-only view of the valid orders in a data directory, whether or not its daemon runs.
+// Log is a read-only view of the orders in a data directory that are not known to be invalid,
+// whether or not its daemon runs.
 type Log struct {
 	snapshot *daemon.Snapshot
 	now      int64
@@ -46,11 +47,11 @@ func (l *Log) CheckChain(chain *record.Chain) error {
 	return errors.New("the peer is of another network or branch than the chain file")
 }
 
-func (l *Log) isValid(entry *store.Entry) bool {
+func (l *Log) getValidity(entry *store.Entry) orderset.Validity {
 	if entry.State == store.StateLost || l.snapshot.IsAbandoned(entry.ID) {
-		return false
+		return orderset.Invalid
 	}
-	return !l.snapshot.Authority.IsOmittedFromSeal(&orderset.Entry{ID: entry.ID, IssuedAt: entry.IssuedAt, Generation: entry.Generation})
+	return l.snapshot.Authority.GetValidity(&orderset.Entry{ID: entry.ID, IssuedAt: entry.IssuedAt, Generation: entry.Generation})
 }
 
 func (l *Log) iterateOrders(isSelected func(*store.Entry) bool) iter.Seq[*Order] {
@@ -58,11 +59,14 @@ func (l *Log) iterateOrders(isSelected func(*store.Entry) bool) iter.Seq[*Order]
 	return func(yield func(*Order) bool) {
 		var entry store.Entry
 		for entry = range l.snapshot.Store.Entries(0) {
-			if isSelected(&entry) && l.isValid(&entry) && !yield(&Order{
+			if !isSelected(&entry) {
+				continue
+			}
+			if validity := l.getValidity(&entry); validity != orderset.Invalid && !yield(&Order{
 				Rank:    record.Rank{Generation: entry.Generation, Version: entry.Version, ID: entry.ID},
 				Subject: entry.Subject, Targets: entry.TargetGroups, IssuedAt: entry.IssuedAt, ExpiresAt: entry.ExpiresAt,
 				DeliveredAt: entry.DeliveredAt, IsOneShot: entry.OneShot, IsTombstone: entry.Tombstone,
-				IsExpired: hasExpired(entry.ExpiresAt, l.now), read: read,
+				IsExpired: hasExpired(entry.ExpiresAt, l.now), isSealAwaited: validity == orderset.SealAwaited, read: read,
 			}) {
 				return
 			}
@@ -89,7 +93,7 @@ func (l *Log) ListCandidates() []*Order {
 	highest := map[key]*Order{}
 	for order := range l.iterateOrders(func(*store.Entry) bool { return true }) {
 		orderKey := key{order.Subject, strings.Join(order.Targets, "\n"), order.IsOneShot}
-		if other := highest[orderKey]; other == nil || order.Rank.IsAbove(other.Rank) {
+		if other := highest[orderKey]; !order.isSealAwaited && (other == nil || order.Rank.IsAbove(other.Rank)) {
 			highest[orderKey] = order
 		}
 	}

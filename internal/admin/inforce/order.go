@@ -26,6 +26,8 @@ type Order struct {
 	// Unavailable is client.Order.Unavailable.
 	Unavailable string
 
+	// isSealAwaited means that the order's generation has ended, and that the peer lacks the seal page that would list it.
+	isSealAwaited bool
 	// read returns the envelope and the payload. It is nil unless the order is from a Log.
 	read func(record.OrderID) (envelope, payload []byte, err error)
 }
@@ -59,6 +61,8 @@ func ConvertOrder(order *client.Order) (*Order, error) {
 func (o *Order) Verify(chain *record.Chain) error {
 	if o.read == nil {
 		return nil
+	} else if o.isSealAwaited {
+		return fmt.Errorf("the peer still lacks the seal that would list order %s", o.Rank.ID)
 	}
 	envelope, payload, err := o.read(o.Rank.ID)
 	if err != nil {

@@ -168,6 +168,11 @@ func (e *evaluation) findIndex(id record.OrderID) int {
 	return slices.IndexFunc(e.Orders, func(order decision.Order) bool { return order.Rank.ID == id })
 }
 
+func (e *evaluation) hasStatus(id record.OrderID, status decision.Status) bool {
+	index := e.findIndex(id)
+	return index >= 0 && e.Statuses[index] == status
+}
+
 // getFenceTime returns the time of the latest fence that covers order, which may be decision.Undated.
 func (e *evaluation) getFenceTime(order *decision.Order) int64 {
 	return max(e.evidence.Fence.Time, order.Fence.Time, e.Decision.Cursor.FenceTime)

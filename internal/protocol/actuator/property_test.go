@@ -234,6 +234,7 @@ func TestPromisesHoldUnderRandomHistories(t *testing.T) {
 				h.runEvent()
 			}
 			h.finish()
+			h.advance(time.Minute) // Every lifetime ends.
 			status := h.getStatus("a")
 			for _, subject := range h.subjects {
 				h.checkSubject(subject, status.Unresolved)

@@ -96,10 +96,11 @@ func (s *Set) getReceiptWithoutActuator(order *Order) (survey.State, string) {
 // assessResult returns standingNoMatch for a result without an outcome.
 func assessResult(a *actuator, result *Result) (standing, string) {
 	switch {
+	case result.Outcome == OutcomeFailed && result.Report == ReasonCrashLoop:
+		return standingFailed, a.name + ": " + string(ReasonCrashLoop)
+	case result.Outcome == OutcomeFailed && (result.Report == ReasonInterrupted || result.Report == ReasonFenced && result.IsInterrupted):
+		return standingFailed, a.name + ": " + string(ReasonInterrupted)
 	case result.Outcome == OutcomeFailed:
-		if result.Report.IsFailure() && result.Report != ReasonFailed {
-			return standingFailed, a.name + ": " + string(result.Report)
-		}
 		return standingFailed, a.name + ": " + result.Detail
 	case result.Outcome == OutcomeApplied:
 		return standingApplied, ""
@@ -127,7 +128,7 @@ func (s *Set) assessStanding(a *actuator, order *Order) (standing, string) {
 		return recorded, reason
 	case index < 0:
 		return standingHeld, string(ReasonUnsealed)
-	case e.Statuses[index] == decision.StatusTombstone && cursor.hasAttempt() && order.Rank.IsAbove(cursor.Rank):
+	case e.Statuses[index] == decision.StatusTombstone && e.hasStatus(cursor.AttemptID, decision.StatusSuperseded):
 		return standingPending, a.name // The cancelled order is still in progress.
 	case e.Statuses[index] == decision.StatusTombstone:
 		return standingCancellation, string(ReasonCancellation)

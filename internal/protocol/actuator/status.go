@@ -91,8 +91,8 @@ func (s *Set) assessReport(a *actuator, id record.OrderID) (UnresolvedOrder, boo
 		return UnresolvedOrder{}, false
 	}
 	if result.Report == "" || result.IsDismissed || s.hasReportEnded(a, &order, result) {
-		if s.modifyResult(a, id, result.Subject); !result.Report.IsFailure() && result.Report != ReasonFenced {
-			result.Report = ""
+		if result.Report != "" && !result.Report.IsFailure() && result.Report != ReasonFenced { // Those are not reported again.
+			s.modifyResult(a, id, result.Subject).Report = ""
 		}
 		a.reported.remove(id)
 		return UnresolvedOrder{}, false
@@ -104,8 +104,7 @@ func (s *Set) hasReportEnded(a *actuator, order *Order, result *Result) bool {
 	e := s.evaluateSubject(a, order.Subject, selectOrder(order.Rank.ID))
 	index := e.findIndex(order.Rank.ID)
 	if order.Kind == decision.KindCommand {
-		isWithholding := result.Report == ReasonFenced && index >= 0 && e.Statuses[index] == decision.StatusFenced &&
-			s.hasFencedSetpoint(&e)
+		isWithholding := result.Report == ReasonFenced && e.hasStatus(order.Rank.ID, decision.StatusFenced) && s.hasFencedSetpoint(&e)
 		return !s.isInReportPeriod(result.ReportedAt) && !isWithholding && (index < 0 || !isOpen(e.Statuses[index]))
 	}
 	switch {

@@ -89,6 +89,9 @@ func (s *Set) dateChanges(a *actuator) (hasDatedFence bool) {
 	if a.IsFenceUndated || len(a.PastViews) > 0 && a.PastViews[len(a.PastViews)-1].EndedAt == decision.Undated {
 		hasDatedFence = s.dateFences(a)
 	}
+	if a.undatedHandouts == nil {
+		return hasDatedFence
+	}
 	// Otherwise the fence of this start would take these cursors for those of an earlier one.
 	for _, subject := range slices.Sorted(maps.Keys(a.undatedHandouts)) {
 		if date, isKnown := s.config.Device.DateStart(a.undatedHandouts[subject]); isKnown {
@@ -130,14 +133,15 @@ func MatchesSubject(patterns []string, subject string) bool {
 // matchesPattern treats '*' as any text, slashes included, and every other
 // character as itself. Subjects are free text, so path.Match does not fit.
 func matchesPattern(pattern, subject string) bool {
-	prefix, pattern, hasWildcard := strings.Cut(pattern, "*")
-	if !hasWildcard {
-		return prefix == subject
+	for pattern != "" && subject != "" && pattern[0] == subject[0] && pattern[0] != '*' {
+		pattern, subject = pattern[1:], subject[1:]
 	}
-	subject, isMatch := strings.CutPrefix(subject, prefix)
-	for isMatch {
-		var literal string
-		if literal, pattern, hasWildcard = strings.Cut(pattern, "*"); !hasWildcard {
+	if pattern == "" || pattern[0] != '*' {
+		return pattern == "" && subject == ""
+	}
+	for isMatch := true; isMatch; {
+		literal, rest, hasWildcard := strings.Cut(pattern, "*")
+		if pattern = rest; !hasWildcard {
 			return strings.HasSuffix(subject, literal)
 		}
 		_, subject, isMatch = strings.Cut(subject, literal)

@@ -350,3 +350,13 @@ func TestStartTimeoutCountsOnlyWithAReachableMajority(t *testing.T) {
 		f.requireJudgement(fmt.Sprintf("witness stops at %g s", witnessStopSeconds), expectation{outcomes: Outcomes{StartTimeouts: expected}})
 	}
 }
+
+func TestOnlyAWrongClockAgainstOneWitnessLeavesTheTimeUnknown(t *testing.T) {
+	held, missed := expectation{outcomes: Outcomes{HeldForWitness: 1}}, expectation{missedCount: 1}
+	for offsetSeconds, expected := range map[float64]expectation{4: missed, 60: held, -86400: held, -1.7e9: missed} {
+		f := newSubjectFixture(t, "c")
+		f.plan.Scenario.Groups[stationPeer].ClockOffsetSeconds = offsetSeconds
+		f.recordSteps(step{2, "log", 0}, step{200, "handout", 0})
+		f.requireJudgement(fmt.Sprintf("clock offset of %g s", offsetSeconds), expected)
+	}
+}

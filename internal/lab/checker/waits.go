@@ -6,8 +6,13 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 )
 
-// minHoldTime is how long an order must have waited in the log to count in Outcomes.HeldForWitness.
-const minHoldTime = time.Second
+const (
+	// minHoldTime is how long an order must have waited in the log to count in Outcomes.HeldForWitness.
+	minHoldTime = time.Second
+	// Two clocks agree within clockTolerance. One that is behind by unsetClockOffset reads a year before 2020, and does not count.
+	clockTolerance   = 5 * time.Second
+	unsetClockOffset = 7 * 366 * 24 * time.Hour
+)
 
 // wait is the allowance for a consumer whose peer has started and cannot reach a majority of its witnesses.
 type wait struct {
@@ -22,22 +27,40 @@ var noWait = wait{blockedAt: scenario.Forever}
 // witnessAccess describes when one disk of one peer is available, and can reach its witnesses.
 type witnessAccess struct {
 	key diskKey
-	// majority, blocked and anyWitness are subsets of the available times.
-	majority, blocked, anyWitness scenario.Intervals
+	// The sets are subsets of the available times. timeSources is when enough clocks agree, majority when the peer can
+	// also reach a majority, and blocked when it cannot.
+	timeSources, majority, blocked scenario.Intervals
 }
 
 func (e *evaluator) getWitnessAccess(peerIndex int, disk diskPeriod) *witnessAccess {
 	if key := (diskKey{peerIndex, disk.Start}); e.access == nil || e.access.key != key {
-		available, majority := e.listDiskTimes(peerIndex, disk), e.listMajorityTimes(peerIndex)
+		available, timeSources := e.listDiskTimes(peerIndex, disk), e.listTimeSourceTimes(peerIndex)
+		majority := scenario.AppendIntersection(nil, e.listMajorityTimes(peerIndex), timeSources)
 		// The order in which peers start during the warm-up allows nothing.
 		unreachable := scenario.AppendIntersection(nil, majority.Invert(), scenario.Intervals{{End: scenario.Forever}})
 		e.access = &witnessAccess{
 			key: key, majority: scenario.AppendIntersection(nil, available, majority),
-			blocked:    scenario.AppendIntersection(nil, available, unreachable),
-			anyWitness: scenario.AppendIntersection(nil, available, e.listAnyWitnessTimes(peerIndex)),
+			blocked:     scenario.AppendIntersection(nil, available, unreachable),
+			timeSources: scenario.AppendIntersection(nil, available, timeSources),
 		}
 	}
 	return e.access
+}
+
+// listTimeSourceTimes returns when a peer can learn the time. A right clock needs one witness. A wrong one needs two,
+// since the peer cannot tell which of two clocks is wrong.
+func (e *evaluator) listTimeSourceTimes(peerIndex int) scenario.Intervals {
+	group, witnessCount := e.plan.GetGroup(peerIndex), len(e.listWitnesses(peerIndex))
+	reachable, _ := e.listWitnessTimes(peerIndex)
+	switch offset := scenario.ConvertSeconds(group.ClockOffsetSeconds); {
+	case group.IsClockSynchronized() || witnessCount == 0:
+		return listOverlaps(reachable, 0)
+	case offset.Abs() <= clockTolerance:
+		return listOverlaps(reachable, 1)
+	case offset <= -unsetClockOffset:
+		return listOverlaps(reachable, min(witnessCount, 2))
+	}
+	return listOverlaps(reachable, 2)
 }
 
 // findWait returns the allowance for an order that is due at a time.
@@ -48,7 +71,7 @@ func (e *evaluator) findWait(peerIndex int, disk diskPeriod, orderIndex int, due
 	}
 	isCovered := func(startedAt time.Duration) bool {
 		return order.At <= startedAt ||
-			!e.plan.GetGroup(peerIndex).IsClockSynchronized() && dueAt < findPeriodStart(access.anyWitness, startedAt, LiveTimeout)
+			!e.plan.GetGroup(peerIndex).IsClockSynchronized() && dueAt < findPeriodStart(access.timeSources, startedAt, LiveTimeout)
 	}
 	if running, isRunning := e.plan.Peers[peerIndex].Running.Find(dueAt); isRunning && order.IsOneShot && isCovered(running.Start) {
 		return access.computeWait(running.Start)

@@ -130,7 +130,8 @@ func TestReplayIsRefusedAfterRestartAndAfterPruning(t *testing.T) {
 	_, _, err := f.loadOrder(order.ID)
 	f.expectError(err, ErrPruned)
 
-	f = newFixture(t, NewEntry(later.Verified)) // a peer that never held the order
+	// This peer never held the order, which another has displaced before the window.
+	f = newFixture(t, NewEntry(later.Verified), NewEntry(newOrder(credentials.Epoch+1, 100).Verified))
 	f.expectError(f.offer(order), ErrTooOld)
 	f.expectError(f.offer(newOrder(credentials.Epoch+day, 100)), nil)
 }

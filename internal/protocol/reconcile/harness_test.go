@@ -145,7 +145,7 @@ func (n *node) start() {
 		OnPrunedOrderRequested: func(now time.Duration, l *link.Link, entry *orderset.Entry) {
 			n.HandlePrunedOrderRequested(now, l, entry)
 		},
-		GetNeededFrom: func(l *link.Link) int64 { return n.GetNeededFrom(l) },
+		GetHeldRange: func(l *link.Link) orderset.Range { return n.GetHeldRange(l) },
 	})
 	n.Reconciler = New(Config{
 		OrderSet: held, Endpoint: n.endpoint, Transfer: scheduler, Random: random, Logger: slog.New(slog.NewTextHandler(&n.log, nil)),

@@ -263,7 +263,7 @@ func FuzzHandleMessage(f *testing.F) {
 		(&Query{EntryLimit: 9, Ranges: []QueryRange{{Keys: (&Digest{Until: credentials.Epoch}).getRange(), IsList: true, ShortIDs: []uint32{1}}}}).Encode(),
 		(&Answer{Ranges: []RangeAnswer{{Entries: []ListedEntry{entry}}, {Outcome: OutcomeDifferent, Count: 3}}}).Encode(),
 		orders[0].ID[:8],
-		append(orders[0].ID[:8:8], byte(AvailabilityStored)),
+		append(orders[0].ID[:8:8], 3),
 		(&Answer{Ranges: []RangeAnswer{{Entries: []ListedEntry{entry}}}}).Encode(),
 	} {
 		for _, delay := range []uint8{3, 6, 12, 30} {

@@ -50,7 +50,7 @@ func TestNewestOrdersArriveFirstWhenPacketsAreHandledLate(t *testing.T) {
 		for index, server := range f.nodes[1:] {
 			server.host.Delay += time.Duration(index) * 20 * time.Millisecond
 			// Bulk traffic of an unknown kind meets the delay, as live bodies would.
-			server.endpoint.FindLink(returning.serial).Send(link.Message{Kind: KindRepublished + 1, Priority: link.PriorityCatchUp, Body: make([]byte, 48<<10)})
+			server.endpoint.FindLink(returning.serial).Send(link.Message{Kind: KindEvicted + 2, Priority: link.PriorityCatchUp, Body: make([]byte, 48<<10)})
 		}
 		f.Run(time.Minute)
 		unblock()

@@ -16,7 +16,6 @@ const (
 	unconfirmedHeadFlag = 1 << iota
 	confirmedHeadFlag
 	largeRotationFlag
-	ranksFlag
 )
 
 // Head is what a peer claims about its chain. It travels as the hello and in KindHead.
@@ -36,14 +35,12 @@ type Head struct {
 	isConfirmed, isUnconfirmed bool
 	// isRotationLarge means that the rotation to Generation exceeds maxUnpacedSize, as a large roster's retirement does.
 	isRotationLarge bool
-	// supportsRanks means that the sender accepts tombstones and the names of lower orders, and compares heads.
-	supportsRanks bool
 }
 
 // NewHead returns the head of a peer that has chain and no amendments.
 func NewHead(chain *record.Chain) Head {
 	hash := chain.HeadHash()
-	return Head{Generation: chain.Generation(), HashPrefix: [headHashSize]byte(hash[:]), supportsRanks: true}
+	return Head{Generation: chain.Generation(), HashPrefix: [headHashSize]byte(hash[:])}
 }
 
 // Encode returns at most 34 bytes, and 18 or 19 for a young chain without amendments.
@@ -53,7 +50,7 @@ func (h Head) Encode() []byte {
 	if h.AmendmentCount > 0 {
 		encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(encoded, h.AmendmentDigest), h.RevocationDigest)
 	}
-	if flags := wire.EncodeFlags(h.isUnconfirmed, h.isConfirmed, h.isRotationLarge, h.supportsRanks); flags != 0 {
+	if flags := wire.EncodeFlags(h.isUnconfirmed, h.isConfirmed, h.isRotationLarge); flags != 0 {
 		encoded = append(encoded, flags)
 	}
 	return encoded
@@ -74,7 +71,7 @@ func decodeHead(encoded []byte) (head Head, err error) {
 	if reader.Len() > 0 {
 		flags := reader.Byte()
 		head.isConfirmed, head.isUnconfirmed = flags&confirmedHeadFlag != 0, flags&unconfirmedHeadFlag != 0
-		head.isRotationLarge, head.supportsRanks = flags&largeRotationFlag != 0, flags&ranksFlag != 0
+		head.isRotationLarge = flags&largeRotationFlag != 0
 	}
 	if head.Generation == 0 {
 		reader.Fail()
@@ -137,10 +134,4 @@ func (s *Synchronizer) handleHead(state *linkState, body []byte) error {
 		state.head.isConfirmed, state.head.isUnconfirmed = true, false
 	}
 	return nil
-}
-
-// SupportsRanks reports whether the remote peer of l accepts tombstones and the names of lower orders, and compares heads.
-func (s *Synchronizer) SupportsRanks(l *link.Link) bool {
-	state := s.links.Get(l)
-	return state != nil && state.head.supportsRanks
 }

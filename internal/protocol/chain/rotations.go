@@ -221,6 +221,7 @@ func (s *Synchronizer) commitStaged() {
 
 func (s *Synchronizer) saveChain(chain *record.Chain) {
 	s.saving, s.staged = chain, nil
+	s.saveUpgradeState()
 	s.saver.add(save{name: chainStateName, encode: func() []byte { return s.config.Intern(chain.Encode()) }, onSaved: func() {
 		if s.saving == chain {
 			s.adoptSavedChain()

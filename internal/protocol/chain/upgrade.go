@@ -13,6 +13,7 @@ import (
 type upgradeState struct {
 	// generation is the one that was current at the first start of a release whose seals list the heads.
 	generation uint32
+	isSaved    bool
 	// backdated holds the IDs of the older orders that had arrived after their rotation.
 	backdated record.Page
 }
@@ -20,8 +21,15 @@ type upgradeState struct {
 func (s *Synchronizer) loadUpgradeState() {
 	reader := wire.NewReader(s.config.State[upgradeStateName])
 	s.upgrade = upgradeState{generation: uint32(reader.Count(record.MaxGeneration)), backdated: s.config.State[backdatedStateName]}
-	if reader.Err() != nil { // The write precedes that of any other chain.
+	if s.upgrade.isSaved = reader.Err() == nil; !s.upgrade.isSaved {
 		s.upgrade.generation = s.chain.Generation()
+	}
+}
+
+// saveUpgradeState must precede the write of another chain. An empty log has no order that a later start could misjudge.
+func (s *Synchronizer) saveUpgradeState() {
+	if !s.upgrade.isSaved && s.config.Index.Count() > 0 {
+		s.upgrade.isSaved = true
 		s.saver.add(save{name: upgradeStateName, encode: func() []byte { return binary.AppendUvarint(nil, uint64(s.upgrade.generation)) }})
 	}
 }

@@ -25,6 +25,8 @@ const (
 	// comparisonInterval after the last comparison, a peer compares again at its next contact with a witness. That covers
 	// an outage of any length, and an old head that was published anew.
 	comparisonInterval = 20 * time.Hour
+	// A routine comparison reaches windowMargin into the retention window, which moves on during a long catch-up.
+	windowMargin = 24 * time.Hour
 	// minComparisonInterval separates the comparisons that no start has asked for.
 	minComparisonInterval = time.Minute
 )
@@ -65,6 +67,18 @@ func newComparison(now time.Duration, scope Scope) comparison {
 		own: headList{expiresAt: now}, request: Request{Scope: scope, Bound: record.MaxRank}, passedRank: record.MaxRank,
 		requestAt: now, fetchAt: wire.Never, busyUntil: now + stallTimeout,
 	}
+}
+
+// GetRoutineScope returns the scope of a comparison outside a fence. It leaves the retention window to the neighbors, unless this
+// peer has pruned an order there that it should keep.
+func (c *Comparer) GetRoutineScope(now time.Duration, isFleet bool) Scope {
+	knownTime, isKnown := c.config.GetKnownTime(now)
+	orders, scope := c.config.OrderSet, orderset.Scope{Targets: c.config.Targets, IsAll: isFleet}
+	isPrunedInWindow := func(entry *orderset.Entry) bool { return entry.Pruned && entry.IssuedAt >= orders.WindowStart() }
+	if !isKnown || !c.config.HasDiskCap && slices.ContainsFunc(orders.Index().ListHeads(scope, orderset.AnyTime, orders.GetValidity), isPrunedInWindow) {
+		return Scope{IsFleet: isFleet}
+	}
+	return Scope{Before: max(knownTime-(orderset.Retention-windowMargin).Milliseconds(), 1), IsFleet: isFleet, IsBeforeOnly: true}
 }
 
 // GetProgress describes the comparison on l. Every head of that witness at or above passedRank has a verified header here
@@ -120,7 +134,7 @@ func (c *Comparer) startDueComparison(now time.Duration) {
 	// The result of GetProgress stays, since a fence may read it.
 	l := links[c.config.Random.IntN(len(links))]
 	passedRank, isDone := c.GetProgress(l)
-	c.Compare(now, l, Scope{IsFleet: c.needsFleetHeads()})
+	c.Compare(now, l, c.GetRoutineScope(now, c.needsFleetHeads()))
 	c.comparisons.Get(l).passedRank, c.comparisons.Get(l).isDone = passedRank, isDone
 }
 

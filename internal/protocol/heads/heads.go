@@ -37,6 +37,8 @@ type Config struct {
 	CanServe func() bool
 	// ListWitnessLinks returns the open links to witnesses that compare heads.
 	ListWitnessLinks func(now time.Duration) []*link.Link
+	// GetKnownTime returns the Unix milliseconds that have certainly passed.
+	GetKnownTime func(now time.Duration) (unixMilliseconds int64, isKnown bool)
 	// OnStarted is called at the start of each comparison.
 	OnStarted func()
 	// OnProgress reports that the result of GetProgress has changed, and OnCompared that IsCompared has become true.
@@ -52,6 +54,8 @@ type Scope struct {
 	Before int64
 	// IsFleet selects the heads of all targets, and those that an order in the retention window has displaced.
 	IsFleet bool
+	// IsBeforeOnly omits the heads that Before does not select.
+	IsBeforeOnly bool
 }
 
 // Comparer is one peer's part of the protocol, in both roles.
@@ -139,9 +143,12 @@ type headList struct {
 
 // listHeads omits the heads that no other peer would accept, and those for which isIncluded is false.
 func (c *Comparer) listHeads(now time.Duration, targets []string, scope Scope, isIncluded func(*orderset.Entry) bool) headList {
-	orders, times := c.config.OrderSet, []int64{orderset.AnyTime}
-	if scope.Before != 0 {
-		times = append(times, scope.Before)
+	orders, times := c.config.OrderSet, []int64{scope.Before}
+	if scope.Before == 0 {
+		times = nil
+	}
+	if !scope.IsBeforeOnly {
+		times = append(times, orderset.AnyTime)
 	}
 	if scope.IsFleet {
 		times = append(times, orders.WindowStart())

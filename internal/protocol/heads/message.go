@@ -45,6 +45,7 @@ type Request struct {
 const (
 	fleetFlag = 1 << iota
 	boundFlag
+	beforeOnlyFlag
 )
 
 // Outcome says what a Page omits.
@@ -109,7 +110,7 @@ func readRank(reader *wire.Reader) record.Rank {
 // Encode returns the body of a KindRequest.
 func (r *Request) Encode() []byte {
 	hasBound := r.Bound != record.MaxRank
-	encoded := append(binary.BigEndian.AppendUint32(nil, r.Salt), wire.EncodeFlags(r.IsFleet, hasBound))
+	encoded := append(binary.BigEndian.AppendUint32(nil, r.Salt), wire.EncodeFlags(r.IsFleet, hasBound, r.IsBeforeOnly))
 	encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(r.Before)), uint64(r.Limit))
 	if encoded = binary.BigEndian.AppendUint64(encoded, r.Fingerprint); hasBound {
 		encoded = appendRank(encoded, r.Bound)
@@ -121,7 +122,7 @@ func (r *Request) Encode() []byte {
 func DecodeRequest(body []byte) (Request, error) {
 	reader := wire.NewReader(body)
 	r, flags := Request{Salt: reader.Uint32(), Bound: record.MaxRank}, reader.Byte()
-	r.IsFleet, r.Before = flags&fleetFlag != 0, readTime(reader, orderset.AnyTime)
+	r.IsFleet, r.IsBeforeOnly, r.Before = flags&fleetFlag != 0, flags&beforeOnlyFlag != 0, readTime(reader, orderset.AnyTime)
 	if r.Limit, r.Fingerprint = reader.Count(MaxPageLength), reader.Uint64(); r.Limit == 0 {
 		reader.Fail()
 	}

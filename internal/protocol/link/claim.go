@@ -15,6 +15,8 @@ const (
 	claimHub
 	claimPublic
 	claimMetered
+	// claimRanks describes the program rather than the access link.
+	claimRanks
 )
 
 const (
@@ -35,7 +37,7 @@ const (
 type claim [claimSize]byte
 
 func encodeClaim(access AccessEstimate) claim {
-	var flags byte
+	flags := byte(claimRanks)
 	for index, isSet := range [...]bool{access.IsRelay, access.IsHub, access.IsPublic, access.IsMetered} {
 		if isSet {
 			flags |= 1 << index
@@ -86,9 +88,13 @@ type claimExchange struct {
 	// remoteNumber is the number of the packet that carried remote. Claims in earlier packets are outdated.
 	remoteNumber uint64
 	// localNumber is the number of the first packet that can carry the current claim of this peer.
-	localNumber uint64
-	isPending   bool // the remote peer has not acknowledged that claim
+	localNumber   uint64
+	isPending     bool // the remote peer has not acknowledged that claim
+	supportsRanks bool
 }
+
+// SupportsRanks reports whether the remote peer accepts tombstones and the names of lower orders, registers, and compares heads.
+func (l *Link) SupportsRanks() bool { return l.claims.supportsRanks }
 
 // announceClaim adds the local claim to the next packets. If isUrgent is set, it does not wait for one.
 func (l *Link) announceClaim(isUrgent bool) {

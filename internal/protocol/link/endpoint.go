@@ -226,7 +226,8 @@ func (e *Endpoint) openLink(now time.Duration, s *session.Session) {
 		path:        newPath(s.HandshakeRoundTrip()), trainBudget: wire.NewBudget(linkTrainRate, linkTrainBurst),
 	}
 	l.claims.budget = wire.NewBudget(claimsPerSecond, claimBurst)
-	l.claims.remote = readClaim(wire.NewReader(s.RemoteHello())).decode(certificate.Link)
+	remoteClaim := readClaim(wire.NewReader(s.RemoteHello()))
+	l.claims.remote, l.claims.supportsRanks = remoteClaim.decode(certificate.Link), remoteClaim[0]&claimRanks != 0
 	l.sender.delayedUntil, l.sender.unansweredSince, l.receiver.acknowledgeAt = wire.Never, wire.Never, wire.Never
 	l.startLiveness(now)
 	if l.slot < 0 {

@@ -30,11 +30,20 @@ func (p *Peer) newHeadComparer(random *rand.Rand) *heads.Comparer {
 	p.chain.SetKeptScope(p.getKeptScope)
 	return heads.New(heads.Config{
 		OrderSet: p.orderSet, Chain: p.chain, Transfer: p.transfer, Successors: p.successors, Endpoint: p.endpoint, Random: random,
-		Targets: p.config.Certificate.ListTargets(), HasDiskCap: p.config.HasDiskCap, CanServe: p.canServeHeads,
+		Targets: p.config.Certificate.ListTargets(), HasDiskCap: p.config.HasDiskCap, CanServe: p.canServeHeads, GetKnownTime: p.EstimateWallTime,
 		OnStarted: p.requireSeals, OnProgress: func(now time.Duration) { p.witnesses.Wake(now) },
 		OnCompared: p.handleAllSubjectsChanged, OnRepaired: p.handleHeadsRepaired,
 		ListWitnessLinks: func(now time.Duration) []*link.Link {
-			return slices.DeleteFunc(slices.Clone(p.getWitnessContact(now).Links), func(l *link.Link) bool { return !p.chain.SupportsRanks(l) })
+			return slices.DeleteFunc(slices.Clone(p.getWitnessContact(now).Links), func(l *link.Link) bool { return !l.SupportsRanks() })
 		},
 	})
+}
+
+// compareHeads starts the comparison that a start or a fence asks for.
+func (p *Peer) compareHeads(now time.Duration, l *link.Link, asked fence.Scope) {
+	scope := heads.Scope{Before: asked.Before, IsFleet: asked.IsFleet}
+	if scope == (heads.Scope{}) && !p.IsRecovering() {
+		scope = p.heads.GetRoutineScope(now, false)
+	}
+	p.heads.Compare(now, l, scope)
 }

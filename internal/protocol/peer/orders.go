@@ -220,7 +220,7 @@ func (p *Peer) newSuccessorTracker(now time.Duration, config *Config) *successor
 		Journal: config.Journal, WriteJournal: p.WriteJournal, OnSaved: func(now time.Duration) { p.heads.Wake(now) },
 		ReleasedState:       config.State[successor.ReleasedStateName],
 		RemoveReleasedState: func() { p.saveState(successor.ReleasedStateName, nil) },
-		OnSubjectChanged:    p.handleOrderChanged, GetKnownTime: p.EstimateWallTime, SupportsRanks: p.chain.SupportsRanks,
+		OnSubjectChanged:    p.handleOrderChanged, GetKnownTime: p.EstimateWallTime,
 		Dispatch: (*linkHandler)(p).HandleMessage, OnDeferred: p.handleSuperseded,
 		PushPublication: func(now time.Duration, l *link.Link, prefix uint64) bool { return p.transfer.PushEntry(now, l, prefix) },
 		FetchLowerOrders: func(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64) {

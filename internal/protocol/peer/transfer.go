@@ -27,7 +27,7 @@ func (p *Peer) newTransfer(now time.Duration, random *rand.Rand) *transfer.Trans
 			p.reconciler.HandlePrunedOrderRequested(now, l, entry)
 		},
 		GetHeldRange:  func(l *link.Link) orderset.Range { return p.reconciler.GetHeldRange(l) },
-		SupportsRanks: p.chain.SupportsRanks,
+		SupportsRanks: (*link.Link).SupportsRanks,
 		EncodePieces:  p.config.EncodePieces, DecodePayload: p.config.DecodePayload, DecodeCompactShards: p.config.DecodeCompactShards,
 	})
 }
@@ -39,7 +39,7 @@ func (p *Peer) newReconciler(savedState []byte, random *rand.Rand) *reconcile.Re
 		IsBlocked: p.chain.IsBlocked, IsChainPending: p.chain.IsDeliveryHeld, IsBehindNAT: p.config.Link.NAT,
 		IsWitness: p.isConfiguredContact, IsProvenExact: func(now time.Duration) bool { return p.checkpoints.IsExact(now) },
 		ListWitnessClaims: func() []*reconcile.Claims { return p.checkpoints.ListResidualClaims() },
-		OnGap:             func() { p.heads.RequestComparison() }, SupportsRanks: p.chain.SupportsRanks, IsAbandoned: p.chain.IsUnlisted,
+		OnGap:             func() { p.heads.RequestComparison() }, SupportsRanks: (*link.Link).SupportsRanks, IsAbandoned: p.chain.IsUnlisted,
 	})
 }
 

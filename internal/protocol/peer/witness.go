@@ -4,8 +4,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/fence"
-	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
@@ -41,13 +39,11 @@ func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand
 		State: config.State, SaveState: p.saveState, Journal: config.Journal, WriteJournal: p.WriteJournal,
 		VerifySignature: config.VerifySignature, IsCaughtUp: p.isCaughtUp, IsOrderWaiting: p.isOrderAwaitingWitnesses,
 		OnEvidenceChanged: p.reportEvidence,
-		CompareHeads: func(now time.Duration, l *link.Link, scope fence.Scope) {
-			p.heads.Compare(now, l, heads.Scope{Before: scope.Before, IsFleet: scope.IsFleet})
-		},
-		GetHeadProgress: func(l *link.Link) (record.Rank, bool) { return p.heads.GetProgress(l) },
-		AreHeadsDue:     func(now time.Duration) bool { return p.heads.IsDue(now) },
-		OnContact:       func(now time.Duration) { p.heads.HandleWitnessContact(now) },
-		Offer:           p.transfer.Offer, Compare: p.reconciler.Compare, OnStored: p.transfer.HandleHolder,
+		CompareHeads:      p.compareHeads,
+		GetHeadProgress:   func(l *link.Link) (record.Rank, bool) { return p.heads.GetProgress(l) },
+		AreHeadsDue:       func(now time.Duration) bool { return p.heads.IsDue(now) },
+		OnContact:         func(now time.Duration) { p.heads.HandleWitnessContact(now) },
+		Offer:             p.transfer.Offer, Compare: p.reconciler.Compare, OnStored: p.transfer.HandleHolder,
 		OnStorageRequested: func(now time.Duration, l *link.Link, id record.OrderID) { p.heads.HandleStorageRequest(now, l, id) },
 	})
 }

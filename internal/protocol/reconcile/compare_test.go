@@ -188,20 +188,30 @@ func TestUnsealedOrdersCauseNoLoopAndArriveOnceAdopted(t *testing.T) {
 	strict.waitForOrders(len(holder.disk), 10*time.Second)
 }
 
-func TestLongAbsenceYieldsTheLastThirtyDaysAndAGap(t *testing.T) {
+func TestLongAbsenceYieldsTheLastThirtyDaysAndAGapUntilTheHeadsAreCompared(t *testing.T) {
 	f := newFleet(t, 1)
 	before, during := newOrders(10, credentials.Epoch-50*day, day/2, 128), newOrders(10, credentials.Epoch-45*day, day, 128)
 	holder, returning := f.addNode(cellular, slices.Concat(before, during, getMonth())), f.addNode(cellular, before)
 	returning.dial(holder)
 	returning.waitForOrders(len(before)+len(getMonth()), catchUpDeadline)
 	expected := Gap{From: credentials.Epoch - 45*day, Until: holder.orderSet.WindowStart()}
-	expectNoLoop(t, f)
+	f.Run(time.Minute)
+	if status := returning.getStatus(); status.Synchronized || status.Gap == nil {
+		t.Errorf("status %+v, expected a gap that keeps the peer unsynchronized", status)
+	}
 	returning.start()
 	if gap := returning.getStatus().Gap; gap == nil || *gap != expected || holder.getStatus().Gap != nil {
 		t.Errorf("gap after a restart %v, expected %v; holder's gap %v", gap, expected, holder.getStatus().Gap)
 	}
 	if returning.orderSet.Contains(during[9].ID) {
 		t.Error("an order from before the window was fetched")
+	}
+	returning.HandleHeadsRepaired()
+	returning.dial(holder)
+	f.waitUntil(time.Minute, "synchronized", func() bool { return returning.getStatus().Synchronized })
+	expectNoLoop(t, f)
+	if returning.start(); returning.getStatus().Gap != nil {
+		t.Error("the gap remains after a comparison of heads")
 	}
 }
 

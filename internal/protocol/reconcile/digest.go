@@ -143,7 +143,7 @@ func (r *Reconciler) evaluateDigest(now time.Duration, p *partner) {
 		if digest.Until < r.orderSet.FindHighestIssuedAt() {
 			r.replyToProbe(now, p)
 		}
-	case p.residual.explains(now, difference) && r.knowsIssueTime(digest.Until):
+	case p.residual.explains(now, difference) && (r.knowsIssueTime(digest.Until) || digest.Until == p.compared.Until):
 	case digest.Stage != StageProbe || difference >= 0 || p.comparison != nil || !r.knowsIssueTime(digest.Until):
 		// The partner waits for a final digest, which a search through orders that this peer refuses may never reach.
 		if p.comparison != nil && digest.Stage == StageProbe && difference > 0 && p.exchangeBudget.Available(now) < 1 &&

@@ -169,11 +169,11 @@ func (r *Reconciler) assessUnavailable() (count int, isBelieved bool) {
 	ids, claimantCount := map[record.OrderID]struct{}{}, 0
 	addMissing := func(c *Claims) (isClaimant bool) {
 		isClaimant = c.mayHaveUnlisted && c.digest.Until >= r.orderSet.WindowStart() &&
-			c.digest.Count > r.orderSet.HeldIndex().Summarize(c.digest.getRange()).Count
+			c.digest.Count > r.orderSet.Index().Summarize(c.digest.getRange()).Count
 		for _, listing := range c.unavailable {
 			if !r.isSettled(listing) {
-				_, isKnown := r.orderSet.Index().Find(listing.ID)
-				ids[listing.ID], isClaimant = struct{}{}, isClaimant || !isKnown
+				entry, _ := r.orderSet.Index().Find(listing.ID)
+				ids[listing.ID], isClaimant = struct{}{}, isClaimant || !entry.Pruned
 			}
 		}
 		return isClaimant

@@ -46,8 +46,6 @@ type Config struct {
 	OnSubjectChanged func(entry *orderset.Entry)
 	// GetKnownTime returns the Unix milliseconds that have certainly passed.
 	GetKnownTime func(now time.Duration) (unixMilliseconds int64, isKnown bool)
-	// SupportsRanks reports whether the remote peer of a link accepts tombstones and the names of lower orders.
-	SupportsRanks func(*link.Link) bool
 	// FetchLowerOrders fetches the orders that a link has named with a command.
 	FetchLowerOrders func(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64)
 	// Dispatch processes the message inside one of KindSuperseded.

@@ -40,7 +40,7 @@ func (t *Tracker) BuildWrapper(now time.Duration, l *link.Link, orderPrefix uint
 	if !isKnown || !entry.Targets.Matches(targets) {
 		return nil
 	}
-	supportsRanks := t.config.SupportsRanks(l)
+	supportsRanks := l.SupportsRanks()
 	successors, isCovered := t.listSuccessors(&entry, targets, func(other *orderset.Entry) bool {
 		return other.IsReadable() && (supportsRanks || !other.Tombstone)
 	})

@@ -129,7 +129,7 @@ func (s *Service) askWitness(now time.Duration, w *contact, maxDelay time.Durati
 
 // takeTokenTurn is takeLimitedTurn, but asks no witness of an earlier release.
 func (s *Service) takeTokenTurn(now time.Duration, w *contact) bool {
-	if !s.config.Chain.SupportsRanks(w.Link) {
+	if !w.Link.SupportsRanks() {
 		s.recordSilence(now, &w.exchange.refusals)
 		return false
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/osutil/systemlog"
 	"marrowbasin.example/quorumcast/internal/version"
 )
 
@@ -36,7 +37,7 @@ func Execute(arguments []string, input io.Reader, output, errorOutput io.Writer)
 		err = fmt.Errorf("the command completed, but its output was lost: %w", writeErr)
 	}
 	if err != nil {
-		fmt.Fprintf(errorOutput, "quorumcast: %s\n", display.EscapeMessage(err.Error()))
+		fmt.Fprintf(errorOutput, "%squorumcast: %s\n", systemlog.GetErrorPrefix(errorOutput), display.EscapeMessage(err.Error()))
 		if failure, hasStatus := errors.AsType[exitStatusError](err); hasStatus {
 			return failure.exitStatus
 		}

@@ -28,10 +28,12 @@ const (
 	minLockLimit = 1 << 30
 )
 
-// descendants identifies the processes of one attempt, by their process group, by tokenVariable or by lockLimit.
+// descendants identifies the processes of one attempt, by their cgroup, their process group, tokenVariable or lockLimit.
 type descendants struct {
 	groupID int
 	token   string
+	// cgroup is empty unless the bridge's own is delegated.
+	cgroup cgroup
 	// lockLimit, unless it is 0, is a random soft value of RLIMIT_LOCKS, which Linux has not enforced since 2.4.25. Unlike
 	// the environment, it is inherited whatever a parent passes to execve, and is readable in another user's process.
 	lockLimit uint64
@@ -56,14 +58,17 @@ func (d *descendants) startHandler(command *exec.Cmd) error {
 			defer func() { _ = unix.Prlimit(0, unix.RLIMIT_LOCKS, &original, nil) }() // The hard limit allowed it before.
 		}
 	}
-	return command.Start()
+	return d.cgroup.startProcess(command)
 }
 
-// listWatchdogTargets returns the scope, and then the variable, the negated group ID and the lock limit, as far as d has them.
+// listWatchdogTargets returns the scope, and then the variable, the cgroup, the negated group ID and the lock limit, as far as d has them.
 func (d descendants) listWatchdogTargets() []string {
 	targets := []string{"all", tokenVariable + "=" + d.token}
 	if d.excludesServices {
 		targets[0] = "session"
+	}
+	if d.cgroup != "" {
+		targets = append(targets, d.cgroup.getLastElement())
 	}
 	if d.groupID != 0 {
 		targets = append(targets, fmt.Sprint(-d.groupID))
@@ -129,7 +134,10 @@ func (d descendants) examineNewProcesses(examinedIDs map[int]bool) (processIDs [
 			continue
 		}
 		status := readProcessStatus(processID)
-		if status.isAlive && status.startTime >= d.startTime && (d.groupID != 0 && status.groupID == d.groupID || d.hasToken(processID) || d.hasLockLimit(processID)) {
+		if !status.isAlive || status.startTime < d.startTime {
+			continue
+		}
+		if d.groupID != 0 && status.groupID == d.groupID || d.cgroup.hasProcess(processID) || d.hasToken(processID) || d.hasLockLimit(processID) {
 			processIDs = append(processIDs, processID)
 		}
 	}
@@ -157,8 +165,11 @@ func (d descendants) waitForExit(ctx context.Context) bool {
 	return true
 }
 
-// killProcesses returns once none is left. So it waits for one that it may not signal, as after sudo.
+// killProcesses returns once none is left. So it waits for one that it may not signal, as after sudo without a cgroup.
 func (d descendants) killProcesses() {
+	if !d.excludesServices {
+		d.cgroup.killProcesses()
+	}
 	if d.groupID != 0 {
 		_ = syscall.Kill(-d.groupID, syscall.SIGKILL) // The group may be empty.
 	}

@@ -22,20 +22,23 @@ const (
 	// watchdogScript is descendants.killProcesses for its last input line, once its input ends. That line has the results of
 	// listWatchdogTargets. It is a shell so that a signal to every process with this program's name does not end it.
 	// It starts one grep for each target, since one for each process takes many seconds on a busy host.
+	// Its first argument is the directory of the delegated cgroup, if there is one.
 	watchdogScript = `trap '' HUP INT TERM
 read_status() { read -r status <"$1/stat" && set -- ${status##*) } && state=$1 group=$3 session=$4 start_time=${20}; }
 list_matches() {
 	case $1 in
 	-*) for path in $status_paths; do read_status "${path%/*}" && [ "-$group" = "$1" ] && echo "$path"; done ;;
+	/*) grep -lsF "$1" /dev/null $cgroup_paths ;;
 	*=*) grep -lsF "$1" /dev/null $environment_paths ;;
 	*) grep -ls "^Max file locks  *$1 " /dev/null $limit_paths ;;
 	esac
 }
 kill_matches() {
-	is_found=false status_paths= environment_paths= limit_paths=
+	is_found=false status_paths= environment_paths= limit_paths= cgroup_paths=
 	for process in /proc/[0-9]*; do
 		read_status "$process" && [ "$start_time" -ge "$own_start_time" ] || continue
 		status_paths="$status_paths $process/stat" environment_paths="$environment_paths $process/environ" limit_paths="$limit_paths $process/limits"
+		cgroup_paths="$cgroup_paths $process/cgroup"
 	done
 	for target in $targets; do
 		case $target in all | session) scope=$target; continue ;; esac
@@ -50,8 +53,15 @@ kill_matches() {
 }
 read_status /proc/$$; own_start_time=$start_time own_session=$session targets=
 while read -r line; do targets=$line; done
-for target in $targets; do case $target in -*) kill -9 "$target" ;; esac; done
-while [ -n "$targets" ] && is_refused=false && kill_matches; do ! $is_refused || sleep 1; done`
+for target in $targets; do
+	case $target in
+	all | session) scope=$target ;;
+	-*) kill -9 "$target" ;;
+	/*) [ "$scope" = session ] || echo 1 >"$1$target/cgroup.kill" ;;
+	esac
+done
+while [ -n "$targets" ] && is_refused=false && kill_matches; do ! $is_refused || sleep 1; done
+for target in $targets; do case $target in /*) rmdir "$1$target" ;; esac; done`
 )
 
 // The ranges of the data directory's locks start at these offsets. That of the consumers starts at 0.
@@ -76,6 +86,8 @@ type supervisor struct {
 	watchdog                    *exec.Cmd
 	// consumerOffset is the consumer's byte. The offsets of the other locks are derived from it.
 	consumerOffset int64
+	// cgroup is that of this process if it is delegated, and otherwise empty.
+	cgroup cgroup
 	// isSerial means that Options.Concurrency is 1.
 	isSerial bool
 
@@ -94,7 +106,12 @@ func startSupervisor(ctx context.Context, options Options) (*supervisor, error) 
 	if err != nil {
 		return nil, err
 	}
-	s := &supervisor{directory: directory, watchdog: exec.Command("/bin/sh", "-c", watchdogScript), attempts: map[string]descendants{},
+	delegated, err := findDelegatedCgroup()
+	if err != nil {
+		options.Logger.Warn("cannot use the delegated cgroup; a detached process of a handler can outlive its attempt", "error", err)
+	}
+	s := &supervisor{directory: directory, cgroup: delegated, attempts: map[string]descendants{},
+		watchdog:       exec.Command("/bin/sh", "-c", watchdogScript, "sh", string(delegated)),
 		consumerOffset: int64(crc32.ChecksumIEEE([]byte(options.ConsumerName))), isSerial: options.Concurrency == 1}
 	s.watchdog.ExtraFiles, s.watchdog.SysProcAttr = []*os.File{directory}, &syscall.SysProcAttr{Setpgid: true}
 	if s.privateDirectory, err = os.Open(options.DataDirectory); err == nil {
@@ -159,6 +176,7 @@ func (s *supervisor) hasLeftovers(subject string) bool {
 func (s *supervisor) killLeftovers(subject string) {
 	if leftovers, exists := s.getDescendants(subject); exists {
 		leftovers.killProcesses()
+		leftovers.cgroup.removeDirectory()
 		s.setDescendants(subject, nil)
 	}
 }
@@ -172,12 +190,17 @@ func (s *supervisor) runHandler(ctx context.Context, command *exec.Cmd, subject 
 	command.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	attempt := descendants{token: rand.Text()}
 	command.Env = append(command.Env, tokenVariable+"="+attempt.token)
+	var err error
+	if attempt.cgroup, err = s.cgroup.createChild(attempt.token); err != nil {
+		return err
+	}
 	if err := attempt.startHandler(command); err != nil {
+		attempt.cgroup.removeDirectory()
 		return err
 	}
 	attempt.groupID, attempt.startTime = command.Process.Pid, readProcessStatus(command.Process.Pid).startTime
 	s.setDescendants(subject, &attempt)
-	err := command.Wait()
+	err = command.Wait()
 	if command.ProcessState == nil || !command.ProcessState.Success() {
 		attempt.killProcesses()
 	} else if attempt.excludesServices = true; !attempt.waitForExit(ctx) {
@@ -185,6 +208,7 @@ func (s *supervisor) runHandler(ctx context.Context, command *exec.Cmd, subject 
 		s.setDescendants(subject, &attempt)
 		return err
 	}
+	attempt.cgroup.removeDirectory()
 	s.setDescendants(subject, nil)
 	return err
 }

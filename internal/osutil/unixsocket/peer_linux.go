@@ -1,6 +1,7 @@
 package unixsocket
 
 import (
+	"errors"
 	"net"
 
 	"golang.org/x/sys/unix"
@@ -10,15 +11,19 @@ import (
 // connection is closed. It reports false if that is unknown, as for a process outside this PID namespace.
 func WatchPeer(connection net.Conn) (isAlive func() bool) {
 	processID := getPeerProcessID(connection)
-	return func() bool {
-		descriptor, err := unix.PidfdOpen(processID, 0)
-		if err != nil {
-			return false
-		}
-		defer func() { _ = unix.Close(descriptor) }()
-		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0) // That of a zombie is readable.
-		return err == nil && readyCount == 0
+	return func() bool { return processID != 0 && isProcessAlive(processID, unix.PidfdOpen) }
+}
+
+// isProcessAlive falls back to signal 0 if openProcess fails, as before Linux 5.3 or without a free file descriptor.
+// A zombie then counts as alive until its parent has waited for it.
+func isProcessAlive(processID int, openProcess func(processID, flags int) (int, error)) bool {
+	descriptor, err := openProcess(processID, 0)
+	if err != nil {
+		return !errors.Is(unix.Kill(processID, 0), unix.ESRCH)
 	}
+	defer func() { _ = unix.Close(descriptor) }()
+	readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0) // That of a zombie is readable.
+	return err != nil || readyCount == 0
 }
 
 // getPeerProcessID returns 0 after any failure.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"regexp"
 	"slices"
@@ -80,7 +81,10 @@ func decodeArmor(text []byte, owner string) ([]armorBlock, error) {
 	if len(text) > MaxFileSize {
 		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrArmor, len(text), MaxFileSize)
 	}
-	text = decodeText(text)
+	// The escapes of a JSON string would make an intact block in it look damaged.
+	if text = decodeText(text); bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) && json.Valid(text) {
+		return nil, fmt.Errorf("%w: this is a JSON document, such as an enrollment file or a confirmation, and not a record or a chain", ErrArmor)
+	}
 	var blocks []armorBlock
 	for {
 		begin := findArmorMarker(text)

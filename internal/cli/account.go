@@ -26,12 +26,17 @@ func makeAccountDirectory(name string) (string, error) {
 // A signing machine may have no writable home directory, so that is only a warning.
 func locateHistories(warnings io.Writer, keyPath string, key record.PublicKey) ceremony.Histories {
 	histories := ceremony.Histories{ceremony.LocateHistory(keyPath)}
-	directory, err := makeAccountDirectory("rotations")
+	history, err := locateAccountHistory(key.Fingerprint())
 	if err != nil {
 		printHistoryWarning(warnings, err)
 		return histories
 	}
-	return append(histories, ceremony.History(filepath.Join(directory, fmt.Sprintf("%x.json", sha256.Sum256([]byte(key.Fingerprint()))))))
+	return append(histories, history)
+}
+
+func locateAccountHistory(fingerprint string) (ceremony.History, error) {
+	directory, err := makeAccountDirectory("rotations")
+	return ceremony.History(filepath.Join(directory, fmt.Sprintf("%x.json", sha256.Sum256([]byte(fingerprint))))), err
 }
 
 func printHistoryWarning(warnings io.Writer, err error) {

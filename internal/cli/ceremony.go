@@ -190,11 +190,17 @@ func runRotationErase(command *cobra.Command, confirmationPaths []string, option
 			return err
 		}
 	}
-	if wasLoaded, err := key.RemoveFromAgent(); errors.Is(err, keyfile.ErrNoAgent) {
+	key.ReportDelay = newPrompter(command).printAgentDelay
+	switch wasLoaded, err := key.RemoveFromAgent(); {
+	case errors.Is(err, keyfile.ErrNoAgent):
 		fmt.Fprintln(output, "This session has no ssh-agent. If the key is loaded in another, remove it there with 'ssh-add -d'.")
-	} else if err != nil {
+	case errors.Is(err, keyfile.ErrKeptByAgent):
+		return fmt.Errorf("%s is not erased: %w, although it was asked to remove it; delete %s there, and run this command again. "+
+			"For gpg-agent, find its keygrip with: gpg-connect-agent 'KEYINFO --list --ssh-fpr=sha256' /bye, "+
+			"and run: gpg-connect-agent 'DELETE_KEY --force KEYGRIP' /bye", options.keyPath, err, publicKey.Fingerprint())
+	case err != nil:
 		return fmt.Errorf("remove the key from ssh-agent: %w; unlock or stop the agent and run this command again", err)
-	} else if wasLoaded {
+	case wasLoaded:
 		fmt.Fprintln(output, "Removed the key from ssh-agent.")
 	}
 	if err := safefile.Erase(options.keyPath); err != nil {

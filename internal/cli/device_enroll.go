@@ -232,7 +232,8 @@ func printRevocationCommands(output io.Writer, options *enrollOptions, results [
 		if len(chunk) < len(keys) {
 			outputPath = fmt.Sprintf("revocation-%.8s.txt", chunk[0])
 		}
-		fmt.Fprintf(output, "  quorumcast revocation create --chain %s --out %s %s\n", quoteArguments(options.chainPath), outputPath, strings.Join(chunk, " "))
+		fmt.Fprintf(output, "  quorumcast revocation create --chain %s --roster %s --out %s %s\n",
+			quoteArguments(options.chainPath), quoteArguments(options.rosterPath), outputPath, strings.Join(chunk, " "))
 	}
 }
 

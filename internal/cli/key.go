@@ -41,6 +41,9 @@ standard input. Existing files are never overwritten.`,
 			if err != nil {
 				return err
 			}
+			if history, err := locateAccountHistory(ssh.FingerprintSHA256(publicKey)); err == nil {
+				_ = history.Create() // Without it, sign asks before the key's first rotation.
+			}
 			fmt.Fprintf(command.OutOrStdout(), "Private key  %[1]s (keep it secret)\nPublic key   %[1]s%s\nFingerprint  %s\n",
 				display.Escape(outputPath), keyfile.PublicSuffix, ssh.FingerprintSHA256(publicKey))
 			return nil

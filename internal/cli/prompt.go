@@ -87,6 +87,7 @@ func (p *prompter) readNewPassphrase() ([]byte, error) {
 
 // unlockKey makes the key at path ready to sign, asking for its passphrase if necessary.
 func (p *prompter) unlockKey(key *keyfile.Key, path string) error {
+	key.ReportDelay = p.printAgentDelay
 	return key.Unlock(func() ([]byte, error) {
 		passphrase, err := p.readSecret("Passphrase for " + display.Escape(path))
 		if err == nil && len(passphrase) == 0 {
@@ -95,3 +96,5 @@ func (p *prompter) unlockKey(key *keyfile.Key, path string) error {
 		return passphrase, err
 	})
 }
+
+func (p *prompter) printAgentDelay(cause error) { fmt.Fprintf(p.output, "Note: %v.\n", cause) }

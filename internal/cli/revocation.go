@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,9 +15,10 @@ import (
 )
 
 type revocationOptions struct {
-	chainPath, rotationPath, rosterPath, dataPath, reason, outputPath string
-	certificatePaths                                                  []string
-	hasReplacedKeys                                                   bool
+	targetOptions
+	chainPath, rotationPath, dataPath, reason, outputPath string
+	certificatePaths                                      []string
+	hasReplacedKeys                                       bool
 }
 
 func newRevocationCommand() *cobra.Command {
@@ -26,9 +28,10 @@ func newRevocationCommand() *cobra.Command {
 		Short: "Draft the permanent revocation of device keys",
 		Long: `Draft the permanent revocation of device keys.
 
-A DEVICE is a public key of 64 hexadecimal digits or, with --roster, a name. A name
+A DEVICE is a name in the roster, or a public key of 64 hexadecimal digits. A name
 selects the device's current key and the keys that it replaced, so it excludes a
 spare too. After a replacement, give the key that 'device enroll' printed, or --replaced.
+A key must be in the roster or in a --certificate, since an order's ID looks the same.
 
 With --rotation, the revocation accompanies that signed, unpublished rotation. The new
 keys sign against RECORD` + signingChainSuffix + `. Publish both records in one command.`,
@@ -37,7 +40,7 @@ keys sign against RECORD` + signingChainSuffix + `. Publish both records in one 
 			if err != nil {
 				return err
 			}
-			fleet, err := readOptionalRoster(options.rosterPath)
+			fleet, err := options.loadRoster(command.OutOrStdout(), chain, options.chainPath, len(devices) > 0)
 			if err != nil {
 				return err
 			}
@@ -68,7 +71,7 @@ keys sign against RECORD` + signingChainSuffix + `. Publish both records in one 
 	flags := create.Flags()
 	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
 	flags.StringVar(&options.rotationPath, "rotation", "", "signed rotation `RECORD` that the revocation will be published with")
-	flags.StringVar(&options.rosterPath, "roster", "", "roster `FILE`, to select devices by name")
+	options.addFlags(create)
 	flags.BoolVar(&options.hasReplacedKeys, "replaced", false, "revoke every key that the roster lists as replaced, once all spares are installed")
 	flags.StringVar(&options.dataPath, "data", "", "with --replaced, omit the replaced keys whose current revocation the peer with data directory `DIR` holds")
 	flags.StringArrayVar(&options.certificatePaths, "certificate", nil, "revoke the key in the certificate `FILE` (repeatable)")
@@ -82,22 +85,29 @@ func selectDeviceKeys(notes io.Writer, chain *record.Chain, devices []string, fl
 	if fleet == nil {
 		fleet = &roster.Roster{}
 	}
-	for _, argument := range devices {
-		var key record.DeviceKey
-		if device := fleet.FindByName(argument); device != nil && device.HasDeviceKey() {
-			keys = append(append(keys, device.DeviceKey), device.ReplacedKeys...)
-		} else if key.UnmarshalText([]byte(argument)) == nil {
-			keys = append(keys, key)
-		} else {
-			return nil, fmt.Errorf("%q is neither a key of 64 hexadecimal digits nor the name of an enrolled device in --roster", argument)
-		}
-	}
 	for _, path := range options.certificatePaths {
 		certificate, err := safefile.Parse(path, record.MaxFileSize, record.ParseCertificate)
 		if err != nil {
 			return nil, err
 		}
+		if err := chain.VerifyCertificateSignature(certificate, nil); err != nil && !options.allowsUnknownTargets {
+			return nil, fmt.Errorf("--certificate %s is not of this network: %w; check --chain", path, err)
+		}
 		keys = append(keys, certificate.DeviceKey)
+	}
+	var uncheckedKeys []record.DeviceKey
+	for _, argument := range devices {
+		var key record.DeviceKey
+		if device := fleet.FindByName(argument); device != nil && device.HasDeviceKey() {
+			keys = append(append(keys, device.DeviceKey), device.ReplacedKeys...)
+		} else if key.UnmarshalText([]byte(argument)) != nil {
+			return nil, fmt.Errorf("%q is neither a key of 64 hexadecimal digits nor the name of an enrolled device in --roster", argument)
+		} else if !slices.Contains(keys, key) {
+			keys, uncheckedKeys = append(keys, key), append(uncheckedKeys, key)
+		}
+	}
+	if err := options.checkDeviceKeys(fleet, uncheckedKeys); err != nil {
+		return nil, err
 	}
 	if options.hasReplacedKeys {
 		replacedKeys, err := selectReplacedKeys(notes, chain, fleet, options)

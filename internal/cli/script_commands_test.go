@@ -92,10 +92,7 @@ var scriptCommands = map[string]func(script *testscript.TestScript, isNegated bo
 
 func generateKeys(script *testscript.TestScript, _ bool, names []string) {
 	for _, name := range names {
-		var output bytes.Buffer
-		if Execute([]string{"key", "generate", "--no-passphrase", "--out", script.MkAbs(name)}, nil, &output, &output) != 0 {
-			script.Fatalf("generate key %s: %s", name, &output)
-		}
+		script.Check(script.Exec("quorumcast", "key", "generate", "--no-passphrase", "--out", name))
 	}
 }
 

@@ -23,6 +23,7 @@ type signOptions struct {
 	chainPath, keyPath              string
 	signaturePaths                  []string
 	isConfirmed, isFull, isExternal bool
+	hasNoOtherRotation              bool
 }
 
 func newSignCommand() *cobra.Command {
@@ -47,6 +48,7 @@ ssh-keygen instead, use --external and then --attach.`,
 	flags.StringVar(&options.keyPath, "key", "", "private key `FILE`, or the .pub file of a key in ssh-agent")
 	flags.BoolVarP(&options.isConfirmed, "yes", "y", false, "do not ask for confirmation")
 	flags.BoolVar(&options.isFull, "full", false, "show long payloads and lists in full")
+	flags.BoolVar(&options.hasNoOtherRotation, "no-other-rotation", false, "state that no copy of this key has signed another rotation of the generation")
 	options.addFlags(command)
 	flags.BoolVar(&options.isExternal, "external", false, "after the review, write RECORD"+statementSuffix+" for ssh-keygen -Y sign instead of signing")
 	flags.StringArrayVar(&options.signaturePaths, "attach", nil, "add the signature in `FILE.sig`, made by ssh-keygen -Y sign (repeatable)")
@@ -129,6 +131,7 @@ func signDocuments(command *cobra.Command, chain *record.Chain, documents []docu
 		return err
 	}
 	var history ceremony.Histories
+	prompts := newPrompter(command)
 	revocations := slices.DeleteFunc(slices.Clone(items), func(item recordItem) bool { return item.file.Type() != record.TypeRevocation })
 	if successor != nil || len(revocations) > 0 {
 		history = locateHistories(command.ErrOrStderr(), options.keyPath, publicKey)
@@ -137,8 +140,10 @@ func signDocuments(command *cobra.Command, chain *record.Chain, documents []docu
 		if err := cmp.Or(history.Check(successor), history.CheckRevocations(successor), checkCarriedOver(revocations, successor)); err != nil {
 			return suggestAbandoning(err, options)
 		}
+		if err := confirmUnknownHistory(prompts, history.CheckKnown(successor), options); err != nil {
+			return err
+		}
 	}
-	prompts := newPrompter(command)
 	if err := reviewDocuments(command.OutOrStdout(), chain, documents, options); err != nil {
 		return err
 	}
@@ -210,6 +215,20 @@ func checkCarriedOver(revocations []recordItem, successor *record.File) error {
 		}
 	}
 	return nil
+}
+
+// confirmUnknownHistory takes the result of Histories.CheckKnown. Neither --yes nor a piped answer stands for the owner's statement.
+func confirmUnknownHistory(prompts *prompter, err error, options *signOptions) error {
+	switch {
+	case !errors.Is(err, ceremony.ErrUnknownHistory):
+		return err
+	case options.hasNoOtherRotation:
+		return nil
+	case prompts.terminal != nil && !options.isConfirmed:
+		return prompts.confirm(fmt.Sprintf("Warning: %v.\nAre you sure that no copy of it has signed another rotation of this generation?", err))
+	}
+	return fmt.Errorf("%s: %w; sign where the key was generated or, if no copy of it has signed another rotation of this generation, "+
+		"add --no-other-rotation", options.keyPath, err)
 }
 
 func suggestAbandoning(err error, options *signOptions) error {

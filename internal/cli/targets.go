@@ -46,7 +46,7 @@ func (o *targetOptions) loadRoster(output io.Writer, chain *record.Chain, chainP
 	return roster.Load(o.rosterPath)
 }
 
-// checkTargets refuses the orders among files that have a target without a device in fleet, which may be nil.
+// checkTargets refuses the orders and revocations among files that have a target without a device in fleet, which may be nil.
 // getLocation names the element of files at an index.
 func (o *targetOptions) checkTargets(fleet *roster.Roster, files []*record.File, getLocation func(index int) string) error {
 	if fleet == nil || o.allowsUnknownTargets {
@@ -54,6 +54,11 @@ func (o *targetOptions) checkTargets(fleet *roster.Roster, files []*record.File,
 	}
 	var failures []error
 	for index, file := range files {
+		if amendment := file.Amendment(); amendment != nil {
+			if err := o.checkDeviceKeys(fleet, amendment.RevokedDevices); err != nil {
+				return fmt.Errorf("%s: %w", getLocation(index), err)
+			}
+		}
 		if hasTargets(file) && len(failures) < maxListedItemCount {
 			if err := fleet.CheckTargets(file.Header().TargetGroups); err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", getLocation(index), err))
@@ -62,6 +67,26 @@ func (o *targetOptions) checkTargets(fleet *roster.Roster, files []*record.File,
 	}
 	if len(failures) > 0 {
 		return fmt.Errorf("%w; correct the name, give a current --roster, or add --allow-unknown-targets", errors.Join(failures...))
+	}
+	return nil
+}
+
+// checkDeviceKeys refuses an element of keys that fleet has neither as a current nor as a replaced key.
+func (o *targetOptions) checkDeviceKeys(fleet *roster.Roster, keys []record.DeviceKey) error {
+	if o.allowsUnknownTargets {
+		return nil
+	}
+	replacedKeys := map[record.DeviceKey]bool{}
+	for _, device := range fleet.Devices() {
+		for _, key := range device.ReplacedKeys {
+			replacedKeys[key] = true
+		}
+	}
+	for _, key := range keys {
+		if fleet.FindByKey(key) == nil && !replacedKeys[key] {
+			return fmt.Errorf("%s is not the key of a device in the roster, and a revocation withdraws no order; "+
+				"give a current --roster, or add --allow-unknown-targets for the key of a device that no roster has", key)
+		}
 	}
 	return nil
 }
@@ -88,6 +113,8 @@ func formatTarget(target string, targets []string, fleet *roster.Roster) string 
 func printTargetWarning(output io.Writer, files []*record.File, fleet *roster.Roster) {
 	if fleet == nil && slices.ContainsFunc(files, hasTargets) {
 		printField(output, "WARNING", "the targets were NOT CHECKED, and a misspelled one addresses no station; add --roster FILE")
+	} else if fleet == nil && files[0].Type() == record.TypeRevocation {
+		printField(output, "WARNING", "the keys were NOT CHECKED against a roster; add --roster FILE to see whose they are")
 	}
 }
 

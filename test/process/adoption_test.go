@@ -66,7 +66,7 @@ func (k *keyCeremony) buildDraftCommand(peerIndex int) []string {
 func (k *keyCeremony) signRecord(path, chainPath string, keyPaths []string) (output string) {
 	for _, keyPath := range keyPaths[:credentials.Threshold] {
 		// Other tests and runs sign other rotations with the same keys, so each ceremony has its own account.
-		output = runProgram(k.t, "env", "HOME="+k.directory, "XDG_CONFIG_HOME=", executable, "sign", "--chain", chainPath, "--key", keyPath, "--yes", path)
+		output = runProgram(k.t, "env", "HOME="+k.directory, "XDG_CONFIG_HOME=", executable, "sign", "--chain", chainPath, "--key", keyPath, "--yes", "--no-other-rotation", path)
 	}
 	return output
 }

@@ -2,13 +2,34 @@ package ceremony
 
 import (
 	"errors"
+	"os"
 	"slices"
 
 	"marrowbasin.example/quorumcast/record"
 )
 
-// Histories are several histories of one key. A successor that any of them lists prevents another.
+// Histories are the history beside a key file, and then those of the accounts that hold the key.
+// A successor that any of them lists prevents another.
 type Histories []History
+
+// ErrUnknownHistory means that the key may have signed another successor elsewhere.
+var ErrUnknownHistory = errors.New("this account has no record of what the key has signed, as after copying it, " +
+	"and two signed successors can fork the fleet")
+
+// CheckKnown returns ErrUnknownHistory unless the key was generated or has signed a rotation in this account, or the history
+// beside it has an entry for the parent of rotation. That file's mere existence proves nothing: it may be an early copy.
+func (h Histories) CheckKnown(rotation *record.File) error {
+	for _, history := range h[1:] {
+		if _, err := os.Stat(string(history)); err == nil {
+			return nil
+		}
+	}
+	successors, err := h[0].ListSuccessors()
+	if err == nil && !slices.ContainsFunc(successors, func(successor Successor) bool { return successor.Parent == rotation.Rotation().Parent }) {
+		return ErrUnknownHistory
+	}
+	return err
+}
 
 func (h Histories) applyToEach(apply func(History) error) error {
 	for _, history := range h {

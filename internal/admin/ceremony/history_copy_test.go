@@ -1,7 +1,6 @@
 package ceremony
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"golang.org/x/crypto/ssh"
 
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // The copies are on two machines, so they share no account's history.
@@ -17,15 +15,16 @@ func TestCopyOfAKeyFileRefusesASecondSuccessor(t *testing.T) {
 	genesis := credentials.New(1)
 	_, first := genesis.Rotate(credentials.RotationOptions{})
 	_, second := genesis.Rotate(credentials.RotationOptions{Branch: "competing"})
-	writeKeyCopy := func() History {
+	writeKeyCopy := func() Histories {
 		path := filepath.Join(t.TempDir(), "ana.pub")
 		expectError(t, os.WriteFile(path, ssh.MarshalAuthorizedKey(genesis.Administrators[0].Signer.PublicKey()), 0o600), nil)
-		return LocateHistory(path)
+		return Histories{LocateHistory(path), History(filepath.Join(t.TempDir(), "account.json"))}
 	}
-	expectError(t, writeKeyCopy().Add(first), nil)
-	var violation error
-	if writeKeyCopy().Check(second) == nil {
-		violation = errors.New("the key may sign a second successor")
-	}
-	knownbug.ExpectFailure(t, "T24", violation)
+	original, copied := writeKeyCopy(), writeKeyCopy()
+	expectError(t, original[1].Create(), nil)
+	expectError(t, original.CheckKnown(first), nil)
+	expectError(t, original.Add(first, nil), nil)
+	expectError(t, copied.CheckKnown(second), ErrUnknownHistory)
+	expectError(t, copied[0].Create(), nil) // The history was copied before the first signature.
+	expectError(t, copied.CheckKnown(second), ErrUnknownHistory)
 }

@@ -64,6 +64,9 @@ func readEntries[Entry any](path string) ([]Entry, error) {
 	return entries, err
 }
 
+// Create writes the empty history of a new key.
+func (h History) Create() error { return safefile.Create(string(h), []byte("[]\n"), 0o600) }
+
 // Check returns a SecondSuccessorError if Add would.
 func (h History) Check(rotation *record.File) error {
 	successors, err := h.ListSuccessors()

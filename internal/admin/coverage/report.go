@@ -99,7 +99,7 @@ func (s *Station) NeedsAttention() bool { return s.State.NeedsAttention() || len
 func (s *Survey) BuildReport() *Report {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.buildReport(s.sortedIDs, s.devices, s.status)
+	return s.buildReport(s.sortedIDs, s.fleet, s.devices, s.status)
 }
 
 // BuildPartialReport returns what is known so far about those of orderIDs that are surveyed.
@@ -107,11 +107,11 @@ func (s *Survey) BuildReport() *Report {
 func (s *Survey) BuildPartialReport(orderIDs []string, fleet *roster.Roster, status client.Status) *Report {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.buildReport(orderIDs, fleet.Devices(), status)
+	return s.buildReport(orderIDs, fleet, fleet.Devices(), status)
 }
 
 // buildReport requires s.mutex.
-func (s *Survey) buildReport(orderIDs []string, devices []*roster.Device, status client.Status) *Report {
+func (s *Survey) buildReport(orderIDs []string, fleet *roster.Roster, devices []*roster.Device, status client.Status) *Report {
 	report := &Report{
 		Generation: s.status.Generation, Nonce: s.latest.Nonce, StartedAt: client.Timestamp{Time: s.startedAt},
 		ElapsedSeconds: s.updatedAt.Sub(s.startedAt).Round(100 * time.Millisecond).Seconds(), Finished: s.latest.Finished,
@@ -138,7 +138,7 @@ func (s *Survey) buildReport(orderIDs []string, devices []*roster.Device, status
 			evaluations[known] = evaluated
 		}
 		evaluated.stationCount++
-		station := Station{Name: device.Name, Serial: device.Serial, Region: device.Region, Targeted: len(evaluated.results) > 0, State: evaluated.state, Detail: evaluated.detail}
+		station := Station{Name: device.Name, Serial: device.Serial, Region: fleet.GetRegionName(device.Region), Targeted: len(evaluated.results) > 0, State: evaluated.state, Detail: evaluated.detail}
 		if len(orders) > 1 {
 			station.Results = evaluated.results
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -50,9 +49,6 @@ var orderSchema = sheet.Schema{
 	},
 }
 
-// formulaError matches what a spreadsheet saves for a formula that failed, in any language, or for a column that is too narrow.
-var formulaError = regexp.MustCompile(`^(#[¡¿]?\p{Lu}[\p{Lu}/0_. ]*[!?]|#\p{Lu}/\p{Lu}|#NV|#{3,}|(Err|Fehler): ?\d{3})$`)
-
 // SheetParser reads one Draft from each row of a sheet.
 type SheetParser struct {
 	// Defaults supplies Targets for a sheet without target columns, and IsOneShot and Expiry for empty cells.
@@ -84,7 +80,7 @@ func (p *SheetParser) Parse(content []byte) (drafts []Draft, ignoredColumns []st
 		}
 		draft, err := p.parseRow(cells, hasTargetColumn)
 		if err == nil {
-			err = p.checkNotes(rows, cells, draft.Targets)
+			err = p.checkTargetLists(rows, cells, draft.Targets)
 		}
 		if payloadSize += len(draft.Payload); payloadSize > record.MaxBatchPayloadSize {
 			return fmt.Errorf("the payloads exceed %d bytes in total; divide the sheet", record.MaxBatchPayloadSize)
@@ -104,8 +100,8 @@ func (p *SheetParser) Parse(content []byte) (drafts []Draft, ignoredColumns []st
 
 func (p *SheetParser) parseRow(cells []string, hasTargetColumn bool) (draft Draft, err error) {
 	for columnIndex, cell := range cells[:notesColumn] {
-		if formulaError.MatchString(cell) {
-			return draft, fmt.Errorf("%s %q is the error of a spreadsheet formula; correct the formula", orderSchema.Columns[columnIndex][0], cell)
+		if err := sheet.CheckFormula(cell); err != nil {
+			return draft, fmt.Errorf("%s %w", orderSchema.Columns[columnIndex][0], err)
 		}
 	}
 	draft = p.Defaults
@@ -133,36 +129,29 @@ func (p *SheetParser) parseRow(cells []string, hasTargetColumn bool) (draft Draf
 	return draft, err
 }
 
-// checkNotes refuses a note or an ignored cell that continues the row's list of targets, as after a separator in an unquoted cell.
-func (p *SheetParser) checkNotes(rows *sheet.Sheet, cells, targets []string) error {
-	if targets == nil {
-		return nil
-	} else if p.Fleet == nil {
-		return checkNotesWithoutRoster(rows, cells)
-	}
-	isOmitted := func(target string) bool { return !slices.Contains(targets, target) && p.Fleet.HasTarget(target) }
+// checkTargetLists refuses a row in which the cell after a list of targets may continue that list, as after a separator in an unquoted cell.
+func (p *SheetParser) checkTargetLists(rows *sheet.Sheet, cells, targets []string) error {
 	for _, columnIndex := range []int{groupsColumn, devicesColumn} {
-		for _, note := range []string{rows.GetUnusedCellAfter(columnIndex), cells[notesColumn]} {
-			noteTargets := []string{record.FormatDeviceTarget(note)}
-			if columnIndex == groupsColumn {
-				noteTargets = p.Fleet.ListGroupSpellings(record.FoldName(note))
-			}
-			if cells[columnIndex] != "" && slices.ContainsFunc(noteTargets, isOmitted) {
-				return fmt.Errorf("the note %.80q is the name of a target; enclose a list of targets in quotes, or reword the note", note)
-			}
+		next, isUnused := rows.GetPossibleContinuation(columnIndex)
+		if next == "" || targets == nil || cells[columnIndex] == "" {
+			continue
 		}
-	}
-	return nil
-}
-
-// checkNotesWithoutRoster refuses a single word that follows one target and a separator of lists, since it may be a name.
-// A cell that holds that separator was quoted, so its list is whole.
-func checkNotesWithoutRoster(rows *sheet.Sheet, cells []string) error {
-	for _, columnIndex := range []int{groupsColumn, devicesColumn} {
-		note, separator := rows.GetUnusedCellAfter(columnIndex), string(rows.GetSeparator())
-		isListSeparator := len(roster.SplitGroups("a"+separator+"b")) == 2
-		if isListSeparator && cells[columnIndex] != "" && !strings.Contains(cells[columnIndex], separator) && len(strings.Fields(note)) == 1 {
-			return fmt.Errorf("the note %.80q may be a further target; if so, enclose the list in quotes; if not, give --roster or move that column", note)
+		if p.Fleet == nil {
+			if isUnused && rows.MayBeSplit(columnIndex) {
+				return fmt.Errorf("the note %.80q may be a further target; if so, enclose the list in quotes; "+
+					"if not, give --roster or move that column", next)
+			}
+			continue
+		}
+		nextTargets := []string{record.FormatDeviceTarget(next)}
+		if columnIndex == groupsColumn {
+			nextTargets = p.Fleet.ListGroupSpellings(record.FoldName(next))
+		}
+		if slices.ContainsFunc(nextTargets, func(target string) bool { return !slices.Contains(targets, target) && p.Fleet.HasTarget(target) }) {
+			if isUnused {
+				return fmt.Errorf("the note %.80q is the name of a target; enclose a list of targets in quotes, or reword the note", next)
+			}
+			return fmt.Errorf("the cell %.80q is the name of a target; enclose a list of targets in quotes, or move the targets to the last column", next)
 		}
 	}
 	return nil

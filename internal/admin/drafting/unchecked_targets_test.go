@@ -1,17 +1,12 @@
 package drafting
 
-import (
-	"errors"
-	"testing"
-
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
-)
+import "testing"
 
 func TestIgnoredColumnTakesNoTargetWithoutRoster(t *testing.T) {
 	for text, isRefusalExpected := range map[string]bool{
 		"subject,payload,devices,reason\ngate,close,station-1,station-2":   true,
 		"subject,payload,groups,notes\ngate,close,north, south":            true,
-		"subject,payload,devices,reason\ngate,close,station-1,high water":  false,
+		"subject,payload,devices,reason\ngate,close,station-1,high water":  true,
 		"subject,payload,devices,reason\ngate,close,*,flood":               false,
 		"subject,payload,groups,notes\ngate,close,\"north,south\",flood":   false,
 		"subject;payload;groups;notes\ngate;close;north;south":             true,
@@ -25,9 +20,22 @@ func TestIgnoredColumnTakesNoTargetWithoutRoster(t *testing.T) {
 }
 
 func TestIgnoredColumnTakesNoTargetOfTwoWordsWithoutRoster(t *testing.T) {
-	var violation error
 	if _, err := parseSheet("subject,payload,devices,reason\ngate,close,intake 14,intake 15", nil); err == nil {
-		violation = errors.New("the sheet was accepted, and its order omits intake 15")
+		t.Error("the sheet was accepted, and its order omits intake 15")
 	}
-	knownbug.ExpectFailure(t, "Q8", violation)
+}
+
+func TestRosterTellsANoteFromATarget(t *testing.T) {
+	fleet := parseRoster(t, "name,serial\nintake 14,1\nintake 15,2")
+	for text, isRefusalExpected := range map[string]bool{
+		"subject,payload,devices,reason\ngate,close,intake 14,high water": false,
+		"subject,payload,devices,reason\ngate,close,intake 14,intake 15":  true,
+		"subject,devices,payload,notes\ngate,intake 14,intake 15,close":   true,
+		"subject,devices,payload,notes\ngate,intake 14,intake 15,":        false,
+		"devices,subject,payload,notes\nintake 14,intake 14,close,flood":  false,
+	} {
+		if _, err := parseSheet(text, fleet); (err != nil) != isRefusalExpected {
+			t.Errorf("sheet %q: error %v, refusal expected: %t", text, err, isRefusalExpected)
+		}
+	}
 }

@@ -230,6 +230,9 @@ func (i *Issuer) register(device roster.Device) (result Result, err error) {
 		return Result{}, err
 	}
 	device.Groups = i.index.normalizeGroups(device.Groups, existing)
+	if existing == nil || existing.Issued == nil || existing.Issued.Region != device.Region {
+		device.Region = i.roster.GetRegionName(device.Region)
+	}
 	device.Link = device.Link.WithDefaults()
 	if existing != nil && existing.HasDeviceKey() {
 		device.ReplacedKeys, device.ReplacedCertificates = existing.ReplacedKeys, existing.ReplacedCertificates

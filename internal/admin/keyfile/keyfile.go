@@ -152,20 +152,26 @@ func ReadPrivateKey(path string, readPassphrase PassphraseReader) (ed25519.Priva
 }
 
 func parsePrivateKey(path string, content []byte, readPassphrase PassphraseReader) (ed25519.PrivateKey, error) {
+	file := parseContainer(content)
 	parsed, err := ssh.ParseRawPrivateKey(content)
-	if _, isEncrypted := errors.AsType[*ssh.PassphraseMissingError](err); isEncrypted && readPassphrase != nil {
+	if file != nil && file.Cipher != "none" && readPassphrase != nil {
 		var passphrase []byte
-		if passphrase, err = readPassphrase(); err != nil {
+		if err := file.checkCipher(path); err != nil {
+			return nil, err
+		} else if passphrase, err = readPassphrase(); err != nil {
 			return nil, err
 		}
-		parsed, err = ssh.ParseRawPrivateKeyWithPassphrase(content, passphrase)
+		parsed, err = parseEncryptedKey(content, passphrase)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open private key %s: %w", path, err)
 	}
 	key, isEd25519 := parsed.(*ed25519.PrivateKey)
-	if !isEd25519 {
+	if !isEd25519 || file == nil {
 		return nil, fmt.Errorf("%s is not an Ed25519 key in OpenSSH format; create one with 'quorumcast key generate'", path)
+	}
+	if public, err := ssh.NewPublicKey(ed25519.NewKeyFromSeed(key.Seed()).Public()); err != nil || !bytes.Equal(public.Marshal(), file.PublicKey) {
+		return nil, fmt.Errorf("%s is damaged: its private and public parts do not match; restore it from a backup", path)
 	}
 	return *key, nil
 }

@@ -83,14 +83,15 @@ func supplyPassphrase(passphrase string) PassphraseReader {
 }
 
 // startAgent serves an empty in-process ssh-agent at SSH_AUTH_SOCK.
-func startAgent(t *testing.T) agent.Agent {
+func startAgent(t *testing.T) agent.Agent { return serveAgent(t, agent.NewKeyring()) }
+
+func serveAgent(t *testing.T, keyring agent.Agent) agent.Agent {
 	t.Helper()
 	t.Chdir(t.TempDir()) // A relative path fits a socket address.
 	t.Setenv("SSH_AUTH_SOCK", "agent.sock")
 	listener, err := net.Listen("unix", "agent.sock")
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, listener.Close()) })
-	keyring := agent.NewKeyring()
 	go func() {
 		for {
 			connection, err := listener.Accept()

@@ -3,29 +3,40 @@ package keyfile
 import (
 	"bytes"
 	"cmp"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net"
 	"os"
+	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/crypto/ssh"
 	"golang.org/x/crypto/ssh/agent"
+)
+
+// These are variables so that tests can shorten them.
+var (
+	// agentTimeout bounds a request that ssh-agent answers without the user.
+	agentTimeout = 5 * time.Second
+	// agentSignTimeout leaves time for a confirmation, a PIN or a touch.
+	agentSignTimeout = 2 * time.Minute
 )
 
 // Key is an ssh.Signer backed by a key file or by ssh-agent. Its public key is
 // available at once; the passphrase or the agent is needed only by Unlock.
 // A Key is safe for concurrent use after Unlock.
 type Key struct {
+	// ReportDelay, if set, is told why ssh-agent delays or cannot serve a request. It may be called from another goroutine.
+	ReportDelay func(cause error)
+
 	path           string
 	privateContent []byte // nil if path is a public key file
 	publicKey      ssh.PublicKey
 	signer         ssh.Signer
-	agentSocket    net.Conn
-	agentClient    agent.Agent // the only reader of agentSocket
+	agent          *agentConnection // nil unless signer is in ssh-agent
 }
 
 // Open reads a private key file, or a public key file whose private key is in
@@ -52,17 +63,8 @@ func Open(path string) (*Key, error) {
 // format. x/crypto exposes that header only for encrypted files, and cannot
 // open the files of security keys.
 func extractPublicKey(path string, content []byte) (ssh.PublicKey, error) {
-	var header struct {
-		Cipher, KDF, KDFOptions string
-		KeyCount                uint32
-		PublicKey               []byte
-		Rest                    []byte `ssh:"rest"`
-	}
-	if block, _ := pem.Decode(content); block != nil {
-		fields, hasMagic := bytes.CutPrefix(block.Bytes, []byte("openssh-key-v1\x00"))
-		if hasMagic && ssh.Unmarshal(fields, &header) == nil {
-			return ssh.ParsePublicKey(header.PublicKey)
-		}
+	if file := parseContainer(content); file != nil {
+		return ssh.ParsePublicKey(file.PublicKey)
 	}
 	return nil, fmt.Errorf("%s is damaged or is not a private key in OpenSSH format", path)
 }
@@ -89,6 +91,9 @@ func (k *Key) Unlock(readPassphrase PassphraseReader) error {
 	case k.publicKey.Type() == ssh.KeyAlgoSKED25519:
 		return fmt.Errorf("%s is on a security key, and %w; load it with 'ssh-add %s'", k.path, agentErr, k.path)
 	}
+	if errors.Is(agentErr, errAgentTimeout) && k.ReportDelay != nil {
+		k.ReportDelay(fmt.Errorf("%w, so the key file is used", agentErr))
+	}
 	private, err := parsePrivateKey(k.path, k.privateContent, readPassphrase)
 	if err != nil {
 		return err
@@ -97,10 +102,20 @@ func (k *Key) Unlock(readPassphrase PassphraseReader) error {
 	return err
 }
 
-// ErrNoAgent means that no ssh-agent runs at the address that this process knows.
-var ErrNoAgent = errors.New("SSH_AUTH_SOCK names no ssh-agent")
+var (
+	// ErrNoAgent means that no ssh-agent runs at the address that this process knows.
+	ErrNoAgent = errors.New("SSH_AUTH_SOCK names no ssh-agent")
+	// ErrKeptByAgent means that the agent still has a key after a request to remove it, as gpg-agent does.
+	ErrKeptByAgent  = errors.New("the agent still holds the key")
+	errAgentTimeout = errors.New("ssh-agent did not answer")
+)
 
-func connectToAgent() (net.Conn, error) {
+type agentConnection struct {
+	socket net.Conn
+	client agent.Agent // the only reader of socket
+}
+
+func connectToAgent() (*agentConnection, error) {
 	address := cmp.Or(os.Getenv("SSH_AUTH_SOCK"), defaultAgentAddress)
 	if address == "" {
 		return nil, ErrNoAgent
@@ -112,42 +127,92 @@ func connectToAgent() (net.Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("ssh-agent is unreachable: %w", err)
 	}
-	return socket, nil
+	return &agentConnection{socket, agent.NewClient(socket)}, nil
+}
+
+func (c *agentConnection) close() { _ = c.socket.Close() } // No request is buffered, so nothing is lost.
+
+// callWithTimeout closes the connection unless request returns within timeout.
+func (c *agentConnection) callWithTimeout(timeout time.Duration, request func() error) error {
+	timer := time.AfterFunc(timeout, c.close)
+	if err := request(); timer.Stop() {
+		return err
+	}
+	return fmt.Errorf("%w within %s", errAgentTimeout, timeout)
 }
 
 func (k *Key) findInAgent() error {
-	socket, err := connectToAgent()
+	connection, err := connectToAgent()
 	if err != nil {
 		return err
 	}
-	client := agent.NewClient(socket)
-	signers, err := client.Signers()
-	if err != nil {
-		return errors.Join(fmt.Errorf("ssh-agent did not list its keys: %w", err), socket.Close())
+	var signers []ssh.Signer
+	if err := connection.callWithTimeout(agentTimeout, func() (err error) {
+		signers, err = connection.client.Signers()
+		return err
+	}); err != nil {
+		connection.close()
+		return fmt.Errorf("the agent's keys cannot be listed: %w", err)
 	}
 	for _, signer := range signers {
 		if bytes.Equal(signer.PublicKey().Marshal(), k.publicKey.Marshal()) {
-			k.signer, k.agentSocket, k.agentClient = signer, socket, client
+			k.signer, k.agent = signer, connection
 			return nil
 		}
 	}
-	return errors.Join(fmt.Errorf("ssh-agent does not hold %s", ssh.FingerprintSHA256(k.publicKey)), socket.Close())
+	connection.close()
+	return fmt.Errorf("ssh-agent does not hold %s", ssh.FingerprintSHA256(k.publicKey))
 }
 
 // Sign implements ssh.Signer. It requires a successful Unlock.
-func (k *Key) Sign(random io.Reader, data []byte) (*ssh.Signature, error) {
-	return k.signer.Sign(random, data)
+func (k *Key) Sign(random io.Reader, data []byte) (signature *ssh.Signature, err error) {
+	if k.agent == nil {
+		return k.signer.Sign(random, data)
+	}
+	err = k.awaitSignature(k.agent, func() (err error) {
+		signature, err = k.signer.Sign(random, data)
+		return err
+	})
+	if errors.Is(err, errAgentTimeout) {
+		return nil, fmt.Errorf("%w; answer its prompt, or unset SSH_AUTH_SOCK and give the private key file", err)
+	}
+	return signature, err
+}
+
+func (k *Key) awaitSignature(connection *agentConnection, request func() error) error {
+	if k.ReportDelay != nil {
+		timer := time.AfterFunc(agentTimeout, func() {
+			k.ReportDelay(fmt.Errorf("%w yet, and may be waiting for a confirmation, a PIN or a touch", errAgentTimeout))
+		})
+		defer timer.Stop()
+	}
+	return connection.callWithTimeout(agentSignTimeout, request)
 }
 
 // RemoveFromAgent unloads the key, also where it is loaded with a certificate, and reports whether ssh-agent
-// held it. It fails if the agent could be hiding the key.
+// held it. It succeeds only if the agent then neither lists the key nor signs with it, and could not be hiding it.
 func (k *Key) RemoveFromAgent() (wasLoaded bool, err error) {
-	socket, err := connectToAgent()
+	connection, err := connectToAgent()
 	if err != nil {
 		return false, err
 	}
-	defer func() { err = errors.Join(err, socket.Close()) }()
-	client := agent.NewClient(socket)
+	defer connection.close()
+	if err := connection.callWithTimeout(agentTimeout, func() (err error) {
+		wasLoaded, err = k.removeIdentities(connection.client)
+		return err
+	}); err != nil {
+		return wasLoaded, err
+	}
+	// gpg-agent signs with a stored key that it does not list.
+	return wasLoaded, k.awaitSignature(connection, func() error {
+		if _, err := connection.client.Sign(k.publicKey, []byte("quorumcast erasure check")); err == nil {
+			return ErrKeptByAgent
+		}
+		return nil
+	})
+}
+
+func (k *Key) removeIdentities(client agent.Agent) (wasLoaded bool, err error) {
 	identities, err := client.List()
 	if err != nil {
 		return false, err
@@ -157,21 +222,28 @@ func (k *Key) RemoveFromAgent() (wasLoaded bool, err error) {
 		return false, errors.New("the agent is locked")
 	}
 	for _, identity := range identities {
-		encoded := identity.Marshal()
-		parsed, _ := ssh.ParsePublicKey(encoded) // A key of an unknown type is another key.
-		if certificate, isCertificate := parsed.(*ssh.Certificate); isCertificate {
-			encoded = certificate.Key.Marshal()
+		if k.matchesIdentity(identity) {
+			wasLoaded, _ = true, client.Remove(identity) // The reply proves nothing, so the next list decides.
 		}
-		if bytes.Equal(encoded, k.publicKey.Marshal()) {
-			wasLoaded, err = true, errors.Join(err, client.Remove(identity))
-		}
+	}
+	if identities, err = client.List(); err == nil && slices.ContainsFunc(identities, k.matchesIdentity) {
+		err = ErrKeptByAgent
 	}
 	return wasLoaded, err
 }
 
+func (k *Key) matchesIdentity(identity *agent.Key) bool {
+	encoded := identity.Marshal()
+	parsed, _ := ssh.ParsePublicKey(encoded) // A key of an unknown type is another key.
+	if certificate, isCertificate := parsed.(*ssh.Certificate); isCertificate {
+		encoded = certificate.Key.Marshal()
+	}
+	return bytes.Equal(encoded, k.publicKey.Marshal())
+}
+
 // Close releases the connection to ssh-agent, if any.
 func (k *Key) Close() {
-	if k.agentSocket != nil {
-		_ = k.agentSocket.Close() // Every request has been answered, so nothing is lost.
+	if k.agent != nil {
+		k.agent.close()
 	}
 }

@@ -5,12 +5,15 @@ package roster
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"fmt"
 	"io"
 	"os"
 	"slices"
 	"sync"
+
+	"golang.org/x/text/unicode/norm"
 
 	"marrowbasin.example/quorumcast/internal/admin/sheet"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
@@ -82,6 +85,8 @@ type Roster struct {
 	bySerial map[uint32]*Device
 	byName   map[string]*Device
 	byKey    map[record.DeviceKey]*Device
+	// regionNames is indexed by foldRegion.
+	regionNames map[string]string
 
 	targetMutex sync.Mutex
 	byTarget    map[string][]int // nil until getTargetIndex builds it
@@ -103,6 +108,13 @@ func (r *Roster) FindByName(name string) *Device { return r.byName[record.FoldNa
 // FindByKey returns the device whose current key is key, or nil.
 func (r *Roster) FindByKey(key record.DeviceKey) *Device { return r.byKey[key] }
 
+// GetRegionName returns the spelling under which the roster first had region, ignoring letter case, spacing and Unicode normalization.
+func (r *Roster) GetRegionName(region string) string {
+	return cmp.Or(r.regionNames[foldRegion(region)], region)
+}
+
+func foldRegion(region string) string { return record.FoldName(norm.NFC.String(region)) }
+
 // Put adds device, or updates the device that has the same name and serial. It
 // refuses a name, serial or key that belongs to another device.
 func (r *Roster) Put(device Device) error {
@@ -123,10 +135,14 @@ func (r *Roster) Put(device Device) error {
 		}
 		if r.devices == nil {
 			r.bySerial, r.byName, r.byKey = map[uint32]*Device{}, map[string]*Device{}, map[record.DeviceKey]*Device{}
+			r.regionNames = map[string]string{}
 		}
 		existing = &Device{}
 		r.devices = append(r.devices, existing)
 		r.bySerial[device.Serial], r.byName[record.FoldName(device.Name)] = existing, existing
+	}
+	if folded := foldRegion(device.Region); r.regionNames[folded] == "" {
+		r.regionNames[folded] = device.Region
 	}
 	device.CacheTargets()
 	r.byTarget = nil
@@ -160,10 +176,30 @@ func Parse(input io.Reader) (*Roster, error) {
 		return nil, err
 	}
 	roster := &Roster{IgnoredColumns: rows.IgnoredColumns}
-	if err := rows.ForEachRow(func(cells []string, lineNumber int) error { return roster.addRow(rows, cells, lineNumber) }); err != nil {
+	groupsIndex, notes := findColumn("groups"), map[*Device]string{}
+	if err := rows.ForEachRow(func(cells []string, lineNumber int) error {
+		if err := roster.addRow(rows, cells, lineNumber); err != nil {
+			return err
+		}
+		if note, isUnused := rows.GetPossibleContinuation(groupsIndex); isUnused && cells[groupsIndex] != "" && rows.MayBeSplit(groupsIndex) {
+			notes[roster.devices[len(roster.devices)-1]] = record.FoldName(note)
+		}
+		return nil
+	}); err != nil {
 		return nil, err
 	}
-	return roster, nil
+	return roster, roster.checkNotes(notes)
+}
+
+// checkNotes refuses an ignored cell that follows a device's groups and names another group, as after a separator in an unquoted list.
+func (r *Roster) checkNotes(notes map[*Device]string) error {
+	for _, device := range r.devices {
+		if note := notes[device]; note != "" && r.HasTarget(note) && !slices.Contains(device.Groups, note) {
+			return fmt.Errorf("line %d: the ignored cell %.80q is the name of a group; enclose the list of groups in quotes, or move that column",
+				device.Line, note)
+		}
+	}
+	return nil
 }
 
 func (r *Roster) addRow(rows *sheet.Sheet, cells []string, lineNumber int) error {
@@ -181,6 +217,11 @@ func (r *Roster) addRow(rows *sheet.Sheet, cells []string, lineNumber int) error
 		device.statedColumns |= 1 << columnIndex
 		if err := column.parse(&device, cell); err != nil {
 			return fmt.Errorf("%s %.80q: %w", column.name, cell, err)
+		}
+	}
+	for columnIndex := 0; device.Issued == nil && columnIndex < len(columns); columnIndex++ {
+		if err := sheet.CheckFormula(cells[columnIndex]); err != nil {
+			return fmt.Errorf("%s %w", columns[columnIndex].name, err)
 		}
 	}
 	if !device.HasDeviceKey() && sheet.IsSummaryLabel(device.Name) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -18,6 +19,17 @@ var summaryLabels = []string{"total", "totals", "subtotal", "grand total", "sum"
 
 // IsSummaryLabel reports whether cell labels a row of sums, which would otherwise parse as data.
 func IsSummaryLabel(cell string) bool { return slices.Contains(summaryLabels, record.FoldName(cell)) }
+
+// formulaError matches what a spreadsheet saves for a formula that failed, in any language, or for a column that is too narrow.
+var formulaError = regexp.MustCompile(`^(#[¡¿]?\p{Lu}[\p{Lu}/0_. ]*[!?]|#\p{Lu}/\p{Lu}|#NV|#{3,}|(Err|Fehler): ?\d{3})$`)
+
+// CheckFormula returns an error if cell holds the error of a formula, which would otherwise parse as text.
+func CheckFormula(cell string) error {
+	if formulaError.MatchString(cell) {
+		return fmt.Errorf("%q is the error of a spreadsheet formula; correct the formula", cell)
+	}
+	return nil
+}
 
 // Column lists the names of one column, the canonical one first.
 type Column []string
@@ -148,17 +160,28 @@ func (s *Sheet) ForEachRow(process func(cells []string, lineNumber int) error) e
 	}
 }
 
-// GetUnusedCellAfter returns the cell of ForEachRow's current row that follows the element of Schema.Columns at
-// columnIndex, if it is a comment or ignored, or else "". A separator in an unquoted cell moves text there.
-func (s *Sheet) GetUnusedCellAfter(columnIndex int) string {
-	if cellIndex := s.cellIndexes[columnIndex] + 1; s.HasColumn(columnIndex) && slices.Contains(s.unusedIndexes, cellIndex) {
-		return s.currentRow[cellIndex]
+// GetPossibleContinuation returns the cell of ForEachRow's current row that follows the element of Schema.Columns at columnIndex,
+// if it may be the rest of that cell's list, or else "". isUnused is true if it is a comment or ignored. Otherwise it qualifies only if
+// a separator in the list could have shifted the row's later cells into an unused one.
+func (s *Sheet) GetPossibleContinuation(columnIndex int) (cell string, isUnused bool) {
+	nextIndex := s.cellIndexes[columnIndex] + 1
+	if !s.HasColumn(columnIndex) || nextIndex == len(s.currentRow) {
+		return "", false
 	}
-	return ""
+	isUnused = slices.Contains(s.unusedIndexes, nextIndex)
+	isShiftTarget := func(cellIndex int) bool { return cellIndex > nextIndex && isFilled(s.currentRow[cellIndex]) }
+	if isUnused || s.MayBeSplit(columnIndex) && slices.ContainsFunc(s.unusedIndexes, isShiftTarget) {
+		return s.currentRow[nextIndex], isUnused
+	}
+	return "", false
 }
 
-// GetSeparator returns the character between the cells of a row.
-func (s *Sheet) GetSeparator() rune { return s.table.rows.Comma }
+// MayBeSplit reports whether people type the sheet's separator in lists, and the current row's cell at columnIndex lacks it.
+// A cell that holds the separator was quoted, so its list is whole. The sheet must have that column.
+func (s *Sheet) MayBeSplit(columnIndex int) bool {
+	separator := s.table.rows.Comma
+	return separator != '\t' && !strings.ContainsRune(s.currentRow[s.cellIndexes[columnIndex]], separator)
+}
 
 // selectCells returns the cell of row for each element of Schema.Columns.
 func (s *Sheet) selectCells(row []string) []string {

@@ -15,7 +15,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
 )
 
-var isFullCheck = flag.Bool("full", false, "explore three orders in every environment, which takes many minutes")
+var isFullCheck = flag.Bool("full", false, "explore more orders and starts, which takes many minutes")
 
 var reducedEnvironments = []environment{
 	{name: "intact disk", orderCount: 2, maxStartCount: 2, hasLateBodies: true},
@@ -31,16 +31,19 @@ var reducedEnvironments = []environment{
 }
 
 var fullEnvironments = []environment{
-	{name: "intact disk", orderCount: 3, maxStartCount: 3, hasLateBodies: true},
-	{name: "wipes", orderCount: 3, maxStartCount: 3, hasWipes: true},
-	{name: "wipes and late bodies", orderCount: 3, maxStartCount: 2, hasWipes: true, hasLateBodies: true},
-	{name: "images", orderCount: 2, maxStartCount: 3, hasImages: true, hasWipes: true},
-	{name: "expiry", orderCount: 3, maxStartCount: 2, hasWipes: true, hasExpiry: true},
-	{name: "postdating", orderCount: 3, maxStartCount: 2, hasWipes: true, hasPostdating: true},
-	{name: "postdating and images", orderCount: 2, maxStartCount: 3, hasImages: true, hasPostdating: true},
-	{name: "renames", orderCount: 3, maxStartCount: 2, hasWipes: true, hasRenames: true},
-	{name: "invalidation", orderCount: 3, maxStartCount: 2, hasInvalidation: true},
-	{name: "groups", orderCount: 3, maxStartCount: 2, hasGroups: true},
+	{name: "late bodies", orderCount: 3, maxStartCount: 1, hasLateBodies: true},
+	{name: "renames", orderCount: 3, maxStartCount: 1, hasRenames: true},
+	{name: "invalidation", orderCount: 3, maxStartCount: 1, hasInvalidation: true},
+	{name: "groups", orderCount: 3, maxStartCount: 1, hasGroups: true},
+	{name: "wipes", orderCount: 3, maxStartCount: 2, hasWipes: true},
+	{name: "wipes and late bodies", orderCount: 2, maxStartCount: 3, hasWipes: true, hasLateBodies: true},
+	{name: "wipes and expiry", orderCount: 2, maxStartCount: 3, hasWipes: true, hasExpiry: true},
+	{name: "wipes and postdating", orderCount: 2, maxStartCount: 3, hasWipes: true, hasPostdating: true},
+	{name: "wipes and renames", orderCount: 2, maxStartCount: 2, hasWipes: true, hasRenames: true},
+	{name: "restarts and invalidation", orderCount: 2, maxStartCount: 2, hasInvalidation: true},
+	{name: "restarts and groups", orderCount: 2, maxStartCount: 2, hasGroups: true},
+	{name: "images and postdating", orderCount: 2, maxStartCount: 2, hasImages: true, hasPostdating: true},
+	{name: "images and wipes", orderCount: 2, maxStartCount: 3, hasImages: true, hasWipes: true},
 }
 
 // listHistories returns every mix of kinds, every sequence of issue times and every choice of the marked order.

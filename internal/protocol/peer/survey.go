@@ -36,7 +36,11 @@ func (p *Peer) StopSurvey(now time.Duration, collection *survey.Collection) {
 }
 
 func (p *Peer) newSurveyor(random *rand.Rand) *survey.Surveyor {
-	return survey.New(survey.Config{
+	return survey.New(p.buildSurveyConfig(random))
+}
+
+func (p *Peer) buildSurveyConfig(random *rand.Rand) survey.Config {
+	return survey.Config{
 		Endpoint: p.endpoint, OrderSet: p.orderSet, Certificate: p.config.Certificate, DeviceKey: p.config.DeviceKey,
 		Random: random, PublicKeyCost: p.config.PublicKeyCost, VerifySignature: p.config.VerifySignature, DecodeCertificate: p.config.DecodeCertificate,
 		VerifyCertificate: p.chain.VerifyCertificate, IsRevoked: p.chain.IsRevoked, FindResult: p.actuators.GetReceipt, GetAlarms: p.getAlarms,
@@ -51,7 +55,7 @@ func (p *Peer) newSurveyor(random *rand.Rand) *survey.Surveyor {
 			return l.Purpose()&overlay.PurposeNeighbor != 0 && !p.chain.IsChainOnly(l)
 		},
 		IsWitnessLink: func(l *link.Link) bool { return p.isWitnessing(p.now, l) && !p.chain.IsChainOnly(l) },
-	})
+	}
 }
 
 func (p *Peer) getAlarms(now time.Duration, surveyedIDs []record.OrderID) (alarms survey.Alarms) {

@@ -1,12 +1,11 @@
-//go:build unported
-
 package peer
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
@@ -31,6 +30,7 @@ func TestSurveyOfABatchCostsALeafAboutAsMuchAsThatOfOneOrder(t *testing.T) {
 	operator := f.addOperator(wiredClass)
 	leaves := f.addPeers(40, meteredClass, f.addPeers(6, wiredClass, operator)...)
 	f.settle()
+	f.hasUniqueSubjects = true
 	orders := f.broadcastBatch(50)
 	var totals []uint64
 	for _, surveyed := range [][]credentials.Order{orders[:1], orders} {
@@ -54,8 +54,9 @@ func TestReceiptStatesEachOrderOfAPartlyHeldBatch(t *testing.T) {
 	relays := f.addPeers(3, wiredClass, operator)
 	leaf := f.addPeer(meteredClass, relays...)
 	states := map[record.OrderID]survey.State{}
-	leaf.config.FindResult = func(id record.OrderID, _ eligibility.Assessor) (survey.State, string) { return states[id], "reason" }
-	f.restart(leaf, relays...)
+	config := leaf.buildSurveyConfig(rand.New(f.random))
+	config.FindResult = func(_ time.Duration, id record.OrderID) (survey.State, string) { return states[id], "reason" }
+	*leaf.surveyor = *survey.New(config)
 	f.settle()
 	held := f.broadcastBatch(20)[:15]
 	for index, order := range held {

@@ -1,5 +1,3 @@
-//go:build unported
-
 package peer
 
 import (
@@ -8,19 +6,17 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// gateFleet has stations that are not neighbors of an operator, and whose consumers report state.
+// gateFleet has stations that are not neighbors of an operator, and whose consumers are paused until applyOrder.
 type gateFleet struct {
 	*testFleet
 	hub, relay          *testPeer
 	operators, stations []*testPeer
-	state               survey.State
 	order               credentials.Order
 }
 
@@ -30,15 +26,14 @@ func newGateFleet(t *testing.T, operatorCount int) *gateFleet {
 }
 
 func newSeededGateFleet(t *testing.T, seed uint64, operatorCount int) *gateFleet {
-	f := &gateFleet{testFleet: newTestFleet(t, seed), state: survey.StatePending}
+	f := &gateFleet{testFleet: newTestFleet(t, seed)}
 	f.hub = f.addPeer(wiredClass)
 	f.relay = f.addPeer(wiredClass, f.hub)
 	for range operatorCount {
 		f.operators = append(f.operators, f.addOperator(wiredClass, f.hub))
 	}
 	addStation := func(class record.LinkClass, neighbor *testPeer) {
-		station := f.addPeer(class)
-		station.config.FindResult = func(record.OrderID, eligibility.Assessor) (survey.State, string) { return f.state, "" }
+		station := f.addStation(class)
 		f.restart(station, neighbor)
 		f.stations = append(f.stations, station)
 	}
@@ -46,8 +41,15 @@ func newSeededGateFleet(t *testing.T, seed uint64, operatorCount int) *gateFleet
 	addStation(meteredClass, f.relay)
 	addStation(meteredClass, f.addPeer(uhfClass, f.relay))
 	f.settle()
+	f.setPaused(true)
 	f.order = f.broadcastOrder()
 	return f
+}
+
+func (f *gateFleet) setPaused(isPaused bool) {
+	for _, station := range f.stations {
+		station.actuator.isPaused = isPaused
+	}
 }
 
 func (f *gateFleet) startWaitingSurvey(operator *testPeer) *survey.Collection {
@@ -67,7 +69,7 @@ func (f *gateFleet) startWaitingSurvey(operator *testPeer) *survey.Collection {
 // applyOrder changes the state of every station, and requires that each of collections learns of it.
 func (f *gateFleet) applyOrder(timeout time.Duration, collections ...*survey.Collection) {
 	f.t.Helper()
-	f.state = survey.StateApplied
+	f.setPaused(false)
 	f.RunUntil(timeout, func() bool {
 		return !slices.ContainsFunc(collections, func(c *survey.Collection) bool { return !c.IsFinished() })
 	})

@@ -2,9 +2,11 @@ package peer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -21,7 +23,10 @@ func TestReceiptStatesAnOrderOfAnAbandonedBranch(t *testing.T) {
 	f.pinTrueChain(misled)
 	operator := f.addOperator(wiredClass, misled)
 	f.settle()
-	requireStored(t, f.runSurvey(operator, order), misled)
+	expected := survey.Results{{Count: 1, State: survey.StateSkipped, Reason: string(actuator.ReasonAbandoned)}}
+	if receipt := f.runSurvey(operator, order)[misled.getSerial()-1]; receipt == nil || !slices.Equal(receipt.Results, expected) {
+		t.Errorf("receipt %+v, expected the results %+v", receipt, expected)
+	}
 }
 
 func TestOperatorWithASlowClockDatesItsSurveyByItsWitnesses(t *testing.T) {

@@ -188,7 +188,7 @@ func TestSurveyIsAdmittedAfterTheOperatorClockIsCorrected(t *testing.T) {
 	// The last survey stands for a replay.
 	for _, clockError := range []time.Duration{time.Hour, 0, -time.Hour} {
 		request.IssuedAt = relay.config.WallClock(f.Now() + clockError)
-		collection, err := operator.StartSurvey(f.Now(), request)
+		collection, err := operator.surveyor.Start(f.Now(), request) // StartSurvey would replace IssuedAt by the known time.
 		if err != nil || !f.RunUntil(time.Minute, collection.IsFinished) {
 			t.Fatalf("the survey did not end within a minute; error %v", err)
 		}

@@ -103,14 +103,16 @@ func TestReceiptsRouteAroundHostileRelays(t *testing.T) {
 
 func TestLeavesCarryTheReceiptOfARelayAmongDroppers(t *testing.T) {
 	t.Parallel()
-	f := newTestFleet(t, 1)
-	operator := f.addOperator(wiredClass)
-	dropper, honest := f.addPeer(wiredClass, operator), f.addPeers(2, wiredClass, operator)
-	surrounded := f.addPeer(cellularClass, dropper)
-	f.addPeers(2, meteredClass, append(honest, surrounded)...)
-	f.settle()
-	dropper.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != survey.KindReceipts }
-	requireStored(t, f.runSurvey(operator, f.broadcastOrder()), surrounded)
+	for seed := range uint64(200) {
+		f := newTestFleet(t, seed)
+		operator := f.addOperator(wiredClass)
+		dropper, honest := f.addPeer(wiredClass, operator), f.addPeers(2, wiredClass, operator)
+		surrounded := f.addPeer(cellularClass, dropper)
+		f.addPeers(2, meteredClass, append(honest, surrounded)...)
+		f.settle()
+		dropper.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != survey.KindReceipts }
+		requireStored(t, f.runSurvey(operator, f.broadcastOrder()), surrounded)
+	}
 }
 
 // A leaf that answered every poll paid 211 bytes for each dropper, and a leaf next to the operator paid for
@@ -315,6 +317,7 @@ func TestOrdersReachASlowOperatorDuringItsSurvey(t *testing.T) {
 	}
 	operator := f.addOperator(uhfClass, hubs...)
 	f.settle()
+	f.hasUniqueSubjects = true
 	collection, err := operator.StartSurvey(f.Now(), f.buildSurveyRequest(f.broadcastOrder()))
 	if err != nil {
 		t.Fatal(err)

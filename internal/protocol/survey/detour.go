@@ -46,7 +46,10 @@ func (s *Surveyor) handleDetour(now time.Duration, from *link.Link, nonce uint64
 	relays := slices.DeleteFunc(ranked, func(l *link.Link) bool { return l == from })
 	for _, l := range relays[:min(len(relays), detourFanOut)] {
 		if survey.wireBytes+l.ComputeWireSize(len(message.Body)) <= maxCarrierBytes {
-			s.sendFromLeaf(survey, l, message)
+			// The budget often allows a single copy, so it is repeated if it is lost.
+			survey.getRecipient(l).sentCount++
+			survey.wireBytes += l.ComputeWireSize(len(message.Body))
+			s.sendMessage(l, message)
 		}
 	}
 }

@@ -75,7 +75,7 @@ type Config struct {
 // Counters are totals since New.
 type Counters struct {
 	// WireBytes is the size of the survey messages sent and received, each with the headers of one packet.
-	// That is exact for polls and answers. It omits the retransmissions and acknowledgements of forwarders.
+	// That is exact for polls and answers. It omits the retransmissions and acknowledgements of forwarders and detours.
 	WireBytes uint64
 	// JoinedSurveys counts the surveys in which this peer was a forwarder or the operator, and again each time that it resumed one.
 	JoinedSurveys uint64

@@ -49,6 +49,7 @@ const (
 	checkIdentity      = "identity"
 	checkDaemon        = "daemon"
 	checkChain         = "chain"
+	checkHeads         = "heads"
 	checkClock         = "clock"
 	checkDisk          = "disk"
 	checkReachability  = "reachability"
@@ -58,7 +59,7 @@ const (
 	checkConsumers     = "consumers"
 )
 
-var checkOrder = []string{checkConfiguration, checkIdentity, checkDaemon, checkChain, checkClock, checkDisk, checkReachability, checkLink, checkBacklog, checkCheckpoint, checkConsumers}
+var checkOrder = []string{checkConfiguration, checkIdentity, checkDaemon, checkChain, checkHeads, checkClock, checkDisk, checkReachability, checkLink, checkBacklog, checkCheckpoint, checkConsumers}
 
 var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemDiskWriteFailed:    checkDisk,
@@ -125,14 +126,19 @@ func Diagnose(ctx context.Context, directory datadir.Directory, now time.Time) [
 		status.Contacts = slices.Concat(config.Bootstrap, config.Pinned)
 	}
 	r.checkContacts(ctx, status)
-	r.pass(checkConfiguration, "quorumcast.toml gives listen %s, %d bootstrap and %d pinned addresses", config.Listen, len(config.Bootstrap), len(config.Pinned))
+	machine, isBusy := examineHost(), status.Link.Role == "hub"
+	r.checkTimeSource(machine, config.Clock.Trusted)
 	if snapshot, err := daemon.OpenSnapshot(directory); err != nil {
 		r.add(checkChain, LevelFail, "%v", err)
 	} else {
 		r.checkSnapshot(snapshot, isRunning)
+		r.checkHeads(now, snapshot, config)
 		r.checkClock(now, snapshot, config.Clock.Trusted)
+		isBusy = isBusy || snapshot.Certificate.Operator || snapshot.IsUsedAsWitness()
 		snapshot.Close()
 	}
+	r.checkSocketBuffer(machine, isBusy)
+	r.pass(checkConfiguration, "quorumcast.toml gives listen %s, %d bootstrap and %d pinned addresses", config.Listen, len(config.Bootstrap), len(config.Pinned))
 	if isRunning {
 		r.checkNeighbors(status)
 		r.checkLink(status.Link)
@@ -205,7 +211,7 @@ func (r *report) checkSnapshot(snapshot *daemon.Snapshot, isRunning bool) {
 	r.pass(checkChain, "network %s (%s), generation %d, head %s", chain.Name(), chain.NetworkID(), chain.Generation(), chain.HeadHash())
 }
 
-// checkClock compares the clock with signed issue times, the only other source of time.
+// checkClock compares the clock with signed issue times. A running daemon also compares it with the witnesses' clocks.
 func (r *report) checkClock(now time.Time, snapshot *daemon.Snapshot, isTrusted bool) {
 	newestIssuedAt := snapshot.FindNewestIssuedAt()
 	newest, clock := time.UnixMilli(newestIssuedAt), client.Timestamp{Time: now}
@@ -215,7 +221,7 @@ func (r *report) checkClock(now time.Time, snapshot *daemon.Snapshot, isTrusted 
 	case lag > record.MaxClockSkew && isTrusted:
 		r.add(checkClock, LevelFail, "%s is %s behind the newest order, but clock.trusted is true; correct the clock or the setting", clock, lag)
 	case lag > record.MaxClockSkew:
-		r.add(checkClock, LevelWarning, "%s is %s behind the newest order; delivery is unaffected, but delivered_at is wrong until you set the clock", clock, lag)
+		r.add(checkClock, LevelWarning, "%s is %s behind the newest order; either that order is postdated, or you should set the clock", clock, lag)
 	case -lag > maxOrderSilence && isTrusted:
 		r.add(checkClock, LevelWarning, "%s is %s ahead of the newest order; if it is wrong, clock.trusted makes consumers skip valid orders", clock, -lag)
 	default:
@@ -292,10 +298,9 @@ func (r *report) checkCheckpoint(checkpoint *client.CheckpointStatus) {
 
 func (r *report) checkBacklog(status client.Status) {
 	catchUp := status.CatchUp
-	if catchUp.GapFrom.IsZero() && !catchUp.GapUntil.IsZero() {
-		r.add(checkBacklog, LevelWarning, "orders issued before %s had left the retention window when this log began; check the station's state by hand", catchUp.GapUntil)
-	} else if !catchUp.GapUntil.IsZero() {
-		r.add(checkBacklog, LevelWarning, "orders issued from %s to %s left the retention window while this peer was away; check the station's state by hand", catchUp.GapFrom, catchUp.GapUntil)
+	if !catchUp.GapUntil.IsZero() {
+		r.add(checkBacklog, LevelWarning, "orders issued before %s left the retention window while this peer was away, "+
+			"so it may lack orders in force until it reaches a witness", catchUp.GapUntil)
 	}
 	switch {
 	case catchUp.MissingCount > 0:

@@ -2,4 +2,5 @@
 
 package daemon
 
-func isClockSynchronized() bool { return false }
+// IsClockSynchronized is false where the daemon cannot ask the kernel.
+func IsClockSynchronized() bool { return false }

@@ -108,7 +108,7 @@ func Start(options Options) (*Daemon, error) {
 		options.Now = time.Now
 	}
 	if !isClockReplaced && options.IsClockSynchronized == nil {
-		options.IsClockSynchronized = isClockSynchronized
+		options.IsClockSynchronized = IsClockSynchronized
 	}
 	d := &Daemon{options: options, socket: options.Socket, startedAt: options.Now(), isClockReplaced: isClockReplaced, writer: newDiskWriter()}
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())

@@ -15,28 +15,27 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 )
 
-func TestHungWriteOfAConsumerStateShowsInStatus(t *testing.T) {
+func TestHungWriteOfTheJournalShowsInStatus(t *testing.T) {
 	t.Parallel()
 	var opener sync.WaitGroup
 	defer opener.Wait()
-	blocked, released := make(chan struct{}), make(chan struct{})
+	released := make(chan struct{})
 	defer close(released)
-	signalBlocked := sync.OnceFunc(func() { close(blocked) })
+	var isHanging atomic.Bool
 	station := enrollPeer(t, 1)
 	station.DiskStallTimeout = 50 * time.Millisecond
-	station.FileSystem = failingOpenFileSystem{beforeOpen: func(path string, _ int) error {
-		if strings.HasPrefix(filepath.Base(path), "consumer.") {
-			signalBlocked()
+	station.FileSystem = &hookedFileSystem{beforeSync: func() error {
+		if isHanging.Load() {
 			<-released
 		}
 		return nil
 	}}
-	station.start()
+	station.start().openConsumer()
+	isHanging.Store(true)
 	opener.Go(func() { _, _ = station.consumers.Open(actuatorName, client.ConsumerOptions{}) })
-	<-blocked
 	station.waitForStatus("the stalled disk", func(status client.Status) bool {
-		station.writer.busySince.Store(nil) // A write of the core that waits behind it must not be needed.
-		return hasProblem(status, client.ProblemDiskWriteFailed)
+		station.writer.busySince.Store(nil) // A hung write of the log or a state must not be needed.
+		return hasProblem(status, client.ProblemDiskWriteFailed) && !station.store.Status().JournalWriteStartedAt.IsZero()
 	})
 }
 

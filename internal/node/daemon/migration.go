@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"marrowbasin.example/quorumcast/internal/node/migration"
+	"marrowbasin.example/quorumcast/internal/protocol/fence"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -13,23 +14,23 @@ func (d *Daemon) migrateStates(states map[string][]byte) {
 	getSnapshot := sync.OnceValue(func() *Snapshot { return newSnapshot(d.identity.Certificate, d.identity.Chain, d.store, states) })
 	source := migration.Source{
 		Log: d.store, States: states, Targets: d.identity.Certificate.ListTargets(),
-		IsInvalid: func(id record.OrderID) bool { return getSnapshot().isInvalid(id) },
+		IsAbandoned: func(id record.OrderID) bool { return getSnapshot().IsAbandoned(id) },
 	}
 	if err := source.Migrate(d.store); err != nil {
 		d.options.Logger.Error("cannot finish the upgrade of the data directory; the next start continues it", "error", err)
 	}
 }
 
-// readMigratedJournal returns the journal with which a daemon would start.
-func (s *Snapshot) readMigratedJournal(states map[string][]byte) map[string][]byte {
-	source := migration.Source{Log: s.Store, States: states, Targets: s.Certificate.ListTargets(), IsInvalid: s.isInvalid}
-	return source.ReadJournal()
+// loadMigratedStates gives the snapshot the journal with which a daemon would start.
+func (s *Snapshot) loadMigratedStates(states map[string][]byte) {
+	source := migration.Source{Log: s.Store, States: states, Targets: s.Certificate.ListTargets(), IsAbandoned: s.IsAbandoned}
+	s.journal, s.discountedIDs = source.ReadJournal(), migration.ListDiscountedOrders(states)
+	saved, _ := fence.DecodeState(s.journal[fence.JournalKey]) // The daemon takes a malformed one for a loss.
+	s.isUsedAsWitness = saved.IsWitness || source.HoldsCounters()
 }
 
-func (s *Snapshot) isInvalid(id record.OrderID) bool {
-	entry, isHeld := s.index.Find(id)
-	return !isHeld || s.Authority.GetValidity(&entry) == orderset.Invalid
-}
+// IsUsedAsWitness reports whether a station has registered at this peer.
+func (s *Snapshot) IsUsedAsWitness() bool { return s.isUsedAsWitness }
 
 // DoubtfulHeads has the heads that the administrators should issue again, by their defect.
 type DoubtfulHeads struct {
@@ -44,7 +45,8 @@ type DoubtfulHeads struct {
 // ListDoubtfulHeads examines the heads of all targets. It omits tombstones, and the orders that have expired at the
 // wall time now, which need no body. A command counts only if it is discounted.
 func (s *Snapshot) ListDoubtfulHeads(now int64) (heads DoubtfulHeads) {
-	for _, entry := range s.index.ListHeads(orderset.AllTargets, orderset.AnyTime, s.Authority.GetValidity) {
+	assumeValid := func(*orderset.Entry) orderset.Validity { return orderset.Valid }
+	for _, entry := range s.index.ListHeads(orderset.AllTargets, orderset.AnyTime, assumeValid) {
 		if s.discountedIDs[entry.ID] {
 			heads.Discounted = append(heads.Discounted, entry)
 		}

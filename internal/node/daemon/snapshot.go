@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/node/datadir"
-	"marrowbasin.example/quorumcast/internal/node/migration"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/fence"
@@ -23,6 +22,7 @@ type Snapshot struct {
 	// and saves nothing.
 	Authority *chain.Synchronizer
 
+	isUsedAsWitness             bool
 	abandonedIDs, discountedIDs map[record.OrderID]bool
 	index                       *orderset.Index
 	journal                     map[string][]byte
@@ -52,7 +52,7 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 		return nil, errors.Join(err, orderStore.Close())
 	}
 	snapshot := newSnapshot(certificate, enrolled, orderStore, states)
-	snapshot.journal = snapshot.readMigratedJournal(states)
+	snapshot.loadMigratedStates(states)
 	return snapshot, nil
 }
 
@@ -69,7 +69,7 @@ func newSnapshot(certificate *record.Certificate, enrolled *record.Chain, orderS
 	}
 	return &Snapshot{
 		Certificate: certificate, Store: orderStore, Authority: authority,
-		abandonedIDs: abandonedIDs, discountedIDs: migration.ListDiscountedOrders(states), index: index,
+		abandonedIDs: abandonedIDs, index: index,
 	}
 }
 

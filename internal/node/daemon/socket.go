@@ -12,9 +12,9 @@ const (
 	maxDatagramSize = 1500
 	// datagramBatchSize is the number of datagrams moved by one system call.
 	datagramBatchSize = 64
-	// socketBufferSize absorbs about 100 ms at 100 Mbit/s, so that a slow disk
+	// SocketBufferSize absorbs about 100 ms at 100 Mbit/s, so that a slow disk
 	// read or a garbage collection loses no packets. The kernel may cap it.
-	socketBufferSize = 2 << 20
+	SocketBufferSize = 2 << 20
 )
 
 // Socket is the part of *net.UDPConn that the daemon uses. One goroutine reads
@@ -60,8 +60,8 @@ func listenUDP(address string) (*net.UDPConn, error) {
 	}
 	socket := connection.(*net.UDPConn)
 	// The default sizes work too, with more loss in bursts.
-	_ = socket.SetReadBuffer(socketBufferSize)
-	_ = socket.SetWriteBuffer(socketBufferSize)
+	_ = socket.SetReadBuffer(SocketBufferSize)
+	_ = socket.SetWriteBuffer(SocketBufferSize)
 	return socket, nil
 }
 

@@ -44,7 +44,7 @@ func (c *consumer) convert(name string) []wire.JournalWrite {
 	c.isDiscounted = ListDiscountedOrders(c.States)
 	subjects := map[string][]store.Entry{}
 	for _, entry := range entries {
-		if !c.IsInvalid(entry.ID) {
+		if !c.IsAbandoned(entry.ID) {
 			subjects[entry.Subject] = append(subjects[entry.Subject], entry)
 		}
 	}
@@ -107,7 +107,7 @@ func (c *consumer) convertObserver(entries []store.Entry, counters actuator.Coun
 	return state
 }
 
-// convertSubject takes the valid orders of one subject by descending rank.
+// convertSubject takes the orders of one subject by descending rank.
 func (c *consumer) convertSubject(snapshot *actuator.Snapshot, orders []store.Entry) {
 	var cursor actuator.Cursor
 	currentIndex := slices.IndexFunc(orders, func(order store.Entry) bool { return !order.OneShot })

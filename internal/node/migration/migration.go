@@ -25,6 +25,7 @@ const (
 	deletedStateName    = "consumers"
 	snapshotStateName   = "snapshot"
 	counterStateName    = "counter"
+	countersStatePrefix = "counters-"
 	// discountsStateName stays after the migration, so that doctor can name the orders whose rank has changed.
 	discountsStateName = "discounts"
 )
@@ -47,17 +48,22 @@ type Source struct {
 	States map[string][]byte
 	// Targets is record.Certificate.ListTargets.
 	Targets []string
-	// IsInvalid reports whether a pin has abandoned an order, or a seal omits it.
-	IsInvalid func(record.OrderID) bool
+	// IsAbandoned reports whether an order is of a branch that a pin has left.
+	IsAbandoned func(record.OrderID) bool
 }
 
 func isObsoleteState(name string) bool {
-	return strings.HasPrefix(name, consumerStatePrefix) || strings.HasPrefix(name, "counters-") ||
+	return strings.HasPrefix(name, consumerStatePrefix) || strings.HasPrefix(name, countersStatePrefix) ||
 		slices.Contains([]string{deletedStateName, snapshotStateName, counterStateName, "backdated-provisional"}, name)
 }
 
 func (s *Source) listObsoleteStates() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.States)), func(name string) bool { return !isObsoleteState(name) })
+}
+
+// HoldsCounters reports whether stations of an earlier release have used the peer as a witness.
+func (s *Source) HoldsCounters() bool {
+	return slices.ContainsFunc(s.listObsoleteStates(), func(name string) bool { return strings.HasPrefix(name, countersStatePrefix) })
 }
 
 // isDue reports whether the journal has yet to replace the states. Only the first release has epoch 0, and may have none of them.

@@ -3,7 +3,7 @@
 
 Usage: consumer.py DATA_DIRECTORY DATABASE
 
-The effect of an order and its ID are committed in one transaction, so an
+The effect of an order, its ID and its rank are committed in one transaction, so an
 attempt that is repeated after a crash is recognized and has no second effect.
 """
 
@@ -46,11 +46,12 @@ def call_api(data_directory, method, path, request=None):
         time.sleep(1)
 
 
-def is_applied(database, order):
-    """A command runs once. A setpoint is due again after another setpoint of its subject, as after a change of groups."""
+def is_due(database, order):
+    """A command runs once. A setpoint below the last order of its subject is due only after a fence, as after a change of groups."""
     if order["one_shot"]:
-        return database.execute("SELECT 1 FROM applied WHERE order_id = ?", (order["id"],)).fetchone() is not None
-    return database.execute("SELECT order_id FROM setpoint WHERE subject = ?", (order["subject"],)).fetchone() == (order["id"],)
+        return database.execute("SELECT 1 FROM applied WHERE order_id = ?", (order["id"],)).fetchone() is None
+    rank, fence = database.execute("SELECT rank, fence FROM last_order WHERE subject = ?", (order["subject"],)).fetchone() or ("", 0)
+    return order["rank"] > rank or order["rank"] < rank and order["fence"] > fence
 
 
 def apply_order(database, order):
@@ -59,12 +60,11 @@ def apply_order(database, order):
     if not 0 <= percent <= 100:
         raise ValueError(f"opening is {percent}%, expected 0 to 100")
     with database:
-        if is_applied(database, order):
+        if not is_due(database, order):
             return
         if order["one_shot"]:
             database.execute("INSERT INTO applied VALUES (?)", (order["id"],))
-        else:
-            database.execute("INSERT OR REPLACE INTO setpoint VALUES (?, ?, ?)", (order["subject"], order["id"], order["issued_at"]))
+        database.execute("INSERT OR REPLACE INTO last_order VALUES (?, ?, ?)", (order["subject"], order["rank"], order["fence"]))
         database.execute("INSERT OR REPLACE INTO opening VALUES (?, ?)", (order["subject"], percent))
     print(f"set {order['subject']!r} to {percent}%", flush=True)
 
@@ -72,7 +72,7 @@ def apply_order(database, order):
 def run_consumer(data_directory, database_path):
     database = sqlite3.connect(database_path)
     database.execute("CREATE TABLE IF NOT EXISTS applied (order_id TEXT PRIMARY KEY)")
-    database.execute("CREATE TABLE IF NOT EXISTS setpoint (subject TEXT PRIMARY KEY, order_id TEXT, issued_at TEXT)")
+    database.execute("CREATE TABLE IF NOT EXISTS last_order (subject TEXT PRIMARY KEY, rank TEXT, fence INTEGER)")
     database.execute("CREATE TABLE IF NOT EXISTS opening (subject TEXT PRIMARY KEY, percent INTEGER)")
     while True:
         with contextlib.suppress(ConsumerLostError):

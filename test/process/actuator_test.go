@@ -28,8 +28,7 @@ func (c *cluster) requireActions(station *localcluster.Peer, expected ...credent
 		requireNext(order)
 	}
 	requireSuccess(c.t, station.WaitForStatus(ctx, func(status client.Status) bool { return status.OrderCount >= uint64(len(c.published)) }))
-	marker := record.Header{Subject: "marker", IssuedAt: credentials.Epoch + int64(len(c.published)), OneShot: true}
-	requireNext(c.publishOrder(c.Peers[0], c.Network.SignOrder(marker, []byte("marker"))))
+	requireNext(c.publishCurrentCommand("marker", "marker"))
 }
 
 func TestReturningStationActsOnlyOnWhatIsStillInForce(t *testing.T) {

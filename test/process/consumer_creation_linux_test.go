@@ -1,28 +1,40 @@
 package process
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
 )
 
-func TestNewNameGetsCommandsBesideBusyProcessButNotAfterItsEnd(t *testing.T) {
+// A device cannot tell a second actuator from a new name of the first, whether or not that one's process still runs.
+func TestNewNameGetsNoEarlierCommandAndReportsIt(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2)
-	logger := c.startConsumer("exec", "--concurrency", "1", "sh", "-c", `[ "$(cat)" = sound ] || { echo busy; sleep 600; }`)
-	c.publishSirenCommand()
+	first := c.startConsumer("exec", "--concurrency", "1", "sh", "-c", `[ "$(cat)" = sound ] || { echo busy; sleep 600; }`)
+	siren := c.publishSirenCommand()
 	c.waitForResults(1, 0)
 	c.publishText("notice", "text")
-	logger.waitForOutput("busy")
-	expectWaitingCount := func(name string, expected uint64) {
+	first.waitForOutput("busy")
+	requireFence := func(name string) {
 		var status client.ConsumerStatus
 		requireSuccess(t, c.Peers[0].Client.Call(t.Context(), "PUT", "/v1/consumers/"+name, client.ConsumerOptions{Subjects: []string{"siren"}}, &status))
-		if status.WaitingCount != expected {
-			t.Errorf("consumer %s has %d waiting commands, expected %d", name, status.WaitingCount, expected)
+		if reports := status.Unresolved; status.UnreadCount != 0 || len(reports) != 1 || reports[0].Outcome != client.OutcomeFenced {
+			t.Errorf("consumer %+v, expected no unread order and one fenced command", status)
 		}
 	}
-	expectWaitingCount("actuator", 1)
-	_ = logger.endWithSignal(syscall.SIGKILL)
-	expectWaitingCount("renamed", 0)
+	requireFence("second")
+	_ = first.endWithSignal(syscall.SIGKILL)
+	requireFence("renamed")
+	if output := runProgram(t, executable, "consumer", "list", "--data", c.Peers[0].Directory); !strings.Contains(output, "renamed fenced order "+siren.ID.String()) {
+		t.Errorf("consumer list printed %q, expected the fenced command", output)
+	}
+
+	renamed := c.startConsumer("exec", "--name", "renamed", "--subject", "siren", "cat")
+	renamed.waitForOutput("consumer started")
+	c.publishCurrentCommand("siren", "again")
+	if renamed.waitForOutput("again"); renamed.output.String() != "again" {
+		t.Errorf("the handler got %q, expected only the new command", &renamed.output)
+	}
 }

@@ -17,21 +17,21 @@ import (
 func TestPythonConsumerExampleAppliesOnlyAReturningSetpointAgain(t *testing.T) {
 	t.Parallel()
 	deliveries := make(chan client.Delivery, 10)
-	issueTimes := map[string]int64{"0": 1000, "100": 2000, "50": 3000, "25": 4000, "10": 4500}
-	addDelivery := func(percent string, isOneShot bool, attempt uint32) {
-		order := client.Order{ID: percent, Subject: "intake/14", OneShot: isOneShot, Payload: []byte(percent), IssuedAt: client.NewTimestamp(issueTimes[percent])}
-		deliveries <- client.Delivery{Order: order, Attempt: attempt}
+	ranks := map[string]string{"0": "1", "100": "2", "50": "3", "10": "4"}
+	addDelivery := func(percent string, isOneShot bool, attempt uint32, fence int64) {
+		order := client.Order{ID: percent, Subject: "intake/14", OneShot: isOneShot, Payload: []byte(percent), Rank: ranks[percent]}
+		deliveries <- client.Delivery{Order: order, Attempt: attempt, Fence: fence}
 	}
-	addDelivery("0", false, 1)
-	addDelivery("100", false, 1)
-	addDelivery("0", false, 2) // current again
-	addDelivery("0", false, 3)
-	addDelivery("50", true, 1)
-	addDelivery("50", true, 2)
-	addDelivery("0", false, 2) // repeated after a command
-	addDelivery("10", false, 1)
-	addDelivery("25", true, 1)
-	addDelivery("10", false, 2) // repeated after a late command
+	addDelivery("0", false, 1, 0)
+	addDelivery("100", false, 1, 0)
+	addDelivery("0", false, 2, 1) // current again
+	addDelivery("0", false, 3, 1)
+	addDelivery("50", true, 1, 1)
+	addDelivery("50", true, 2, 1)
+	addDelivery("0", false, 2, 1) // repeated after a command, as from an old disk image
+	addDelivery("0", false, 2, 2) // current again, since a pin has abandoned the command
+	addDelivery("10", false, 1, 2)
+	addDelivery("10", false, 2, 3)
 	close(deliveries)
 
 	directory, err := os.MkdirTemp("", "example") // Keeps the socket address short.
@@ -45,7 +45,7 @@ func TestPythonConsumerExampleAppliesOnlyAReturningSetpointAgain(t *testing.T) {
 		} else if delivery, isOpen := <-deliveries; isOpen {
 			_ = json.NewEncoder(writer).Encode(delivery)
 		} else {
-			writer.WriteHeader(http.StatusNotFound) // ends the example
+			http.Error(writer, `{"code": "not_found"}`, http.StatusNotFound) // ends the example
 		}
 	})}}
 	server.Start()
@@ -54,7 +54,7 @@ func TestPythonConsumerExampleAppliesOnlyAReturningSetpointAgain(t *testing.T) {
 	example := exec.Command(requireProgram(t, "python3"), filepath.Join(examplesDirectory, "consumer.py"), directory, filepath.Join(directory, "state.db"))
 	output, err := example.Output()
 	if expected := "set 'intake/14' to 0%\nset 'intake/14' to 100%\nset 'intake/14' to 0%\nset 'intake/14' to 50%\n" +
-		"set 'intake/14' to 10%\nset 'intake/14' to 25%\nset 'intake/14' to 10%\n"; string(output) != expected {
+		"set 'intake/14' to 0%\nset 'intake/14' to 10%\n"; string(output) != expected {
 		t.Errorf("output %q, error %v, expected %q", output, err, expected)
 	}
 }

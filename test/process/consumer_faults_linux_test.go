@@ -13,6 +13,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -41,14 +42,17 @@ func (c *cluster) handOutWhilePaused(bridge *process, publish func()) {
 
 func TestBridgeThatWasPausedRunsNoExpiredCommand(t *testing.T) {
 	t.Parallel()
-	c, now := startCluster(t, 2), time.Now()
+	c := startCluster(t, 2)
 	bridge := c.startConsumer("exec", "cat")
+	var command credentials.Order
 	c.handOutWhilePaused(bridge, func() {
-		c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{
-			Subject: "siren", OneShot: true, IssuedAt: now.UnixMilli(), ExpiresAt: now.Add(10 * time.Minute).UnixMilli(),
-		}, []byte("sound")))
+		command = c.publishCurrentOrder(record.Header{Subject: "siren", OneShot: true}, "sound", 8*time.Second)
 	})
-	c.publishOrder(c.Peers[0], c.Network.NewOrder("marker", now.Add(20*time.Minute).UnixMilli(), []byte("last")))
+	waitUntil(t, "the expiry of the command", func() bool {
+		order, _ := c.Peers[0].Client.GetOrder(t.Context(), command.ID.String())
+		return order.Expired
+	})
+	c.publishText("marker", "last")
 	requireSuccess(t, bridge.command.Process.Signal(syscall.SIGCONT))
 	if bridge.waitForOutput("last"); bridge.output.String() != "last" {
 		t.Errorf("the handler got %q, expected only the marker", &bridge.output)

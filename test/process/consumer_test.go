@@ -8,7 +8,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -32,7 +34,7 @@ func (c *cluster) waitForResults(appliedCount, failedCount uint64) {
 }
 
 func (c *cluster) publishSirenCommand() credentials.Order {
-	return c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{Subject: "siren", IssuedAt: credentials.Epoch, OneShot: true}, []byte("sound")))
+	return c.publishCurrentCommand("siren", "sound")
 }
 
 func (c *cluster) restartFirstPeer() {
@@ -42,18 +44,18 @@ func (c *cluster) restartFirstPeer() {
 
 func TestHandlerReceivesPayloadAndMetadataAsData(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
+	c := startCluster(t, 2)
 	consumer := c.startConsumer("exec", "--subject", "intake*", "sh", "-c", `cat; env | grep ^QUORUMCAST_`)
 	c.publishText("other", "filtered")
-	order := c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{
-		Subject: "intake $(id) `id`", IssuedAt: credentials.Epoch, ExpiresAt: credentials.Epoch + 1500, OneShot: true,
-	}, []byte("close\x00\xff\n")))
+	header := record.Header{Subject: "intake $(id) `id`", Generation: 1, IssuedAt: time.Now().UnixMilli(), OneShot: true}
+	header.ExpiresAt = header.IssuedAt + time.Hour.Milliseconds()
+	order := c.publishOrder(c.Peers[0], c.Network.SignOrder(header, []byte("close\x00\xff\n")))
 	c.waitForResults(1, 0)
 	requireSuccess(t, consumer.endWithSignal(syscall.SIGTERM))
 	for _, line := range []string{
 		"close\x00\xff", "ORDER_ID=" + order.ID.String(), "SUBJECT=intake $(id) `id`", "SEQUENCE=2", "GENERATION=1", "ONE_SHOT=true",
-		"ISSUED_AT=2027-01-01T00:00:00.000Z", "EXPIRES_AT=2027-01-01T00:00:01.500Z", "ATTEMPT=1", "RETRY=false", "RECOVERED=false",
-		"EXPIRY_UNKNOWN=true",
+		"ISSUED_AT=" + client.NewTimestamp(header.IssuedAt).String(), "EXPIRES_AT=" + client.NewTimestamp(header.ExpiresAt).String(),
+		"ATTEMPT=1", "RETRY=false", "RECOVERED=false", "EXPIRY_UNKNOWN=false", "RANK=" + header.GetRank(order.ID).String(),
 	} {
 		if output := consumer.output.String(); !strings.Contains(output, line+"\n") || strings.Contains(output, "filtered") {
 			t.Errorf("output %q, expected line %q and no filtered order", output, line)

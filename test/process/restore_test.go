@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/cli/localcluster"
@@ -49,7 +50,7 @@ func startRestoreDrill(t *testing.T) restoreDrill {
 func (d restoreDrill) runNewCommand() {
 	d.t.Helper()
 	ctx := newContext(d.t, liveDeadline)
-	header := record.Header{Subject: fmt.Sprint("dose/", len(d.published)), IssuedAt: credentials.Epoch + int64(len(d.published)), OneShot: true}
+	header := record.Header{Subject: fmt.Sprint("dose/", len(d.published)), IssuedAt: time.Now().UnixMilli(), OneShot: true}
 	d.publishOrder(d.Peers[0], d.Network.SignOrder(header, nil))
 	consumer, err := d.station.Client.OpenConsumer(ctx, "pump", client.ConsumerOptions{})
 	requireSuccess(d.t, err)

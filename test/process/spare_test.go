@@ -1,14 +1,12 @@
 package process
 
 import (
-	"fmt"
 	"path/filepath"
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/cli/localcluster"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 func TestSpareThatRanBeforeTheSwapTakesNoCommandOfItsPredecessorAsNew(t *testing.T) {
@@ -39,9 +37,7 @@ func TestSpareThatRanBeforeTheSwapTakesNoCommandOfItsPredecessorAsNew(t *testing
 	runSpare(1)
 	order, err := spare.Client.GetOrder(t.Context(), c.published[0].ID.String())
 	requireSuccess(t, err)
-	var violation error
 	if !order.Recovered {
-		violation = fmt.Errorf("the spare takes command %s for a new one, although its predecessor had it", order.ID)
+		t.Errorf("the spare takes command %s for a new one, although its predecessor had it", order.ID)
 	}
-	knownbug.ExpectFailure(t, "G21", violation)
 }

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -45,10 +46,8 @@ func scanOrdersOffline(directory datadir.Directory, afterCursor string, yield fu
 		return err
 	}
 	for order := range log.ReadOrders(afterSequence) {
-		if order.Held != client.HeldUnsealed && order.Held != client.HeldRepair { // The other holds are those of a running peer.
-			if order.Held = ""; core.evidence.IsFenceOpen {
-				order.Held = client.HeldRecovery
-			}
+		if !slices.Contains([]string{client.HeldUnsealed, client.HeldRepair, client.HeldRecovery}, order.Held) {
+			order.Held = "" // The other holds are those of a running peer.
 		}
 		if !yield(order, nil) {
 			break
@@ -65,12 +64,13 @@ type offlineCore struct {
 }
 
 func newOfflineCore(snapshot *Snapshot, isClockTrusted bool) (core *offlineCore, err error) {
-	core = &offlineCore{snapshot: snapshot, evidence: decision.Evidence{IsFenceOpen: snapshot.IsRecovering()}}
+	core = &offlineCore{snapshot: snapshot, evidence: decision.Evidence{PassedRank: record.MaxRank}}
 	if saved, err := fence.DecodeState(snapshot.journal[fence.JournalKey]); err == nil && saved.LogEpoch == snapshot.Store.GetEpoch() {
 		core.evidence.Fence = saved.Fence
-	} else if core.evidence.IsFenceOpen {
+	} else if snapshot.IsRecovering() {
 		core.evidence.Fence.Time = decision.Undated
 	}
+	core.evidence.IsFenceOpen = snapshot.IsRecovering() && !core.evidence.Fence.IsFirst
 	if now := time.Now().UnixMilli(); isClockTrusted {
 		core.evidence.Time = decision.Time{IsKnown: true, Earliest: now, Latest: now, PassedThrough: now}
 	}

@@ -280,7 +280,8 @@ func describeOrder(now time.Duration, core Core, entry *store.Entry, options act
 		order.Held = heldReasons[assessment.Status]
 	}
 	// A reader that ignores Held must not take an order that an undated fence may cover for a new one.
-	order.Recovered = entry.Recovered || assessment.IsFenced || core.GetEvidence(now).Fence.Time == decision.Undated
+	fence := core.GetEvidence(now).Fence
+	order.Recovered = entry.Recovered || assessment.IsFenced || fence.Time == decision.Undated && (entry.OneShot || !fence.IsFirst)
 	return order, assessment.ReviewAt
 }
 

@@ -160,7 +160,8 @@ func (s *Set) recordResponse(a *actuator, subject string, k *Acknowledgement, is
 	}
 	// Only a handout ends the unknown result of a fence.
 	cursor := s.getCursor(a, subject)
-	if cursor.Rank.ID != k.ID || cursor.Result == decision.ResultFenced || cursor.Result == decision.ResultFinal && !previous.IsForwarded {
+	isFinished := cursor.Result == decision.ResultFinal && !previous.IsForwarded
+	if cursor.Rank.ID != k.ID || cursor.Result == decision.ResultFenced || isFinished {
 		return
 	}
 	w := s.materializeWatch(a, subject)

@@ -135,7 +135,8 @@ func TestRepeatedFailureEndsNoLaterAttempt(t *testing.T) {
 	d.requireNext("a", "")
 }
 
-// startRunningAttempts starts an attempt, or a retry, at each of runningRetryLimit subjects. Another subject then has a retry due.
+// startRunningAttempts starts an attempt, or a retry, at each of runningRetryLimit subjects.
+// Another subject then has a retry due.
 func startRunningAttempts(t *testing.T, areRetries bool) *testDevice {
 	d := newOpenDevice(t, Options{})
 	for index := range runningRetryLimit + 1 {

@@ -76,7 +76,9 @@ type openOrder struct {
 // hasOpenOrder accepts a nil w.
 func (w *watch) hasOpenOrder(rank record.Rank) (isFound bool) {
 	if w != nil {
-		_, isFound = slices.BinarySearchFunc(w.openOrders, rank, func(o openOrder, rank record.Rank) int { return o.rank.Compare(rank) })
+		_, isFound = slices.BinarySearchFunc(w.openOrders, rank, func(order openOrder, rank record.Rank) int {
+			return order.rank.Compare(rank)
+		})
 	}
 	return isFound
 }
@@ -118,7 +120,7 @@ func (s *Set) includeOrder(a *actuator, e *evaluation, rank record.Rank) (isUnta
 }
 
 func (e *evaluation) searchRank(rank record.Rank) (index int, isPresent bool) {
-	return slices.BinarySearchFunc(e.Orders, rank, func(order decision.Order, rank record.Rank) int { return order.Rank.Compare(rank) })
+	return slices.BinarySearchFunc(e.Orders, rank, func(o decision.Order, rank record.Rank) int { return o.Rank.Compare(rank) })
 }
 
 func (e *evaluation) insertOrder(a *actuator, order *Order) {
@@ -198,6 +200,7 @@ func (s *Set) updateSubject(a *actuator, subject string, selected scope) {
 		(w == nil || !w.isAttemptConfirmed) {
 		if s.now >= s.startedAt+presenceTimeout {
 			s.interruptAttempt(a, subject)
+			s.updateSubject(a, subject, selected)
 			return
 		}
 		e.ReviewAt = min(e.ReviewAt, s.startedAt+presenceTimeout)

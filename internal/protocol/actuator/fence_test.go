@@ -199,7 +199,8 @@ func TestEpochIsNeverReused(t *testing.T) {
 	d := newOpenDevice(t, Options{})
 	backup, seen := maps.Clone(d.disk), map[uint64]bool{d.epochs["a"]: true}
 	for index, event := range []func(){
-		func() {}, func() { d.remove("a") }, func() { d.remove("a"); d.restart() }, func() { d.restore(backup) }, func() { d.restore(nil) },
+		func() {}, func() { d.remove("a") }, func() { d.remove("a"); d.restart() },
+		func() { d.restore(backup) }, func() { d.restore(nil) },
 	} {
 		previous := d.epochs["a"]
 		event()
@@ -268,6 +269,7 @@ func TestLeavingAGroupUndoesNoCommandOfThatGroup(t *testing.T) {
 	d.requireActions("a", "open", "stop")
 	d.setGroups()
 	d.requireActions("a")
+	d.requireReports("a", "open: overtaken")
 	d.restore(maps.Clone(d.disk))
 	d.requireActions("a")
 	d.requireReports("a", "open: fenced")
@@ -331,13 +333,61 @@ func TestInvalidOrderGivesWayToItsPredecessor(t *testing.T) {
 		d.requireActions("a", "open")
 		abandoned := d.publish("gate", "abandoned", option)
 		d.requireActions("a", "abandoned")
-		d.invalid[abandoned.Rank.ID] = true
+		d.invalid[abandoned.Rank.ID], d.byID[abandoned.Rank.ID] = true, nil
 		d.HandleAllSubjectsChanged()
 		d.requireActions("a", "open#2")
 		d.requireReceipt(abandoned, survey.StateApplied, "")
 		d.restart()
 		d.requireActions("a")
 	}
+}
+
+func TestOrderThatASealOmitsLeavesItsPredecessorReported(t *testing.T) {
+	for _, hasRun := range []bool{false, true} {
+		d := newOpenDevice(t, Options{})
+		sealed := d.publish("gate", "sealed")
+		if hasRun {
+			d.requireActions("a", "sealed")
+		}
+		omitted := d.publish("gate", "omitted")
+		d.requireActions("a", "omitted")
+		d.invalid[omitted.Rank.ID] = true
+		d.restart()
+		d.requireActions("a")
+		d.requireReports("a", "sealed: overtaken")
+		d.requireReceipt(sealed, survey.StateSkipped, ReasonOvertaken)
+		d.invalid[omitted.Rank.ID] = false
+		d.HandleAllSubjectsChanged()
+		d.requireActions("a")
+		d.requireReports("a")
+	}
+}
+
+func TestNameThatIsCreatedAfterAnObserverIsNotFenced(t *testing.T) {
+	d := newTestDevice(t)
+	command := d.publish("gate", "flush", asCommand)
+	d.open("deleted", Options{IsObserver: true})
+	d.remove("deleted")
+	d.open("observer", Options{IsObserver: true})
+	d.requireNext("observer", "")
+	d.requireCounters("observer", Counters{})
+	d.requireReceipt(command, survey.StateStored, ReasonNoConsumer)
+	d.restart()
+	d.open("a", Options{})
+	d.requireActions("a", "flush")
+	d.open("observer", Options{})
+	d.requireActions("observer")
+}
+
+func TestEndOfARestoredAttemptHidesNoSkip(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	d.publish("gate", "open")
+	d.requireNext("a", "open")
+	d.restore(maps.Clone(d.disk))
+	d.now += presenceTimeout
+	d.receive(d.draft("gate", "flush", asCommand))
+	d.publish("gate", "close")
+	d.requireReports("a", "flush: superseded")
 }
 
 func TestSnapshotContinuesRetriesAndRepeatsNothingElse(t *testing.T) {
@@ -371,7 +421,8 @@ func FuzzPatterns(f *testing.F) {
 		if rest, isWildcard := strings.CutPrefix(pattern, "*"); isWildcard {
 			return matchesRecursively(rest, subject) || subject != "" && matchesRecursively(pattern, subject[1:])
 		}
-		return pattern == subject || pattern != "" && subject != "" && pattern[0] == subject[0] && matchesRecursively(pattern[1:], subject[1:])
+		return pattern == subject ||
+			pattern != "" && subject != "" && pattern[0] == subject[0] && matchesRecursively(pattern[1:], subject[1:])
 	}
 	f.Fuzz(func(t *testing.T, first, second, subject string) {
 		if len(first)+len(subject) > 24 {
@@ -394,7 +445,7 @@ func FuzzJournal(f *testing.F) {
 	for key, value := range d.disk {
 		f.Add(key, value)
 	}
-	f.Fuzz(func(t *testing.T, key string, value []byte) {
+	f.Fuzz(func(_ *testing.T, key string, value []byte) {
 		journal := maps.Clone(d.disk)
 		journal[key] = value
 		_, _ = New(0, Config{Journal: journal, Targets: d.targets})

@@ -116,7 +116,10 @@ func (d *testDevice) FindOrder(id record.OrderID) (order Order, isFound bool) {
 
 func (d *testDevice) IsAbandoned(record.OrderID) bool { return false }
 
-func (d *testDevice) IsCursorInvalid(rank record.Rank, _ []string) bool { return d.invalid[rank.ID] }
+// IsCursorInvalid is true for an order that is invalid and no longer known, as after a pin.
+func (d *testDevice) IsCursorInvalid(rank record.Rank, _ []string) bool {
+	return d.invalid[rank.ID] && d.byID[rank.ID] == nil
+}
 
 func (d *testDevice) getWallTime() int64 { return wallTimeOrigin + d.now.Milliseconds() }
 
@@ -160,7 +163,7 @@ func (d *testDevice) restore(backup map[string][]byte) {
 }
 
 func (d *testDevice) setGroups(groups ...string) {
-	d.targets = append(groups, record.FormatDeviceTarget("gate"))
+	d.targets = slices.Concat(groups, []string{record.FormatDeviceTarget("gate")})
 	d.restart()
 }
 

@@ -168,7 +168,7 @@ func (s *Set) encodeValue(key journalKey) []byte {
 	}
 	switch a := s.actuators[index]; key.kind {
 	case keyDefinition:
-		return a.definition.encode()
+		return a.encode()
 	case keyCounters:
 		return a.counters.encode()
 	case keyResult:
@@ -332,8 +332,9 @@ type Snapshot struct {
 
 // Encode returns the content of the journal for s.
 func (s *Snapshot) Encode() []wire.JournalWrite {
+	stored := definition{Options: s.Options, Epoch: s.Epoch}
 	writes := []wire.JournalWrite{
-		{Key: journalKey{kind: keyDefinition, name: s.Name}.String(), Value: (&definition{Options: s.Options, Epoch: s.Epoch}).encode()},
+		{Key: journalKey{kind: keyDefinition, name: s.Name}.String(), Value: stored.encode()},
 		{Key: journalKey{kind: keyCounters, name: s.Name}.String(), Value: s.Counters.encode()},
 	}
 	for _, subject := range slices.Sorted(maps.Keys(s.Cursors)) {
@@ -347,10 +348,12 @@ func (s *Snapshot) Encode() []wire.JournalWrite {
 	for _, id := range slices.SortedFunc(maps.Keys(s.Results), compareIDs) {
 		result := s.Results[id]
 		result.WasHandedOut = result.WasHandedOut || result.Outcome != OutcomeNone
-		if result.IsForwarded = result.IsForwarded || result.Outcome == OutcomeAcknowledged; result.Outcome == OutcomeFailed && result.Report == "" {
+		result.IsForwarded = result.IsForwarded || result.Outcome == OutcomeAcknowledged
+		if result.Outcome == OutcomeFailed && result.Report == "" {
 			result.Report = ReasonFailed
 		}
-		writes = append(writes, wire.JournalWrite{Key: journalKey{kind: keyResult, name: s.Name, id: id}.String(), Value: result.encode()})
+		key := journalKey{kind: keyResult, name: s.Name, id: id}
+		writes = append(writes, wire.JournalWrite{Key: key.String(), Value: result.encode()})
 	}
 	return writes
 }

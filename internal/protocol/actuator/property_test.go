@@ -216,8 +216,7 @@ func (h *randomHistory) checkSubject(subject string, reports []UnresolvedOrder) 
 	if highest == nil || highest.Kind == decision.KindTombstone || highest.ExpiresAt != 0 || h.lastRanks[subject] == highest.Rank {
 		return
 	}
-	if !slices.ContainsFunc(reports, func(report UnresolvedOrder) bool { return report.Subject == subject }) &&
-		!(h.hasGroups && h.lastRanks[subject].IsAbove(highest.Rank) && h.actuators[0].cursors[subject].IsCommand) {
+	if !slices.ContainsFunc(reports, func(report UnresolvedOrder) bool { return report.Subject == subject }) {
 		h.t.Fatalf("subject %q ends at %v without a report, expected %+v", subject, h.lastRanks[subject], highest)
 	}
 }
@@ -242,7 +241,8 @@ func TestPromisesHoldUnderRandomHistories(t *testing.T) {
 			h.advance(writeRetryDelay)
 			h.restart()
 			h.requireActions("a")
-			if reloaded := h.getStatus("a"); reloaded.Counters.SkippedCount != status.SkippedCount || len(reloaded.Unresolved) != len(status.Unresolved) {
+			reloaded := h.getStatus("a")
+			if reloaded.Counters.SkippedCount != status.SkippedCount || len(reloaded.Unresolved) != len(status.Unresolved) {
 				t.Fatalf("status %+v after a restart, expected %+v", reloaded, status)
 			}
 		})

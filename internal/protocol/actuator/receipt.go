@@ -98,7 +98,7 @@ func assessResult(a *actuator, result *Result) (standing, string) {
 	switch {
 	case result.Outcome == OutcomeFailed && result.Report == ReasonCrashLoop:
 		return standingFailed, a.name + ": " + string(ReasonCrashLoop)
-	case result.Outcome == OutcomeFailed && (result.Report == ReasonInterrupted || result.Report == ReasonFenced && result.IsInterrupted):
+	case result.Report == ReasonInterrupted, result.Report == ReasonFenced && result.Outcome == OutcomeFailed && result.IsInterrupted:
 		return standingFailed, a.name + ": " + string(ReasonInterrupted)
 	case result.Outcome == OutcomeFailed:
 		return standingFailed, a.name + ": " + result.Detail
@@ -124,6 +124,8 @@ func (s *Set) assessStanding(a *actuator, order *Order) (standing, string) {
 		return standingPending, a.name
 	case index >= 0 && e.Statuses[index].IsHeld():
 		return standingHeld, e.Statuses[index].String()
+	case e.isOvertakenHead(index):
+		return standingSkipped, string(ReasonOvertaken)
 	case recorded != standingNoMatch:
 		return recorded, reason
 	case index < 0:

@@ -22,8 +22,12 @@ func TestSkippedOrdersAreReportedAndCountedOnce(t *testing.T) {
 	d.publish("gate", "close")
 	d.advance(time.Second)
 	for range 2 {
-		d.requireReports("a", "flush: superseded", "late dose: overtaken", "late rate: overtaken", "prime: expired", "throttle: expired")
-		d.requireCounters("a", Counters{AppliedCount: 1, SkippedCount: 6, SkippedCommandCount: 3, OvertakenCount: 2, HasMissedOrder: true})
+		d.requireReports("a", "flush: superseded", "late dose: overtaken", "late rate: overtaken",
+			"prime: expired", "throttle: expired")
+		d.requireCounters("a", Counters{
+			AppliedCount: 1, SkippedCount: 6, SkippedCommandCount: 3, OvertakenCount: 2,
+			HasMissedOrder: true,
+		})
 		d.restart()
 	}
 	d.advance(reportPeriod)
@@ -90,12 +94,15 @@ func TestResultOfOneConsumerHidesNothingOfAnother(t *testing.T) {
 	}{
 		"unread":  {Options{}, func(*testDevice, *Order) {}, survey.StatePending, "b"},
 		"expired": {Options{}, func(d *testDevice, _ *Order) { d.advance(time.Hour) }, survey.StateSkipped, ReasonExpired},
-		"failed":  {Options{}, func(d *testDevice, o *Order) { d.takeNext("b"); d.requestRetry("b", o) }, survey.StateFailed, "b: jammed"},
+		"failed": {
+			Options{}, func(d *testDevice, o *Order) { d.takeNext("b"); d.requestRetry("b", o) }, survey.StateFailed, "b: jammed",
+		},
 		"no result": {
 			Options{}, func(d *testDevice, o *Order) { d.takeNext("b"); d.respond("b", o, ResponseNone) }, survey.StateStored, "",
 		},
 		"display": {
-			Options{IsDisplay: true}, func(d *testDevice, o *Order) { d.takeNext("b"); d.respond("b", o, ResponseNone) }, survey.StateApplied, "",
+			Options{IsDisplay: true}, func(d *testDevice, o *Order) { d.takeNext("b"); d.respond("b", o, ResponseNone) },
+			survey.StateApplied, "",
 		},
 		"other subjects": {Options{Subjects: []string{"pump"}}, func(*testDevice, *Order) {}, survey.StateApplied, ""},
 	} {
@@ -114,7 +121,8 @@ func TestEveryOrderHasAReceiptWithoutAMatchingConsumer(t *testing.T) {
 	d := newTestDevice(t)
 	superseded, current := d.publish("gate", "open"), d.publish("gate", "close", withTargets("north"))
 	foreign, tombstone := d.publish("pump", "run", withTargets("south")), d.publish("valve", "cancel", asTombstone)
-	broadcast, expired := d.publish("a", "a", withLifetime(time.Second)), d.publish("b", "b", withLifetime(time.Second), withTargets("north"))
+	broadcast := d.publish("a", "a", withLifetime(time.Second))
+	expired := d.publish("b", "b", withLifetime(time.Second), withTargets("north"))
 	unsealed, abandoned := d.publish("c", "c"), d.draft("d", "d")
 	d.invalid[unsealed.Rank.ID] = true
 	d.advance(time.Second)

@@ -62,10 +62,11 @@ const (
 	OutcomeFailed
 )
 
-// Result is what one actuator has done with one order. No decision reads it. It is kept for as long as the device knows the order.
+// Result is what one actuator has done with one order. No decision reads it.
+// It is kept for as long as the device knows the order.
 type Result struct {
 	Subject string
-	// Skip is the first reason for which the order was skipped without an outcome.
+	// Skip is the reason for which the order was counted as skipped.
 	Skip Reason
 	// Report, unless it is empty, makes the order unresolved. Detail is the consumer's reason for ReasonFailed.
 	Report Reason
@@ -143,10 +144,20 @@ func (s *Set) recordSkips(a *actuator, e *evaluation) {
 		}
 		if result.Outcome == OutcomeFailed && !result.IsFailureCounted && !result.IsForwarded {
 			s.countFailure(a, e.subject, order)
-		} else if result.Outcome == OutcomeNone && result.Skip == "" && isFenceKnown && order.Fence.Time != decision.Undated {
+		} else if e.isSkipUnrecorded(index, &result) && isFenceKnown && order.Fence.Time != decision.Undated {
 			s.recordSkip(a, e, order, skipReasons[status])
 		}
 	}
+}
+
+func (e *evaluation) isSkipUnrecorded(index int, result *Result) bool {
+	return result.Outcome == OutcomeNone && result.Skip == "" || e.isOvertakenHead(index) && result.Skip != ReasonOvertaken
+}
+
+// isOvertakenHead reports whether the highest order was followed by one that no longer counts: a seal omits that, or it
+// is a command of a former group. The equipment is then not at its highest order, whatever the result of that was.
+func (e *evaluation) isOvertakenHead(index int) bool {
+	return index >= 0 && index == len(e.Orders)-1 && e.Statuses[index] == decision.StatusOvertaken
 }
 
 func (s *Set) countFailure(a *actuator, subject string, order *decision.Order) {
@@ -174,7 +185,7 @@ func (s *Set) recordSkip(a *actuator, e *evaluation, order *decision.Order, reas
 		isReported = false
 	case ReasonOvertaken:
 		counters.OvertakenCount++
-		isReported = isReported || !isCommand // The setpoint is still in force.
+		isReported = isReported || !isCommand || order.Rank == e.Orders[len(e.Orders)-1].Rank // It is still in force.
 	case ReasonExpired:
 		counters.HasMissedOrder = counters.HasMissedOrder || isReported && !isCovered
 	}

@@ -103,7 +103,9 @@ func (s *Set) assessReport(a *actuator, id record.OrderID) (UnresolvedOrder, boo
 func (s *Set) hasReportEnded(a *actuator, order *Order, result *Result) bool {
 	e := s.evaluateSubject(a, order.Subject, selectOrder(order.Rank.ID))
 	index := e.findIndex(order.Rank.ID)
-	if order.Kind == decision.KindCommand {
+	if result.Report == ReasonOvertaken && result.Outcome != OutcomeNone {
+		return !e.isOvertakenHead(index)
+	} else if order.Kind == decision.KindCommand {
 		isWithholding := result.Report == ReasonFenced && e.hasStatus(order.Rank.ID, decision.StatusFenced) && s.hasFencedSetpoint(&e)
 		return !s.isInReportPeriod(result.ReportedAt) && !isWithholding && (index < 0 || !isOpen(e.Statuses[index]))
 	}

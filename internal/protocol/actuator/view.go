@@ -161,7 +161,8 @@ func haveCommonMatch(a, b string) bool {
 	if !strings.Contains(a, "*") || !strings.Contains(b, "*") {
 		return matchesPattern(a, b) || matchesPattern(b, a)
 	}
-	prefixA, prefixB := a[:strings.Index(a, "*")], b[:strings.Index(b, "*")]
+	prefixA, _, _ := strings.Cut(a, "*")
+	prefixB, _, _ := strings.Cut(b, "*")
 	suffixA, suffixB := a[strings.LastIndex(a, "*")+1:], b[strings.LastIndex(b, "*")+1:]
 	return (strings.HasPrefix(prefixA, prefixB) || strings.HasPrefix(prefixB, prefixA)) &&
 		(strings.HasSuffix(suffixA, suffixB) || strings.HasSuffix(suffixB, suffixA))

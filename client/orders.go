@@ -58,6 +58,11 @@ func (c *Client) ReadHeads(ctx context.Context, subjectPatterns ...string) iter.
 	return c.iterateOrders(ctx, "/v1/heads?"+url.Values{"subject": subjectPatterns}.Encode())
 }
 
+// ReadIncompleteHeads is ReadHeads for the heads that are not in the log yet.
+func (c *Client) ReadIncompleteHeads(ctx context.Context) iter.Seq2[Order, error] {
+	return c.iterateOrders(ctx, "/v1/heads?incomplete=true")
+}
+
 // FollowOrders is like ReadOrders, but then waits for new entries until ctx
 // ends. It waits while the daemon is down, and resumes without a gap or a
 // repetition.

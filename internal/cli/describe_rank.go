@@ -52,8 +52,8 @@ func listOrderWarnings(header *record.Header, now time.Time) (warnings []string)
 	case header.ExpiresAt != 0 && header.ExpiresAt <= now.UnixMilli():
 		warnings = append(warnings, "the order has expired, so no station will act on it")
 	case isPostdated(header, now):
-		warnings = append(warnings, fmt.Sprintf("the issue time is over %s ahead of this clock, and 'publish' refuses such an order; "+
-			"correct the wrong clock", record.MaxPublicationSkew))
+		warnings = append(warnings, fmt.Sprintf("the issue time is over %s ahead of this clock; unless this clock is slow, "+
+			"'publish' refuses the order", record.MaxPublicationSkew))
 	case header.IssuedAt < orderset.ComputeWindowStart(now.UnixMilli()):
 		warnings = append(warnings, "the order is over 30 days old, so 'publish' refuses it unless it is the highest of its subject at some target")
 	}

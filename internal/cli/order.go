@@ -36,6 +36,7 @@ func newOrderCommand() *cobra.Command {
 
 With --data or --known, each order outranks the known ones of its subject, even if a
 clock is wrong, and the command shows what it replaces. Otherwise its issue time decides.
+A running peer also supplies the time.
 
 SHEET is CSV or tab-separated text, with a header and one order in each row:
 
@@ -125,6 +126,9 @@ func (d *orderDrafter) learnVersions(drafts []drafting.Draft) error {
 	if err := d.openLog(d.command, d.chain); err != nil {
 		return err
 	}
+	for index := range drafts {
+		drafts[index].ClockOffset = d.clockOffset
+	}
 	known, err := d.readKnownOrders(d.chain, drafting.ListSubjects(drafts))
 	if err == nil {
 		d.replacements = learnVersions(d.command.ErrOrStderr(), d.chain, drafts, known, d.fleet)
@@ -154,7 +158,7 @@ func (d *orderDrafter) parseFlags() (err error) {
 }
 
 // getIssueTime is called after the input is read, which can take minutes at a terminal.
-func (d *orderDrafter) getIssueTime() int64 { return cmp.Or(d.issueTime, time.Now().UnixMilli()) }
+func (d *orderDrafter) getIssueTime() int64 { return cmp.Or(d.issueTime, d.getTime().UnixMilli()) }
 
 func (d *orderDrafter) draftOrder() (_ *record.Document, err error) {
 	drafts := []drafting.Draft{d.defaults}
@@ -197,7 +201,7 @@ func (d *orderDrafter) draftBatch() (*record.Document, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--from %s: %w", d.sheetPath, err)
 	}
-	if index := drafting.FindRepeatedCommand(batch.Files(), d.readEarlierDraft(), time.Now().UnixMilli()); index >= 0 {
+	if index := drafting.FindRepeatedCommand(batch.Files(), d.readEarlierDraft(), d.getTime().UnixMilli()); index >= 0 {
 		return nil, fmt.Errorf("--from %s: line %d: %s already holds this one-shot command, and stations would execute both drafts; "+
 			"if that file was published, delete the row, and otherwise or to repeat the command, delete the file", d.sheetPath, drafts[index].Line, d.outputPath)
 	}
@@ -216,7 +220,7 @@ func (d *orderDrafter) readEarlierDraft() []*record.File {
 // checkOrders refuses what a signer would refuse. getLocation names the order at an index.
 func (d *orderDrafter) checkOrders(document *record.Document, getLocation func(index int) string) error {
 	for index, file := range document.Files() {
-		if err := checkRecordTimes(file, time.Now()); err != nil {
+		if err := checkRecordTimes(file, d.getTime()); err != nil {
 			return fmt.Errorf("%s: %w", getLocation(index), err)
 		}
 	}

@@ -77,7 +77,7 @@ func runOrderCancel(command *cobra.Command, arguments []string, options *cancelO
 	if err != nil {
 		return err
 	}
-	now := time.Now().UnixMilli()
+	now := options.getTime().UnixMilli()
 	canceller := drafting.Canceller{Chain: chain, Fleet: fleet, Known: known, ForcesTombstone: options.forcesTombstone, Now: now}
 	cancellations, err := canceller.CancelOrders(orders)
 	if errors.Is(err, drafting.ErrOutranked) {

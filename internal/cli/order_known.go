@@ -26,24 +26,61 @@ type knownOrderOptions struct {
 	dataPath   string
 	knownPaths []string
 	log        *inforce.Log // nil until openLog, and without --data
+	// clockOffset is what this machine's clock lacks of the time that the running peer knows.
+	clockOffset time.Duration
 }
 
-// openLog has no effect without --data. The caller must call closeLog.
+// maxClockError is the distance from the peer's time that this machine's clock may have.
+const maxClockError = 2 * time.Second
+
+// getTime returns the time by this machine's clock, unless openLog has found that wrong.
+func (o *knownOrderOptions) getTime() time.Time { return time.Now().Add(o.clockOffset) }
+
+// openLog has no effect without --data. It checks chain unless that is nil. The caller must call closeLog.
 func (o *knownOrderOptions) openLog(command *cobra.Command, chain *record.Chain) (err error) {
 	if !command.Flags().Changed("data") {
 		return nil
-	}
-	if o.dataPath == "" {
+	} else if o.dataPath == "" {
 		return errors.New("--data is empty")
 	}
-	if o.log, err = inforce.OpenLog(datadir.Directory(o.dataPath), time.Now().UnixMilli()); err == nil {
+	warnings := o.queryPeer(command.Context())
+	if o.log, err = inforce.OpenLog(datadir.Directory(o.dataPath), o.getTime().UnixMilli()); err == nil && chain != nil {
 		err = suggestNextStep(o.log.CheckChain(chain))
 	}
 	if err != nil {
 		return fmt.Errorf("--data %s: %w", o.dataPath, err)
 	}
-	warnOfMissingOrders(command.Context(), command.ErrOrStderr(), o.dataPath)
+	if !o.log.GetCertificate().Operator {
+		warnings = append(warnings, "this is not an operator's peer, so it may lack other stations' orders that are over 30 days old")
+	}
+	for _, warning := range warnings {
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: %s.\n", warning)
+	}
 	return nil
+}
+
+// queryPeer sets clockOffset. A true issue time matters although the version ranks an order: it decides the expiry,
+// and whether a station's fence covers a command.
+func (o *knownOrderOptions) queryPeer(ctx context.Context) (warnings []string) {
+	requestedAt := time.Now()
+	status, err := getPeerStatus(ctx, o.dataPath)
+	if err != nil {
+		return []string{"this peer is not running, so it may lack later orders"}
+	} else if !status.Synchronized {
+		warnings = append(warnings, "this peer is not synchronized, so it may lack later orders; see 'quorumcast status'")
+	}
+	if status.Evidence.EarliestTime.IsZero() {
+		return warnings
+	}
+	if lag := time.Until(status.Evidence.EarliestTime.Time); lag > maxClockError {
+		o.clockOffset = lag
+	} else if lead := requestedAt.Sub(status.Evidence.LatestTime.Time); lead > maxClockError {
+		o.clockOffset = -lead
+	} else {
+		return warnings
+	}
+	return append(warnings, fmt.Sprintf("this clock differs by %s from the time that the peer and its witnesses agree on, "+
+		"which is used instead; correct the clock", o.clockOffset.Abs().Round(time.Second)))
 }
 
 func (o *knownOrderOptions) closeLog() {
@@ -56,7 +93,7 @@ func (o *knownOrderOptions) closeLog() {
 func (o *knownOrderOptions) readKnownOrders(chain *record.Chain, subjects map[string]bool) (map[string][]*inforce.Order, error) {
 	var orders []*inforce.Order
 	for _, path := range o.knownPaths {
-		listed, err := inforce.ReadFile(path, chain, subjects, time.Now().UnixMilli())
+		listed, err := inforce.ReadFile(path, chain, subjects, o.getTime().UnixMilli())
 		if err != nil {
 			return nil, fmt.Errorf("--known: %w", suggestNextStep(err))
 		}
@@ -66,18 +103,6 @@ func (o *knownOrderOptions) readKnownOrders(chain *record.Chain, subjects map[st
 		orders = append(orders, o.log.ListOrders(subjects)...)
 	}
 	return inforce.GroupBySubject(orders), nil
-}
-
-// warnOfMissingOrders names each reason why the peer may lack an order in force.
-func warnOfMissingOrders(ctx context.Context, warnings io.Writer, dataPath string) {
-	if status, err := getPeerStatus(ctx, dataPath); err != nil {
-		fmt.Fprintln(warnings, "Warning: this peer is not running, so it may lack later orders.")
-	} else if !status.Synchronized {
-		fmt.Fprintln(warnings, "Warning: this peer is not synchronized, so it may lack later orders; see 'quorumcast status'.")
-	}
-	if certificate, err := datadir.Directory(dataPath).LoadCertificate(); err == nil && !certificate.Operator {
-		fmt.Fprintln(warnings, "Warning: this is not an operator's peer, so it may lack other stations' orders that are over 30 days old.")
-	}
 }
 
 // learnVersions is drafting.LearnVersions, and prints its warnings.

@@ -67,7 +67,7 @@ func newPublishCommand() *cobra.Command {
 				fmt.Fprintln(command.ErrOrStderr(), "Warning: this peer does not know the time, so it did not check that no issue time is in the future.")
 			}
 			saveConfirmedRevocations(publications)
-			reportUnsealedOrders(command, peer, publications)
+			reportUnsealedOrders(command, peer, publications, abandonsOrders)
 			return summarizePublications(publications, err)
 		},
 	}
@@ -248,11 +248,20 @@ func summarizePublications(publications []*publication, failure error) error {
 
 // reportUnsealedOrders warns of orders that a published rotation leaves out, or that a published order is one.
 // The records are published either way, so a failed status request is not an error.
-func reportUnsealedOrders(command *cobra.Command, peer *client.Client, publications []*publication) {
+func reportUnsealedOrders(command *cobra.Command, peer *client.Client, publications []*publication, abandonsOrders bool) {
 	if len(publications) == 0 {
 		return
 	}
 	status, _ := peer.GetStatus(command.Context())
+	for _, published := range publications {
+		if published.Status != client.StatusUnavailable || !slices.Contains(status.UnsealedOrders, published.ID) {
+			continue
+		}
+		if published.problem = nil; !abandonsOrders {
+			published.problem = fmt.Errorf("order %s missed the seal; adopt it with a supplement, "+
+				"and do not draft it again, since some stations would act twice", published.ID)
+		}
+	}
 	isAffected := func(p *publication) bool {
 		return p.Type == record.TypeRotation.String() || slices.Contains(status.UnsealedOrders, p.ID)
 	}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,14 +19,14 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/display"
-	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/record"
 )
 
 type stateOptions struct {
-	dataPath, rosterPath, deviceName, exportPath string
-	isJSON, includesEnded                        bool
+	knownOrderOptions
+	rosterPath, deviceName, exportPath string
+	isJSON, includesEnded              bool
 }
 
 // stateLine is the JSON form of a head. The fields that client.Order has too mean the same.
@@ -60,6 +59,7 @@ An order is in force where it is the highest setpoint of its subject, or a comma
 that, and has not expired. This is what was ordered; 'coverage' asks the stations.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			defer options.closeLog()
 			if command.Flags().Changed("export") {
 				return exportHeads(command, &options)
 			}
@@ -83,18 +83,14 @@ func runState(command *cobra.Command, options *stateOptions) error {
 	// With 60,000 stations, the roster takes as long to read as the orders.
 	var fleet *roster.Roster
 	var orders []*inforce.Order
-	var log *inforce.Log
 	err := parallel.ForEachWith(2, 2, func(index int) (err error) {
 		if index == 0 {
 			fleet, err = readOptionalRoster(options.rosterPath)
 		} else {
-			orders, log, err = readHeadCandidates(command.Context(), options.dataPath)
+			orders, err = options.readHeadCandidates(command)
 		}
 		return err
 	})
-	if log != nil {
-		defer log.Close()
-	}
 	if err != nil {
 		return err
 	}
@@ -109,37 +105,41 @@ func runState(command *cobra.Command, options *stateOptions) error {
 	heads := listHeads(orders, selectHeads)
 	headCount := len(heads)
 	heads = slices.DeleteFunc(heads, func(head inforce.Head) bool { return !options.includesEnded && (head.IsExpired || head.IsTombstone) })
-	if log != nil {
-		if err := parallel.ForEach(len(heads), func(index int) error { return log.LoadPayload(heads[index].Order) }); err != nil {
-			return err
-		}
+	if err := parallel.ForEach(len(heads), func(index int) error { return options.log.LoadPayload(heads[index].Order) }); err != nil {
+		return err
 	}
-	warnOfMissingOrders(command.Context(), command.ErrOrStderr(), options.dataPath)
 	if options.isJSON {
 		return writeStateLines(command.OutOrStdout(), heads)
 	}
 	return printStateTable(command.OutOrStdout(), heads, headCount-len(heads))
 }
 
-// readHeadCandidates asks the daemon, which also knows the orders whose bodies are in transit. If that is not running,
-// it reads the disk, and returns the open log.
-func readHeadCandidates(ctx context.Context, dataPath string) (orders []*inforce.Order, log *inforce.Log, err error) {
-	for order, err := range client.New(dataPath).ReadHeads(ctx) {
+// readHeadCandidates opens the log, which is several times faster than the API. Only the daemon knows the orders whose bodies are in transit.
+func (o *stateOptions) readHeadCandidates(command *cobra.Command) ([]*inforce.Order, error) {
+	incomplete, err := readIncompleteHeads(command.Context(), o.dataPath)
+	if err == nil {
+		err = o.openLog(command, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return append(o.log.ListCandidates(), incomplete...), nil
+}
+
+func readIncompleteHeads(ctx context.Context, dataPath string) (orders []*inforce.Order, err error) {
+	for order, err := range client.New(dataPath).ReadIncompleteHeads(ctx) {
 		if errors.Is(err, client.ErrUnavailable) || client.HasCode(err, client.CodeNotFound) {
-			if log, err = inforce.OpenLog(datadir.Directory(dataPath), time.Now().UnixMilli()); err != nil {
-				return nil, nil, err
-			}
-			return log.ListCandidates(), log, nil
+			break
 		} else if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		converted, err := inforce.ConvertOrder(&order)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		orders = append(orders, converted)
 	}
-	return orders, nil, nil
+	return orders, nil
 }
 
 // listHeads returns the results of selectHeads by subject, and then by ascending rank.
@@ -163,10 +163,8 @@ func findDeviceTargets(options *stateOptions, fleet *roster.Roster) ([]string, e
 		}
 		return fleet.Devices()[fleet.ListTargeted([]string{target})[0]].GetEffectiveCertificate().ListTargets(), nil
 	}
-	certificate, err := datadir.Directory(options.dataPath).LoadCertificate()
-	if err != nil {
-		return nil, err
-	} else if !slices.Contains(certificate.ListTargets(), target) {
+	certificate := options.log.GetCertificate()
+	if !slices.Contains(certificate.ListTargets(), target) {
 		return nil, fmt.Errorf("the groups of device %q are unknown; add --roster FILE", options.deviceName)
 	}
 	return certificate.ListTargets(), nil
@@ -176,8 +174,7 @@ func writeStateLines(output io.Writer, heads []inforce.Head) error {
 	const chunkLength = 256
 	chunks := slices.Collect(slices.Chunk(heads, chunkLength))
 	return printInOrder(output, len(chunks), func(output io.Writer, index int) error {
-		var text bytes.Buffer
-		encoder := json.NewEncoder(&text)
+		encoder := json.NewEncoder(output)
 		for _, head := range chunks[index] {
 			line := stateLine{
 				Subject: head.Subject, ID: head.Rank.ID, Payload: head.Payload, Rank: head.Rank.String(), Version: head.Rank.Version,
@@ -197,8 +194,7 @@ func writeStateLines(output io.Writer, heads []inforce.Head) error {
 				return err
 			}
 		}
-		_, err := text.WriteTo(output)
-		return err
+		return nil
 	})
 }
 
@@ -250,11 +246,10 @@ func listStateCells(head *inforce.Head) []string {
 }
 
 func exportHeads(command *cobra.Command, options *stateOptions) error {
-	log, err := inforce.OpenLog(datadir.Directory(options.dataPath), time.Now().UnixMilli())
-	if err != nil {
+	if err := options.openLog(command, nil); err != nil {
 		return err
 	}
-	defer log.Close()
+	log := options.log
 	var orders []*inforce.Order
 	for _, head := range listHeads(log.ListCandidates(), func(orders []*inforce.Order) []inforce.Head { return inforce.SelectHeads(orders, nil) }) {
 		orders = append(orders, head.Order)
@@ -266,7 +261,7 @@ func exportHeads(command *cobra.Command, options *stateOptions) error {
 	if err := writeOutputFile(options.exportPath, content); err != nil {
 		return err
 	}
-	if warnOfMissingOrders(command.Context(), command.ErrOrStderr(), options.dataPath); omittedCount > 0 {
+	if omittedCount > 0 {
 		fmt.Fprintf(command.ErrOrStderr(), "Warning: the file lacks %s that this peer has pruned or cannot read.\n", formatCount(omittedCount, "order"))
 	}
 	fmt.Fprintf(command.OutOrStdout(), "%s: %s\nNext: quorumcast order create --known %s ...\n", display.Escape(options.exportPath),

@@ -84,7 +84,7 @@ func (o *targetOptions) checkDeviceKeys(fleet *roster.Roster, keys []record.Devi
 	}
 	for _, key := range keys {
 		if fleet.FindByKey(key) == nil && !replacedKeys[key] {
-			return fmt.Errorf("%s is not the key of a device in the roster, and a revocation withdraws no order; "+
+			return fmt.Errorf("%s is not the key of a device in the roster, and a revocation withdraws no order ('quorumcast order cancel' does); "+
 				"give a current --roster, or add --allow-unknown-targets for the key of a device that no roster has", key)
 		}
 	}

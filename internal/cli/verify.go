@@ -132,7 +132,7 @@ func (o *verifyOptions) verifyRecord(chain *record.Chain, evidence *audit.Eviden
 	file := document.Files()[index]
 	result = verification{Type: file.Type().String(), ID: file.ID(), Generation: file.Generation()}
 	if header := file.Header(); header != nil {
-		result.Version, result.Tombstone, result.Warnings = header.GetVersion(), header.Tombstone, listOrderWarnings(header, time.Now())
+		result.Version, result.Tombstone, result.Warnings = header.GetVersion(), header.Tombstone, listOrderWarnings(header, o.getTime())
 	}
 	if quorums, err := chain.ListQuorums(file); err == nil {
 		result.Quorums = describeQuorums(quorums)
@@ -140,7 +140,7 @@ func (o *verifyOptions) verifyRecord(chain *record.Chain, evidence *audit.Eviden
 	if result.Standing, err = evidence.Verify(file); errors.Is(err, audit.ErrSealUnknown) {
 		err = fmt.Errorf("%w; give the rotation's file as --proof", err)
 	} else if err == nil && file.Header() != nil {
-		err = o.checkEffect(file.Header(), successor, time.Now())
+		err = o.checkEffect(file.Header(), successor, o.getTime())
 	}
 	if result.IsValid = err == nil; err != nil {
 		err = fmt.Errorf("%s: %w", document.formatLocation(index), suggestNextStep(err))

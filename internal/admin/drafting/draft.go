@@ -54,6 +54,8 @@ type Draft struct {
 	Expiry                 Expiry
 	// HighestVersion is the highest known version of the subject in the chain's generation, or 0.
 	HighestVersion int64
+	// ClockOffset corrects this machine's clock.
+	ClockOffset time.Duration
 	// Line is the line number of the draft's row in a sheet.
 	Line int
 
@@ -81,7 +83,7 @@ func (d *Draft) Build(chain *record.Chain, issuedAt int64) (*record.File, error)
 	if d.Expiry.Lifetime != 0 {
 		header.ExpiresAt = issuedAt + d.Expiry.Lifetime.Milliseconds()
 	} else if d.IsOneShot && d.Expiry == (Expiry{}) { // A back-dated command gets the whole default lifetime too.
-		header.ExpiresAt = max(issuedAt, time.Now().UnixMilli()) + DefaultOneShotLifetime.Milliseconds()
+		header.ExpiresAt = max(issuedAt, time.Now().Add(d.ClockOffset).UnixMilli()) + DefaultOneShotLifetime.Milliseconds()
 	}
 	_, _ = rand.Read(header.Nonce[:]) // crypto/rand.Read never returns an error.
 	return record.NewOrderFile(chain, header, d.Payload)

@@ -55,8 +55,9 @@ func encodeLine(line exportLine) []byte {
 	return append(encoded, '\n')
 }
 
-// ReadFile returns the verified orders of subjects in a result of Export, or in the file of a signed order or batch. It omits those of
-// earlier generations, which only a seal could prove and every new order outranks. now is a Unix time in milliseconds.
+// ReadFile returns the verified orders of subjects in a result of Export, or in the file of a signed order or batch.
+// It omits those of earlier generations, which only a seal could prove and every new order outranks.
+// now is a Unix time in milliseconds.
 func ReadFile(path string, chain *record.Chain, subjects map[string]bool, now int64) ([]*Order, error) {
 	return safefile.ParseStream(path, maxExportSize, func(input io.Reader) ([]*Order, error) {
 		return parseOrders(input, chain, subjects, now)

@@ -3,7 +3,6 @@ package inforce
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"strings"
 	"testing"
 
@@ -19,7 +18,7 @@ var (
 )
 
 func encodeExport(envelope []byte) string {
-	return string(slices.Concat(encodeLine(exportLine{Subject: "gate", Envelope: envelope}), encodeLine(exportLine{OrderCount: new(1)})))
+	return string(encodeLine(exportLine{Subject: "gate", Envelope: envelope})) + string(encodeLine(exportLine{OrderCount: new(1)}))
 }
 
 func TestExportedFileYieldsOnlyVerifiedOrders(t *testing.T) {
@@ -46,7 +45,8 @@ func TestExportedFileYieldsOnlyVerifiedOrders(t *testing.T) {
 		orders, err := parseOrders(strings.NewReader(testCase.text), testNetwork.Chain, testSubjects, 0)
 		if len(orders) != testCase.expectedCount || (err == nil) != (testCase.expectedError == "") ||
 			err != nil && !strings.Contains(err.Error(), testCase.expectedError) {
-			t.Errorf("%s: %d orders and error %v, expected %d and %q", name, len(orders), err, testCase.expectedCount, testCase.expectedError)
+			t.Errorf("%s: %d orders and error %v, expected %d and %q",
+				name, len(orders), err, testCase.expectedCount, testCase.expectedError)
 		}
 	}
 }

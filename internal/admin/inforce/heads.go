@@ -159,7 +159,8 @@ func (a *Audience) MayOverlap(targets []string) bool {
 	return mayHaveAny
 }
 
-// Includes reports whether the audience has every station of an order for targets. It must name each group, which can gain members.
+// Includes reports whether the audience has every station of an order for targets.
+// It must name each group, which can gain members.
 func (a *Audience) Includes(targets []string) bool {
 	isUnnamedGroup := func(target string) bool { return !record.IsDeviceTarget(target) && !a.union.targets[target] }
 	if !a.union.hasEveryDevice && slices.ContainsFunc(targets, isUnnamedGroup) {

@@ -11,8 +11,9 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-var targetGenerator = rapid.SliceOfNDistinct(
-	rapid.SampledFrom([]string{"north", "south", "pumps", "absent", "DEVICE:a", "DEVICE:b", "DEVICE:c", "DEVICE:absent"}), 0, 3, rapid.ID)
+var targetGenerator = rapid.SliceOfNDistinct(rapid.SampledFrom([]string{
+	"north", "south", "pumps", "absent", "DEVICE:a", "DEVICE:b", "DEVICE:c", "DEVICE:absent",
+}), 0, 3, rapid.ID)
 
 func parseTestRoster(t *testing.T) *roster.Roster {
 	fleet, err := roster.Parse(strings.NewReader("name,serial,groups\na,1,north\nb,2,north;pumps\nc,3,south;pumps\nd,4,"))
@@ -70,7 +71,8 @@ func TestFleetHeadsAreThoseOfTheStations(t *testing.T) {
 		for _, head := range SelectHeads(orders, known) {
 			count := counts[head.Order]
 			hasExceptions := count < len(fleet.ListTargeted(head.Targets))
-			if known != nil && head.StationCount != count || hasExceptions && !head.HasExceptions || isFollowed[head.Order] && !head.HasLaterCommand {
+			if known != nil && head.StationCount != count || hasExceptions && !head.HasExceptions ||
+				isFollowed[head.Order] && !head.HasLaterCommand {
 				t.Fatalf("head %+v of version %d, expected %d stations, exceptions %t, later command %t",
 					head, head.Rank.Version, count, hasExceptions, isFollowed[head.Order])
 			}

@@ -35,6 +35,9 @@ func OpenLog(directory datadir.Directory, now int64) (*Log, error) {
 // Close releases the log. Its orders can no longer be verified.
 func (l *Log) Close() { l.snapshot.Close() }
 
+// GetCertificate returns the certificate of the log's device.
+func (l *Log) GetCertificate() *record.Certificate { return l.snapshot.Certificate }
+
 // CheckChain returns an error unless an order that is drafted with chain can outrank those of the log.
 func (l *Log) CheckChain(chain *record.Chain) error {
 	switch held := l.snapshot.Chain(); {
@@ -100,9 +103,13 @@ func (l *Log) ListCandidates() []*Order {
 	return slices.Collect(maps.Values(highest))
 }
 
-// LoadPayload sets the Payload or the Unavailable of one of the log's orders, without verifying it. It is safe for concurrent use.
+// LoadPayload sets the Payload or the Unavailable of order, if the log has it, without verifying it.
+// It is safe for concurrent use.
 func (l *Log) LoadPayload(order *Order) error {
-	entry, _ := l.snapshot.Store.FindEntry(order.Rank.ID)
+	entry, isStored := l.snapshot.Store.FindEntry(order.Rank.ID)
+	if !isStored {
+		return nil
+	}
 	stored, err := l.snapshot.Store.Read(entry.Sequence)
 	switch order.Payload = stored.Payload; {
 	case errors.Is(err, store.ErrPruned):

@@ -19,8 +19,7 @@ type Order struct {
 	// These are Unix times in milliseconds. ExpiresAt is 0 for never, and DeliveredAt unless the order is from a peer's log.
 	IssuedAt, ExpiresAt, DeliveredAt int64
 	IsOneShot, IsTombstone           bool
-	// IsExpired is judged by a running peer's time, and otherwise by this machine's clock.
-	IsExpired bool
+	IsExpired                        bool
 	// Payload is nil for an order of a Log until Verify or Log.LoadPayload has read it.
 	Payload []byte
 	// Unavailable is client.Order.Unavailable.

@@ -94,7 +94,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) htt
 	addStream("GET /v1/events", s.serveEvents, "after")
 	newRequestClass(slotTimeout)("POST /v1/surveys", s.newSurveyEndpoint())
 	addLogRead("GET /v1/current", s.serveCurrentOrders, "subject")
-	addLogRead("GET /v1/heads", s.serveHeads, "subject")
+	addLogRead("GET /v1/heads", s.serveHeads, "subject", "incomplete")
 	add("GET /v1/consumers", s.serveConsumerList)
 	add("PUT /v1/consumers/{name}", s.serveConsumerOpen)
 	add("DELETE /v1/consumers/{name}", s.serveConsumerDelete)

@@ -82,8 +82,11 @@ func (s *server) serveCurrentOrders(writer http.ResponseWriter, request *http.Re
 }
 
 func (s *server) serveHeads(writer http.ResponseWriter, request *http.Request) error {
-	heads := s.log.ReadKnownOrders(s.peer.ListHeads(request.URL.Query()["subject"]))
-	writeOrderLines(writer, s.limitMemory(request, heads), math.MaxUint64)
+	heads := s.peer.ListHeads(request.URL.Query()["subject"])
+	if request.URL.Query().Get("incomplete") == "true" {
+		heads = slices.DeleteFunc(heads, s.log.IsStored)
+	}
+	writeOrderLines(writer, s.limitMemory(request, s.log.ReadKnownOrders(heads)), math.MaxUint64)
 	return nil
 }
 

@@ -177,6 +177,12 @@ func (l *Log) ReadKnownOrders(orders []store.Entry) iter.Seq[client.Order] {
 	}
 }
 
+// IsStored reports whether the log has an entry of order.
+func (l *Log) IsStored(order store.Entry) bool {
+	_, isStored := l.store.FindEntry(order.ID)
+	return isStored
+}
+
 // GetOrder returns the entry of the order whose ID is given in hexadecimal.
 func (l *Log) GetOrder(id string) (client.Order, error) {
 	entry, err := l.findEntry(id)

@@ -305,7 +305,8 @@ func (n *node) deliverOrders(writes []orderset.Write) {
 		}
 		s.checker.RecordDelivery(n.index, n.now, write.Order.ID(), payloadHash)
 		if n.logger != nil {
-			n.logger.Info("order delivered", "order", orderIndex, "order_id", write.Order.ID(), "size", len(write.Payload), "origin", write.Origin)
+			n.logger.Info("order delivered", "order", orderIndex, "order_id", write.Order.ID(), "size", len(write.Payload), "origin", write.Origin,
+				"subject", write.Order.Header().Subject, "one_shot", write.Order.Header().OneShot)
 		}
 	}
 	if defect != DefectNoSync {

@@ -360,3 +360,20 @@ func TestOnlyAWrongClockAgainstOneWitnessLeavesTheTimeUnknown(t *testing.T) {
 		f.requireJudgement(fmt.Sprintf("clock offset of %g s", offsetSeconds), expected)
 	}
 }
+
+// The station is wiped at 60 s, stops at stopSeconds and starts again at 100 s. Its witness is stopped from 55 to 99 s.
+func TestLaterStartDatesTheFenceOnlyIfTheFirstCouldNotKnowTheTime(t *testing.T) {
+	fenced := expectation{outcomes: Outcomes{Fenced: 1}}
+	for _, test := range []struct {
+		stopSeconds    float64
+		isSynchronized bool
+		expected       expectation
+	}{{70, true, wrongSkip}, {60.1, true, fenced}, {70, false, fenced}} {
+		f := newSubjectFixture(t, "c", newStop(0, "station"), newStart(60, "station", scenario.DiskEmpty), newStop(test.stopSeconds, "station"),
+			newStart(100, "station", scenario.DiskKept), newStop(55, "entry"), newStart(99, "entry", scenario.DiskKept),
+			scenario.NewPublishEvent(90, "relay", 1, scenario.NewStream(1, 100)))
+		f.plan.Scenario.Groups[stationPeer].ClockSynchronized = &test.isSynchronized
+		f.recordSteps(step{101, "fenced", 0})
+		f.requireJudgement(fmt.Sprintf("%+v", test), test.expected)
+	}
+}

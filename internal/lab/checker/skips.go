@@ -12,6 +12,8 @@ const (
 	fenceMargin = 10 * time.Second
 	// lowerOrderTimeout is how long a command must wait for a lower order that its peer knows of.
 	lowerOrderTimeout = 10 * time.Second
+	// syncMargin covers the sync of a command or a fence, which a peer dates by its beginning.
+	syncMargin = 500 * time.Millisecond
 	// skipTimeout is how long a run goes on after a deadline, to tell a late order from a skipped one.
 	skipTimeout = 5 * time.Minute
 )
@@ -43,17 +45,30 @@ func (e *evaluator) isSkipRight(peerIndex int, disk diskPeriod, orderIndex int) 
 	case SkipInterrupted:
 		return p.selectedAt != scenario.Forever
 	case SkipFenced, SkipOvertaken:
-		return e.isFenceable(disk, orderIndex) || slices.ContainsFunc(e.higherCommands[orderIndex], func(command int32) bool {
-			return e.isFenceable(disk, int(command)) && e.plan.Orders[command].At <= p.skippedAt
+		return e.isFenceable(peerIndex, disk, orderIndex) || slices.ContainsFunc(e.higherCommands[orderIndex], func(command int32) bool {
+			return e.isFenceable(peerIndex, disk, int(command)) && e.plan.Orders[command].At <= p.skippedAt
 		}) || e.isRightlyOvertaken(peerIndex, disk, orderIndex)
 	}
 	return false
 }
 
 // isFenceable reports whether an order is a command that a peer may assume to have run before its present disk.
-func (e *evaluator) isFenceable(disk diskPeriod, orderIndex int) bool {
+func (e *evaluator) isFenceable(peerIndex int, disk diskPeriod, orderIndex int) bool {
 	order := &e.plan.Orders[orderIndex]
-	return order.IsOneShot && disk.fencedAt != -scenario.Forever && order.At <= disk.fencedAt+fenceMargin
+	return order.IsOneShot && disk.fencedAt != -scenario.Forever && order.At-fenceMargin <= e.findFenceStart(peerIndex, disk)
+}
+
+// findFenceStart returns the first start on a replaced disk in which the peer could date its fence, or else its last start.
+func (e *evaluator) findFenceStart(peerIndex int, disk diskPeriod) time.Duration {
+	running := e.plan.Peers[peerIndex].Running
+	datedAt := findPeriodStart(running, disk.fencedAt, syncMargin)
+	if !e.plan.GetGroup(peerIndex).IsClockSynchronized() {
+		datedAt = findPeriodStart(e.getWitnessAccess(peerIndex, disk).timeSources, disk.fencedAt, LiveTimeout)
+	}
+	if period, isRunning := running.Find(datedAt); isRunning {
+		return period.Start
+	}
+	return running[len(running)-1].Start
 }
 
 // isRightlyOvertaken judges the first higher command that the peer selected. It had to wait for the order unless that
@@ -74,8 +89,8 @@ func (e *evaluator) isRightlyOvertaken(peerIndex int, disk diskPeriod, orderInde
 		return true
 	}
 	// An order that waits for the witnesses is not ready. The command may not miss its own deadline for it.
-	wait := e.findWait(peerIndex, disk, orderIndex, command.selectedAt)
-	return wait.blockedAt <= command.selectedAt && command.selectedAt < wait.consumerDeadline && min(command.handedAt, p.skippedAt) >= waitEnd
+	wait, hasWaited := e.findWait(peerIndex, disk, orderIndex, command.selectedAt), command.selectedAt >= waitEnd-syncMargin
+	return wait.blockedAt <= command.selectedAt && command.selectedAt < wait.consumerDeadline && hasWaited
 }
 
 // checkSkip counts an order that the consumer did not get: as a right skip if it was reported, or else as a violation.
@@ -94,7 +109,7 @@ func (e *evaluator) checkSkip(peerIndex int, disk diskPeriod, o *obligation, isR
 	case o.arrivedAt != scenario.Forever && o.skippedAt != scenario.Forever:
 		group.countSkip(o.skipReason)
 	case !verdict.isMissed || disk.End != scenario.Forever:
-	case o.loggedAt == scenario.Forever && (!order.IsOneShot || e.isFenceable(disk, o.orderIndex)):
+	case o.loggedAt == scenario.Forever && (!order.IsOneShot || e.isFenceable(peerIndex, disk, o.orderIndex)):
 		// The consumer is not at fault, and the pair counts as missed.
 	case min(e.findSupersedingTime(o.orderIndex), order.GetExpiry()) <= min(e.now, verdict.last.deadline+skipTimeout):
 	case e.now <= verdict.last.deadline+skipTimeout && o.windows[len(o.windows)-1].End > e.now:

@@ -67,7 +67,10 @@ func (c *Comparer) handleRequest(now time.Duration, l *link.Link, body []byte) e
 		if request.IsFleet && c.server.fleetBudget.Available(now) < 0 {
 			return nil
 		}
-		list = c.listHeads(now, l.Certificate().ListTargets(), request.Scope, (*orderset.Entry).IsReadable)
+		list = c.listHeads(now, l.Certificate().ListTargets(), request.Scope, func(entry *orderset.Entry) bool {
+			// A fence must wait for a damaged head, which this witness or another will supply. No peer may be able to prove a pruned one.
+			return !entry.Pruned && (!entry.Damaged || !request.IsBeforeOnly)
+		})
 		if request.IsFleet {
 			c.server.fleetHeads = list
 			c.server.fleetBudget.Charge(now, float64(len(list.heads)))

@@ -74,6 +74,9 @@ func (r *run) insert(entry Entry) {
 			r.byID[i].index++
 		}
 	}
+	if count := len(r.entries); count == cap(r.entries) && count > maxRecentEntries/2 { // Slices would grow beyond the limit.
+		r.entries = append(make([]Entry, 0, min(count*5/4, maxRecentEntries)), r.entries...)
+	}
 	r.entries = slices.Insert(r.entries, index, entry)
 	r.byID = slices.Insert(r.byID, position, newSlot(&entry.ID, index))
 }

@@ -47,6 +47,7 @@ func (p *Peer) describeOrder(entry *orderset.Entry) KnownOrder {
 
 func (p *Peer) describeOrders(entries []*orderset.Entry) []KnownOrder {
 	slices.SortFunc(entries, orderset.CompareRanks)
+	entries = slices.CompactFunc(entries, func(a, b *orderset.Entry) bool { return a.ID == b.ID })
 	orders := make([]KnownOrder, len(entries))
 	for index, entry := range entries {
 		orders[index] = p.describeOrder(entry)
@@ -73,6 +74,14 @@ func (p *Peer) ListSubjectOrders(subject string, targets []string, floor record.
 	entries := p.orderSet.Index().ListCurrent(interned, targets, floor, p.chain.GetValidity)
 	for entry := range p.successors.IterateSubject(interned) {
 		if entry.Targets.Matches(targets) {
+			entries = append(entries, entry)
+		}
+	}
+	// A setpoint that is being published here supersedes until it is refused.
+	for _, waiting := range p.publications {
+		entry := waiting.verified
+		if entry != nil && entry.Subject == interned && !entry.OneShot && entry.Targets.Matches(targets) &&
+			!p.successors.IsHeaderKnown(entry.ID.Prefix()) && p.chain.GetValidity(entry) != orderset.Invalid {
 			entries = append(entries, entry)
 		}
 	}

@@ -33,6 +33,8 @@ type publication struct {
 	pinned    *record.Chain // instead of file, for a Pin call
 	accepted  bool          // only the disk is awaited
 	expiresAt time.Duration
+	// verified describes an order that awaits the chain or the clocks, or is nil.
+	verified *orderset.Entry
 }
 
 // Publish verifies a record, stores it and spreads it. Exactly one PublishResult with token follows.
@@ -90,6 +92,9 @@ func (p *Peer) advancePublication(now time.Duration, waiting *publication) bool 
 		}
 	}
 	p.pending.PublishResults = append(p.pending.PublishResults, *result)
+	if waiting.verified != nil {
+		p.handleOrderChanged(waiting.verified)
+	}
 	return true
 }
 
@@ -112,6 +117,10 @@ func (p *Peer) acceptRecord(now time.Duration, waiting *publication) (duplicate 
 		return false, err
 	}
 	if _, isKnown := p.orderSet.Index().Find(order.ID()); !isKnown {
+		if waiting.verified == nil {
+			waiting.verified = new(orderset.NewEntry(order))
+			p.handleOrderChanged(waiting.verified)
+		}
 		isChecked, err := p.witnesses.CheckIssueTime(now, order.Header().IssuedAt)
 		if waiting.result.IsTimeUnknown = !isChecked; err != nil {
 			return false, err

@@ -4,13 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
-func TestOnlyAnInterruptedCatchUpLeavesARetentionGap(t *testing.T) {
+func TestOnlyAnInterruptedCatchUpLeavesARetentionGapWhichTheHeadsEnd(t *testing.T) {
 	t.Parallel()
 	for _, isInterrupted := range []bool{true, false} {
 		f := newTestFleet(t, 1)
@@ -24,9 +25,11 @@ func TestOnlyAnInterruptedCatchUpLeavesARetentionGap(t *testing.T) {
 		}
 		f.requireDelivery(publishAged("first", 40, 100), liveDeadline, station)
 		setOffline(true, station)
-		publishAged("close", 35, 4000)
+		closing := publishAged("close", 35, 4000)
 		second := publishAged("second", 15, 100)
-		station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return !isInterrupted || kind != transfer.KindPiece }
+		station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+			return kind != heads.KindPage && (!isInterrupted || kind != transfer.KindPiece)
+		}
 		setOffline(false, station)
 		f.restart(station, relay)
 		f.requireDelivery(second, time.Minute, station)
@@ -39,5 +42,8 @@ func TestOnlyAnInterruptedCatchUpLeavesARetentionGap(t *testing.T) {
 		if gap := station.Status(f.Now()).CatchUp.Gap; (gap != nil) != isInterrupted {
 			t.Errorf("interrupted %t: gap %v", isInterrupted, gap)
 		}
+		station.filterIncoming = nil
+		f.requireDelivery(closing, time.Minute, station)
+		f.requireEndOfRecovery(time.Minute, station)
 	}
 }

@@ -48,12 +48,10 @@ func TestShutdownSavesEveryVerifiedHeader(t *testing.T) {
 	station.verifyHeader(t, later)
 	station.Shutdown(f.Now())
 	station.Peer.Flush(f.Now(), &effects)
-	for _, write := range effects.StateWrites {
-		station.states[write.Name] = write.Data
-	}
+	station.writeJournal(f.Now(), effects.JournalWrites)
 	f.restart(station)
 	station.actuator = new(testActuator)
-	station.Flush(f.Now())
+	f.settle()
 	if err := station.compareActions(); err != nil {
 		t.Error(err)
 	}

@@ -35,21 +35,29 @@ func TestHeaderOfRemovedKeysSuppressesNoSealedOrder(t *testing.T) {
 	f := newTestFleet(t, 1)
 	station, _ := f.addSuppressedStation()
 	f.settle()
-	knownbug.ExpectFailure(t, "K38", station.compareActions("a"))
+	f.requireActions(station, "a")
 }
 
-func TestVerifiedHeaderSurvivesAnImmediateCrash(t *testing.T) {
+// The crash loses the header, which leaves the station as if its packet had been lost. The comparison of the start brings it back.
+func TestHeaderThatACrashHasLostSupersedesBeforeAnOrderRuns(t *testing.T) {
 	t.Parallel()
-	f := newTestFleet(t, 1)
-	station, earlier, later := f.addPeer(cellularClass), f.newAction("open", 0), f.newAction("close", 5000)
-	f.requirePublication(station, earlier.File, nil)
-	if _, err := station.orderSet.VerifyHeader(later.Envelope); err != nil {
-		t.Fatal(err)
+	for seed := range uint64(10) {
+		f := newTestFleet(t, seed)
+		witness := f.addPeer(wiredClass)
+		station, earlier, later := f.addPeer(cellularClass, witness), f.newAction("open", 0), f.newAction("close", 5000)
+		f.requirePublication(witness, earlier.File, nil)
+		f.requireDelivery(earlier, liveDeadline, station)
+		f.settle()
+		setOffline(true, station)
+		f.requirePublication(witness, later.File, nil)
+		f.settle()
+		station.verifyHeader(t, later)
+		f.restart(station, witness)
+		setOffline(false, station)
+		station.actuator = new(testActuator)
+		f.settle()
+		f.requireActions(station, "close")
 	}
-	f.restart(station)
-	station.actuator = new(testActuator)
-	station.Flush(f.Now())
-	knownbug.ExpectFailure(t, "K12", station.compareActions())
 }
 
 func TestRevocationSurvivesARotationInAnotherPartition(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,6 +36,7 @@ func TestReturningStationNeverActsOnSupersededOrder(t *testing.T) {
 						station.host.Offline = false
 						f.requireDelivery(closing, 5*time.Minute, station)
 						f.requireDelivery(open, 2*time.Minute, station)
+						f.settle()
 						f.requireActions(station, "close")
 					}
 				})
@@ -69,7 +71,7 @@ func TestVerifiedHeaderSupersedesAcrossRestartAndIsReportedWhenOverdue(t *testin
 	}
 }
 
-func TestUnsealedSuccessorKeepsStationFromGoingBack(t *testing.T) {
+func TestUnsealedSuccessorSupersedesOnlyOnceItIsAdopted(t *testing.T) {
 	t.Parallel()
 	for _, isWiped := range []bool{false, true} {
 		f := newTestFleet(t, 1)
@@ -89,11 +91,12 @@ func TestUnsealedSuccessorKeepsStationFromGoingBack(t *testing.T) {
 		}
 		f.requireDelivery(open, 2*time.Minute, station)
 		f.settle()
-		f.requireActions(station)
+		expected := map[bool]string{false: "open", true: "open again"}[isWiped]
+		f.requireActions(station, expected)
 		holder.filterOutgoing = nil
 		f.requirePublication(sealer, f.keys.Adopt(closing.ID), nil)
 		f.requireDelivery(closing, 2*time.Minute, station)
-		f.requireActions(station, "close")
+		f.requireActions(station, expected, strings.Replace(expected, "open", "close", 1))
 	}
 }
 

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -68,7 +69,7 @@ func TestWipedStationDoesNotRepeatCommandThatIsDamagedAtItsWitness(t *testing.T)
 	}
 }
 
-func TestPrunedOrderThatIsPublishedAgainSpreadsButIsNotConfirmedByPrunedCopies(t *testing.T) {
+func TestPrunedOrderThatIsPublishedAgainSpreadsAndIsConfirmedOnlyByWholeCopies(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays := f.addRelays(0)
@@ -80,8 +81,10 @@ func TestPrunedOrderThatIsPublishedAgainSpreadsButIsNotConfirmedByPrunedCopies(t
 	}
 	station := f.addStation(cellularClass, relays...)
 	f.settle()
-	if confirmation := f.publishAndConfirm(publisher, order); confirmation.IsConfirmed || confirmation.WitnessCount > 0 {
-		t.Errorf("confirmation %+v, although no witness has the payload", confirmation)
+	confirmation := f.publishAndConfirm(publisher, order)
+	witnessCount := len(slices.DeleteFunc(slices.Clone(relays[:2]), func(p *testPeer) bool { return !p.orderSet.IsStored(order.ID) }))
+	if !confirmation.IsConfirmed || confirmation.WitnessCount > witnessCount {
+		t.Errorf("confirmation %+v, while %d witnesses have the payload", confirmation, witnessCount)
 	}
 	f.requireDelivery(order, liveDeadline, station)
 }

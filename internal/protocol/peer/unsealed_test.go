@@ -28,13 +28,13 @@ func TestDeliveredOrderThatASealOmitsIsHeldUntilItIsAdopted(t *testing.T) {
 	f := newTestFleet(t, 1)
 	witness := f.addPeer(wiredClass)
 	station := f.addPeer(cellularClass, witness)
-	beforeSeal, first, omitted, last := f.newDatedOrder("a", 90), f.newDatedOrder("b", 42), f.newDatedOrder("c", 41), f.newDatedOrder("d", 40)
-	for _, order := range []credentials.Order{beforeSeal, first, last} {
+	oldHead, first, omitted, last := f.newDatedOrder("a", 90), f.newDatedOrder("b", 42), f.newDatedOrder("c", 41), f.newDatedOrder("d", 40)
+	for _, order := range []credentials.Order{oldHead, first, last} {
 		f.requirePublication(witness, order.File, nil)
 		f.requireDelivery(order, liveDeadline, station)
 	}
 	station.host.Offline = true
-	f.rotateAt(witness, first, last)
+	f.rotateAt(witness, oldHead, first, last)
 	f.requirePublication(station, omitted.File, nil)
 	station.host.Offline = false
 	f.settle()
@@ -45,7 +45,7 @@ func TestDeliveredOrderThatASealOmitsIsHeldUntilItIsAdopted(t *testing.T) {
 	f.requireDelivery(recent, liveDeadline, station)
 	f.restart(station, witness)
 	f.requireUnsealed(station, omitted, true)
-	f.requireUnsealed(station, beforeSeal, false)
+	f.requireUnsealed(station, oldHead, false)
 	f.requireUnsealed(station, first, false)
 
 	f.requirePublication(witness, f.keys.Adopt(omitted.ID), nil)
@@ -70,6 +70,7 @@ func TestSealedOrderStaysValidAfterItsSealHasLeftTheWindow(t *testing.T) {
 			delete(station.states, "pages-2-0")
 		}
 		f.restart(station, witness)
+		f.settle()
 		if assessment := station.assessOrder(sealed.ID); assessment.Status.IsHeld() {
 			t.Errorf("keepsPages %v: assessment %+v, expected no hold and a known history", keepsPages, assessment)
 		}
@@ -104,19 +105,17 @@ func (f *testFleet) addSuppressedStation() (station, witness *testPeer) {
 	return station, witness
 }
 
-func TestUnsealedHeaderIsOverdueUntilANewOrderReplacesIt(t *testing.T) {
+func TestUnsealedHeaderIsNotOverdueAndDelaysNoNewOrder(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t, 1)
 	station, witness := f.addSuppressedStation()
 	f.requirePublication(witness, f.newDatedOrder("b", 0).File, nil) // The header leaves the retention window.
-	if f.settle(); len(station.Status(f.Now()).OverdueOrders) != 1 {
-		t.Errorf("overdue orders %v, expected 1", station.Status(f.Now()).OverdueOrders)
+	if f.settle(); len(station.Status(f.Now()).OverdueOrders) != 0 {
+		t.Errorf("overdue orders %v, expected none", station.Status(f.Now()).OverdueOrders)
 	}
 	f.requirePublication(witness, f.newDatedOrder("a", 1).File, nil)
-	if f.settle(); len(station.Status(f.Now()).OverdueOrders) != 0 {
-		t.Errorf("overdue orders %v after a new order, expected none", station.Status(f.Now()).OverdueOrders)
-	}
-	f.requireActions(station, "b", "a")
+	f.settle()
+	f.requireActions(station, "a", "b", "a")
 }
 
 func TestHeaderOfRemovedKeysSupersedesNoOrderOfTheCurrentGeneration(t *testing.T) {
@@ -129,7 +128,7 @@ func TestHeaderOfRemovedKeysSupersedesNoOrderOfTheCurrentGeneration(t *testing.T
 	}
 	f.requirePublication(witness, f.newDatedOrder("a", 0).File, nil)
 	f.settle()
-	if f.requireActions(station, "a"); len(station.Status(f.Now()).OverdueOrders) != 0 {
+	if f.requireActions(station, "a", "a"); len(station.Status(f.Now()).OverdueOrders) != 0 {
 		t.Errorf("overdue orders %v, expected none", station.Status(f.Now()).OverdueOrders)
 	}
 }

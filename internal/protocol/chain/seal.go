@@ -60,9 +60,9 @@ func (s *Synchronizer) IsUnlisted(entry *orderset.Entry) bool {
 // RequireSeal requests the missing pages that may list the order.
 func (s *Synchronizer) RequireSeal(entry *orderset.Entry) { s.searchSeals(entry, s.lookUpSeal) }
 
-// MayPrecedeSeal reports whether an order is older than the retention window that its generation's seal covers. That seal
+// mayPrecedeSeal reports whether an order is older than the retention window that its generation's seal covers. That seal
 // then omits it if a higher order had displaced it.
-func (s *Synchronizer) MayPrecedeSeal(entry *orderset.Entry) bool {
+func (s *Synchronizer) mayPrecedeSeal(entry *orderset.Entry) bool {
 	sealer := s.chain.At(entry.Generation + 1)
 	if sealer == nil {
 		return false

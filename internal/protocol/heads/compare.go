@@ -39,11 +39,15 @@ type comparison struct {
 	page    *Page // the answer to request, while its headers are missing
 	// checksum is that of the first page.
 	checksum uint32
+	// chainHash is the head of the chain at the first page.
+	chainHash record.Hash
 	// missing holds the listed heads that are not on disk, by descending rank.
 	missing []Head
 	// passedRank and isDone are the results of GetProgress. isFinished means that no page remains to be asked for.
 	passedRank         record.Rank
 	isDone, isFinished bool
+	// offeredCount heads were offered in this pass, and previousOfferedCount in the one before, if there was one.
+	offeredCount, previousOfferedCount int
 
 	isRequested                   bool
 	retryInterval                 time.Duration
@@ -90,8 +94,8 @@ func (c *Comparer) GetProgress(l *link.Link) (passedRank record.Rank, isDone boo
 	return record.MaxRank, false
 }
 
-// IsCompared reports whether this peer has lately had the header of every head of some witness.
-func (c *Comparer) IsCompared(now time.Duration) bool { return now < c.comparedAt+2*comparisonInterval }
+// IsCompared reports whether this peer has had the header of every old head of some witness since its chain last changed.
+func (c *Comparer) IsCompared() bool { return c.comparedChain == c.config.Chain.Chain().HeadHash() }
 
 // RequestComparison makes IsDue true.
 func (c *Comparer) RequestComparison() {
@@ -154,6 +158,9 @@ func (c *Comparer) handlePage(now time.Duration, l *link.Link, body []byte) erro
 		c.config.OnProgress(now)
 		return nil
 	}
+	if request.Bound == record.MaxRank {
+		comparison.chainHash = c.config.Chain.Chain().HeadHash()
+	}
 	comparison.page, comparison.checksum, comparison.isRequested = &page, page.Checksum, false
 	// The previous page overlaps this one if it has been cut short for the offers.
 	isListed := func(head Head) bool { return !request.Bound.IsAbove(head.Rank) }
@@ -208,7 +215,7 @@ func (c *Comparer) advanceComparison(now time.Duration, l *link.Link, comparison
 		c.requestPage(now, l, comparison)
 	case comparison.isFinished && comparison.missing == nil && comparison.requestAt != wire.Never:
 		c.repairedAt, c.hasFleetHeads = now, c.hasFleetHeads || comparison.request.IsFleet
-		comparison.own, comparison.requestAt, comparison.busyUntil = headList{}, wire.Never, comparison.requestAt
+		comparison.own, comparison.requestAt, comparison.busyUntil = headList{}, wire.Never, now
 		c.config.OnRepaired(comparison.request.Scope)
 		c.config.OnProgress(now)
 		if c.IsDue(now) {
@@ -234,9 +241,9 @@ func (c *Comparer) passHeads(now time.Duration, l *link.Link, comparison *compar
 	}
 	if len(passed) == len(page.Heads) {
 		if page.Outcome != OutcomeTruncated {
-			wasCompared := c.IsCompared(now)
-			comparison.passedRank, comparison.isDone, c.comparedAt = record.Rank{}, true, now
-			if !wasCompared {
+			wasCompared := c.IsCompared()
+			comparison.passedRank, comparison.isDone, c.comparedChain = record.Rank{}, true, comparison.chainHash
+			if !wasCompared && c.IsCompared() {
 				c.config.OnCompared()
 			}
 		}
@@ -270,9 +277,14 @@ func (c *Comparer) endPage(now time.Duration, l *link.Link, comparison *comparis
 		}
 	}
 	comparison.request.Bound, comparison.isFinished = floor, floor == record.Rank{}
+	// A witness drops the offers that exceed its limits, so another pass follows as long as it takes some.
+	comparison.offeredCount += len(offered)
+	if count, previous := comparison.offeredCount, comparison.previousOfferedCount; comparison.isFinished && count > 0 && (previous == 0 || count < previous) {
+		comparison.request.Bound, comparison.isFinished, comparison.requestAt = record.MaxRank, false, computeBusyUntil(now, l)
+		comparison.offeredCount, comparison.previousOfferedCount = 0, count
+	}
 	if len(offered) > 0 && !c.config.Chain.IsPageAwaited(l) {
 		l.Send(link.Message{Kind: KindOffer, Priority: link.PriorityBody, Body: AppendHeads(nil, offered)})
-		c.getClient(l).busyUntil = computeBusyUntil(now, l)
 	}
 }
 

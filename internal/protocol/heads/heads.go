@@ -64,10 +64,14 @@ type Comparer struct {
 	comparisons link.Table[comparison]
 	clients     link.Table[client]
 	server      server
-	// comparedAt is when the headers of a comparison were last complete, and repairedAt when its bodies were.
-	comparedAt, repairedAt time.Duration
+	// comparedChain is the chainHash of the last comparison whose headers are complete.
+	comparedChain record.Hash
+	// repairedAt is when the orders of a comparison were last complete.
+	repairedAt time.Duration
 	// hasFleetHeads means that the comparison of repairedAt had Scope.IsFleet.
 	hasFleetHeads bool
+	// keepsAll is orderset.Scope.IsAll of the kept heads, as of the last fetchHeads.
+	keepsAll bool
 	// startedAt is the time of the last Compare.
 	startedAt time.Duration
 	deadline  time.Duration
@@ -75,7 +79,7 @@ type Comparer struct {
 
 // New returns a Comparer.
 func New(config Config) *Comparer {
-	return &Comparer{config: config, server: newServer(), comparedAt: wire.Past, repairedAt: wire.Past, startedAt: wire.Past, deadline: wire.Never}
+	return &Comparer{config: config, server: newServer(), repairedAt: wire.Past, startedAt: wire.Past, deadline: wire.Never}
 }
 
 // HandleMessage processes one message. It ignores unknown kinds.
@@ -170,6 +174,10 @@ func (c *Comparer) listHeads(now time.Duration, targets []string, scope Scope, i
 // fetchHeads has the heads that l has listed fetched, also those that this peer has pruned but should keep.
 func (c *Comparer) fetchHeads(now time.Duration, l *link.Link, heads []Head, isFallback func(*Head) bool) {
 	orders := c.config.OrderSet
+	if !c.keepsAll && orders.GetKeptScope().IsAll { // It has refused the old heads of other targets so far.
+		c.keepsAll = true
+		c.config.Transfer.ForgetRefusals()
+	}
 	var prunedIDs []record.OrderID
 	for _, head := range heads {
 		if entry, _ := orders.Index().Find(head.Rank.ID); entry.Pruned && !c.config.HasDiskCap && (orders.IsKept(&entry) || entry.IssuedAt >= orders.WindowStart()) {

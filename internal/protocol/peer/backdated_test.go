@@ -20,7 +20,7 @@ func TestBackdatedOrderThatArrivedAfterARotationIsHeld(t *testing.T) {
 		f.settle()
 		setOffline(true, station)
 		f.requirePublication(witness, sealed.File, nil)
-		draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(sealed), IssuedAt: credentials.Epoch + f.Now().Milliseconds()}
+		draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(genuine, sealed), IssuedAt: credentials.Epoch + f.Now().Milliseconds()}
 		_, rotation := f.keys.Rotate(credentials.RotationOptions{ReplaceCount: 1, Draft: draft})
 		f.requirePublication(witness, rotation, nil)
 		f.settle()

@@ -91,7 +91,7 @@ func TestStationGetsItsHeadFromBeforeTheWindow(t *testing.T) {
 		expected  string
 	}{
 		"after a wipe":      {func(s site) { s.restore(s.station, nil, s.witness) }, "close again"},
-		"at a new device":   {func(s site) { s.enrollAnew(s.station, s.witness) }, "close"},
+		"at a spare":        {func(s site) { s.enrollAnew(s.station, s.witness) }, "close again"},
 		"after a restart":   {func(s site) { s.restart(s.station, s.witness) }, "close"},
 		"without a restart": {func(site) {}, "close"},
 	} {
@@ -115,9 +115,9 @@ func TestStationGetsItsHeadFromBeforeTheWindow(t *testing.T) {
 				f.restart(station, witness)
 				f.settle()
 				f.requireActions(station, test.expected)
-				if station.applyRetention(f.Now()); !station.orderSet.IsStored(closing.ID) || station.orderSet.Contains(other.ID) ||
+				if station.applyRetention(f.Now()); !station.orderSet.IsStored(closing.ID) || station.orderSet.IsStored(other.ID) ||
 					len(station.deliveries) != len(slices.Compact(slices.Clone(station.deliveries))) {
-					t.Errorf("deliveries %.4x, expected the station to keep only its own old head, and to store it once", station.deliveries)
+					t.Errorf("deliveries %v, expected the station to keep only its own old head %s, and to store it once", station.deliveries, closing.ID)
 				}
 			})
 		}
@@ -367,7 +367,7 @@ func TestOldHeadThatIsPublishedReachesTheWitnessAndASpare(t *testing.T) {
 	setOffline(false, spare)
 	f.enrollAnew(spare, witness)
 	f.settle()
-	f.requireActions(spare, "close")
+	f.requireActions(spare, "close again")
 }
 
 // The gateway is the station's only neighbor, and has dropped all but the newest command.

@@ -44,6 +44,8 @@ func (f *testFleet) retireEnrollmentKey(entry *testPeer, issued []*testPeer, sea
 // provokeBans makes hostile send a forged order to each of relays, and then stop.
 func (f *testFleet) provokeBans(hostile *testPeer, relays []*testPeer) {
 	f.t.Helper()
+	// A token that a minted certificate's device key has not signed would close the link first.
+	hostile.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind.Protocol() != wire.KindWitness }
 	for _, relay := range relays {
 		f.restart(hostile, relay)
 		f.Run(liveDeadline)

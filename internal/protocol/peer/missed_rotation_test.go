@@ -8,7 +8,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
@@ -138,7 +137,7 @@ func (f *testFleet) addBackdatedStation(clockOffset time.Duration) (station, gat
 	f.settle()
 	setOffline(true, station)
 	f.requirePublication(gateway, sealed.File, nil)
-	draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(sealed), IssuedAt: credentials.Epoch + f.Now().Milliseconds()}
+	draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(genuine, sealed), IssuedAt: credentials.Epoch + f.Now().Milliseconds()}
 	_, rotation := f.keys.Rotate(credentials.RotationOptions{ReplaceCount: 1, Draft: draft})
 	f.requirePublication(gateway, rotation, nil)
 	f.settle()
@@ -200,7 +199,7 @@ func TestClockThatStoodStillDuringAnOutageHoldsNoGenuineOrder(t *testing.T) {
 	f.settle()
 	setOffline(true, station)
 	f.requirePublication(gateway, sealed.File, nil)
-	draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(sealed), IssuedAt: credentials.Epoch + f.Now().Milliseconds()}
+	draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(genuine, sealed), IssuedAt: credentials.Epoch + f.Now().Milliseconds()}
 	_, rotation := f.keys.Rotate(credentials.RotationOptions{ReplaceCount: 1, Draft: draft})
 	f.requirePublication(gateway, rotation, nil)
 	const outageDuration = 20 * time.Minute
@@ -237,28 +236,4 @@ func TestWitnessThatIsCutOffFromTheOthersDoesNotEndTheComparison(t *testing.T) {
 	if f.Run(liveDeadline); slices.Contains(station.deliveries, forged.ID) {
 		t.Errorf("deliveries %v, expected only %s", station.deliveries, sealed.ID)
 	}
-}
-
-func TestVerdictOfAFastClockIsRevisedAfterARestart(t *testing.T) {
-	t.Parallel()
-	f := newTestFleet(t, 1)
-	witnesses := f.addClockedWitnesses(0, 0)
-	station := f.addClockedStation(24*time.Hour, witnesses...)
-	genuine, sealed := f.newDatedOrder("mode", 32), f.newOrder(100)
-	f.requirePublication(witnesses[0], genuine.File, nil)
-	f.settle()
-	f.requirePublication(witnesses[0], sealed.File, nil)
-	f.settle()
-	setOffline(true, witnesses[1])
-	getDeliveryTime := func(*orderset.Entry) int64 { return credentials.Epoch + (24 * time.Hour).Milliseconds() }
-	f.restartWithDeliveryTimes(station, witnesses, getDeliveryTime)
-	draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(sealed), IssuedAt: credentials.Epoch + f.Now().Milliseconds()}
-	_, rotation := f.keys.Rotate(credentials.RotationOptions{ReplaceCount: 1, Draft: draft})
-	f.requirePublication(witnesses[0], rotation, nil)
-	f.settle()
-	f.requireUnsealed(station, genuine, true)
-	setOffline(false, witnesses[1])
-	f.restartWithDeliveryTimes(station, witnesses, getDeliveryTime)
-	f.settle()
-	f.requireUnsealed(station, genuine, false)
 }

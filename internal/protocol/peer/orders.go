@@ -145,19 +145,18 @@ func (p *Peer) GetPruningStart(now time.Duration) int64 {
 	return 0
 }
 
-// isCursorOrderInvalid reports whether the order at the cursor of a reader with targets has become invalid.
-func (p *Peer) isCursorOrderInvalid(rank record.Rank, targets []string) bool {
-	order, isKnown := p.FindOrder(rank.ID)
-	if !isKnown {
-		// A pin also removes the headers whose orders were not in the log.
-		return rank.Generation != 0 && (slices.Contains(p.chain.ListAbandonedOrders(), rank.ID) || p.chain.IsPinned() && p.heads.IsCompared(p.now))
+// isCursorOrderInvalid reports whether a pin has abandoned the order at a cursor. One that a seal merely omits may be genuine.
+func (p *Peer) isCursorOrderInvalid(rank record.Rank, _ []string) bool {
+	if _, isKnown := p.FindOrder(rank.ID); isKnown || rank.Generation == 0 {
+		return false
+	} else if slices.Contains(p.chain.ListAbandonedOrders(), rank.ID) {
+		return true
 	}
-	if order.Validity != orderset.Invalid || !p.chain.MayPrecedeSeal(&order.Entry) {
-		return order.Validity == orderset.Invalid
+	// A pin also removes the headers whose orders were not in the log. A comparison brings back one that is valid.
+	if p.chain.IsPinned() && !p.heads.IsCompared() {
+		p.heads.RequestComparison()
 	}
-	// A seal omits a genuine old order that another has displaced, which a station that was away has yet to fetch.
-	current := p.ListSubjectOrders(order.Subject.String(), targets, rank)
-	return p.heads.IsCompared(p.now) && (len(current) == 0 || !current[len(current)-1].Rank().IsAbove(rank))
+	return p.chain.IsPinned() && p.heads.IsCompared()
 }
 
 // fetchPrunedOrder fetches an order again that an actuator needs. It has no effect unless the order is pruned.

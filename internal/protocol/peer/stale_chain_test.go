@@ -38,7 +38,7 @@ func TestHeaderOfRemovedKeysSuppressesNoSealedOrder(t *testing.T) {
 	f.requireActions(station, "a")
 }
 
-// The crash loses the header, which leaves the station as if its packet had been lost. The comparison of the start brings it back.
+// The crash loses the header, which leaves the station as if its packet had been lost. It comes again during the wait of the start.
 func TestHeaderThatACrashHasLostSupersedesBeforeAnOrderRuns(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {

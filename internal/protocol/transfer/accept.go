@@ -45,9 +45,12 @@ func (t *Transfer) postponeItem(it *item, data *postponedData, retryAt time.Dura
 	t.wakeAt(retryAt)
 }
 
+// ForgetRefusals lets the refused orders be fetched again.
+func (t *Transfer) ForgetRefusals() { t.recent.refused = nil }
+
 // HandleChainChanged retries the orders that were postponed or refused under the previous chain, seals or supplements.
 func (t *Transfer) HandleChainChanged(now time.Duration) {
-	t.recent.refused = nil
+	t.ForgetRefusals()
 	t.removeHeldChainData()
 	for _, it := range t.missing.queues[stageWaiting] {
 		// A timeout that is noticed only after this change must not refuse the order, since no later change may come.

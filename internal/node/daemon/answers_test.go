@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -14,7 +15,7 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-func TestCurrentOrdersAcrossAGapEndWithAnError(t *testing.T) {
+func TestCurrentOrdersAcrossAGapEndWithAnErrorUntilTheHeadsAreCompared(t *testing.T) {
 	t.Parallel()
 	const day = 24 * time.Hour
 	gateway := enrollPeer(t, 1).start()
@@ -29,8 +30,6 @@ func TestCurrentOrdersAcrossAGapEndWithAnError(t *testing.T) {
 	gateway.Config.Listen = gateway.listenAddress
 	gateway.stop()
 	station.start().storeOrders(newOrder("pump", 0, nil)) // as in a catch-up, which brings the newest order first
-	gateway.start().waitForOrderCount(4)
-	station.waitForOrderCount(2)
 	for _, test := range []struct {
 		patterns     []string
 		orderCount   int
@@ -52,6 +51,16 @@ func TestCurrentOrdersAcrossAGapEndWithAnError(t *testing.T) {
 		if orderCount != test.orderCount || isIncomplete != test.isIncomplete {
 			t.Errorf("patterns %q: %d orders, incomplete %t; expected %d and %t", test.patterns, orderCount, isIncomplete, test.orderCount, test.isIncomplete)
 		}
+	}
+	gateway.start().waitForOrderCount(4)
+	station.waitForOrderCount(4)
+	var payloads []string
+	for order, err := range station.client.ReadCurrentOrders(t.Context(), "mode", "valve") {
+		requireSuccess(t, err)
+		payloads = append(payloads, string(order.Payload))
+	}
+	if slices.Sort(payloads); !slices.Equal(payloads, []string{"", "boil"}) {
+		t.Errorf("current payloads %q, expected the heads that the station had missed", payloads)
 	}
 }
 

@@ -57,6 +57,7 @@ func enrollPeer(t testing.TB, serial uint32, bootstrap ...*testPeer) *testPeer {
 	requireSuccess(t, directory.InstallUnsynced(datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: network.Chain, IsNeverRun: true}, nil))
 	p := &testPeer{t: t, Options: Options{Directory: directory, Config: datadir.DefaultConfig(), LossPercent: 20}, client: client.New(string(directory))}
 	p.Config.Listen = selectListenAddress(t)
+	p.IsClockSynchronized = func() bool { return false } // No test may depend on the host's time service.
 	for _, seed := range bootstrap {
 		p.Config.Bootstrap = append(p.Config.Bootstrap, seed.listenAddress)
 	}

@@ -11,7 +11,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 )
 
-func TestOpenSnapshotNamesMissingWitnessUntilOperatorClosesIt(t *testing.T) {
+func TestOpenFenceNamesMissingWitnessUntilOperatorClosesIt(t *testing.T) {
 	t.Parallel()
 	silent, err := net.ListenPacket("udp", "127.0.0.1:0")
 	requireSuccess(t, err)
@@ -29,7 +29,10 @@ func TestOpenSnapshotNamesMissingWitnessUntilOperatorClosesIt(t *testing.T) {
 		return status.OrderCount == 1 && hasProblem(status, client.ProblemFenceOpen) && !status.Synchronized &&
 			strings.Contains(status.Problems[0].Message, "witnesses "+silent.LocalAddr().String()+";")
 	})
-	relay.storeOrders(newOrder("horn", -24*time.Hour, nil)) // Its issue time does not make it backlog.
+	station.waitForStatus("the date of the fence", func(status client.Status) bool {
+		return !status.Evidence.FenceTime.IsZero() && status.Evidence.FenceTime.Before(time.Now())
+	})
+	relay.storeOrders(network.NewOrder("horn", time.Now().UnixMilli(), nil))
 	if err := station.client.Call(t.Context(), "GET", "/v1/current", nil, nil); !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "recovering") {
 		t.Errorf("current orders: error %v, expected a refusal that names the recovery", err)
 	}

@@ -208,7 +208,9 @@ func (c *Consumers) Next(ctx context.Context, name string, epoch uint64, busySub
 			}
 			continue
 		}
-		if len(unreadableSubjects) > 0 {
+		if retryDelay <= 0 { // An observer has further entries to examine.
+			continue
+		} else if len(unreadableSubjects) > 0 {
 			retryDelay = min(retryDelay, unreadableRetryDelay)
 		}
 		select {

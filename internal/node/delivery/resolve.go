@@ -3,10 +3,12 @@ package delivery
 import (
 	"bytes"
 	"encoding/hex"
+	"iter"
 	"regexp"
 	"strings"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -16,6 +18,10 @@ var orderIDPattern = regexp.MustCompile(`^[0-9a-f]{8,64}$`)
 // ResolveOrderID returns the ID that text states in hexadecimal. A short ID must start exactly one ID
 // in the log. A whole one is returned even if the log lacks its order.
 func (l *Log) ResolveOrderID(text string) (record.OrderID, error) {
+	return resolveOrderID(text, l.iterateEntries(0))
+}
+
+func resolveOrderID(text string, entries iter.Seq[store.Entry]) (record.OrderID, error) {
 	if id, err := record.ParseOrderID(text); err == nil {
 		return id, nil
 	}
@@ -25,7 +31,7 @@ func (l *Log) ResolveOrderID(text string) (record.OrderID, error) {
 	}
 	leadingBytes, _ := hex.DecodeString(digits[:len(digits)&^1]) // The pattern has checked the digits.
 	var matches []record.OrderID
-	for entry := range l.iterateEntries(0) {
+	for entry := range entries {
 		if bytes.HasPrefix(entry.ID[:], leadingBytes) && strings.HasPrefix(entry.ID.String(), digits) {
 			matches = append(matches, entry.ID)
 		}

@@ -1,0 +1,95 @@
+package daemon
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/record"
+)
+
+var observerOptions = client.ConsumerOptions{IncludeSuperseded: true, Subjects: []string{"intake*"}, RetryDelaySeconds: 0.05}
+
+func TestObserverReadsTheLogInSequenceAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	station, now := startStation(t), time.Now().UnixMilli()
+	station.issueOrder(record.Header{Subject: "intake"}, "close")
+	station.issueOrder(record.Header{Subject: "pump"}, "filtered")
+	station.issueOrder(record.Header{Subject: "intake", TargetGroups: []string{"north"}}, "untargeted")
+	station.issueOrder(record.Header{Subject: "intake/2", IssuedAt: now - 60_000, ExpiresAt: now - 30_000}, "expired")
+	station.issueOrder(record.Header{Subject: "intake", IssuedAt: now}, "late open")
+	station.issueOrder(record.Header{Subject: "intake", Tombstone: true}, "")
+	observer := station.connectConsumer("logger", observerOptions)
+	station.applyNext(observer, "close", 1)
+	station.requireNext(observer, "late open", 1)
+	station.stop()
+	if delivery := station.start().applyNext(observer, "late open", 2); !delivery.Superseded {
+		t.Errorf("delivery %+v, expected the flag superseded", delivery)
+	}
+	if delivery := station.applyNext(observer, "", 1); !delivery.Tombstone {
+		t.Errorf("delivery %+v, expected the tombstone", delivery)
+	}
+	station.stop()
+	if status := station.start().consumers.List()[0]; status.UnreadCount != 0 || status.AppliedCount != 3 || status.SkippedCount != 1 {
+		t.Errorf("status %+v, expected 3 applied orders, 1 skipped and none unread", status)
+	}
+}
+
+func TestObserverPassesOrdersThatAreHeldRunningOrAwaitARetry(t *testing.T) {
+	t.Parallel()
+	station := startStation(t)
+	observer := station.connectConsumer("logger", observerOptions)
+	station.issueOrder(record.Header{Subject: "intake/1", OneShot: true, IssuedAt: time.Now().Add(5 * time.Second).UnixMilli()}, "postdated")
+	station.issueOrder(record.Header{Subject: "intake/2"}, "slow")
+	station.issueOrder(record.Header{Subject: "intake/2"}, "after slow")
+	station.issueOrder(record.Header{Subject: "intake/3"}, "flaky")
+	acknowledge := func(delivery client.Delivery, result client.Result) {
+		requireSuccess(t, observer.Acknowledge(t.Context(), client.Acknowledgement{ID: delivery.ID, Result: result, Retry: result == client.ResultFailed}))
+	}
+	slow := station.requireNext(observer, "slow", 1)
+	acknowledge(slow, client.ResultRunning)
+	acknowledge(station.requireNext(observer, "flaky", 1), client.ResultFailed)
+	station.applyNext(observer, "flaky", 2)
+	if status := station.consumers.List()[0]; status.RunningCount != 1 || status.HeldCounts[client.HeldIssueTime] != 1 {
+		t.Errorf("status %+v, expected one running order, and one that awaits its issue time", status)
+	}
+	acknowledge(slow, client.ResultNone)
+	station.applyNext(observer, "after slow", 1)
+	station.applyNext(observer, "postdated", 1)
+}
+
+func TestObserverFindsAnOrderBehindManyOfOtherSubjects(t *testing.T) {
+	t.Parallel()
+	p := enrollPeer(t, 1).start()
+	for index := range 1100 {
+		p.storeOrders(newOrder(fmt.Sprint("pump/", index), 0, nil))
+	}
+	p.storeOrders(newOrder("intake", 0, []byte("close")))
+	p.connectConsumer("logger", observerOptions)
+	if delivery, _, err := p.takeNext("logger"); err != nil || string(delivery.Payload) != "close" {
+		t.Errorf("got %q, error %v, expected the last order without a wait", delivery.Payload, err)
+	}
+}
+
+func TestObserverRepeatsNoCommandAfterAWipeOrAsAnActuator(t *testing.T) {
+	t.Parallel()
+	station := startStation(t)
+	observer := station.connectConsumer("logger", observerOptions)
+	station.issueOrder(record.Header{Subject: "intake/1"}, "close")
+	station.issueOrder(record.Header{Subject: "intake/2", OneShot: true}, "flush")
+	station.applyNext(observer, "close", 1)
+	station.applyNext(observer, "flush", 1)
+
+	station.applyNext(station.connectConsumer("logger", client.ConsumerOptions{}), "close", 2)
+	station.requireNoOrder("logger")
+	observer = station.connectConsumer("logger", observerOptions)
+	station.requireNoOrder("logger")
+
+	station.stop()
+	requireSuccess(t, os.RemoveAll(station.Directory.StorePath()))
+	station.start().applyNext(observer, "close", 2)
+	station.waitForOrderCount(2)
+	station.requireNoOrder("logger")
+}

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 )
@@ -33,6 +34,7 @@ func TestNewNameGetsNoEarlierCommandAndReportsIt(t *testing.T) {
 
 	renamed := c.startConsumer("exec", "--name", "renamed", "--subject", "siren", "cat")
 	renamed.waitForOutput("consumer started")
+	time.Sleep(time.Second) // The fence is dated by the upper end of the known time, plus a margin.
 	c.publishCurrentCommand("siren", "again")
 	if renamed.waitForOutput("again"); renamed.output.String() != "again" {
 		t.Errorf("the handler got %q, expected only the new command", &renamed.output)

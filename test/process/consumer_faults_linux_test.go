@@ -68,9 +68,9 @@ func TestReplacedBridgeThatWasPausedRunsNoCommand(t *testing.T) {
 	})
 	consumers, err := c.Peers[0].Client.ListConsumers(t.Context())
 	requireSuccess(t, err)
-	replacement, err := c.Peers[0].Client.OpenConsumer(t.Context(), consumers[0].Name, client.ConsumerOptions{})
+	replacement, err := c.Peers[0].Client.OpenConsumer(t.Context(), consumers[0].Name, client.ConsumerOptions{OneShotRetry: client.OneShotRetryAlways})
 	requireSuccess(t, err)
-	delivery, err := replacement.Next(t.Context())
+	delivery, err := replacement.Next(newContext(t, liveDeadline))
 	requireSuccess(t, errors.Join(err, replacement.Acknowledge(t.Context(), client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied})))
 	if _ = bridge.endWithSignal(syscall.SIGCONT); bridge.output.String() != "" {
 		t.Errorf("the handler got %q, which the replacement had applied", &bridge.output)

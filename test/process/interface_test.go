@@ -203,7 +203,7 @@ func TestMetricsAndAlertRulesPassPromtool(t *testing.T) {
 	for _, sample := range []string{
 		"quorumcast_delivered_orders_total 1", `quorumcast_problem{code="no_neighbors"} 1`, `quorumcast_consumer_unread_orders{consumer="valve"} 1`,
 		`quorumcast_problem{code="cloned_identity"} 0`, `quorumcast_problem{code="fence_open"} 0`,
-		`quorumcast_awaits_evidence{reason="confirmation"} 1`, `quorumcast_problem{code="successor_overdue"} 0`,
+		`quorumcast_consumer_held_orders{consumer="valve",reason="confirmation"} 0`, `quorumcast_problem{code="successor_overdue"} 0`,
 	} {
 		if !strings.Contains(string(page), "\n"+sample+"\n") {
 			t.Errorf("the metrics lack %s", sample)

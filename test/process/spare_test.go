@@ -2,7 +2,9 @@ package process
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/cli/localcluster"
@@ -31,13 +33,27 @@ func TestSpareThatRanBeforeTheSwapTakesNoCommandOfItsPredecessorAsNew(t *testing
 	runSpare(0)
 	requireSuccess(t, spare.Stop())
 
-	c.publishSirenCommand()
-	c.waitForConvergence(liveDeadline)
-	requireSuccess(t, predecessor.Stop())
-	runSpare(1)
-	order, err := spare.Client.GetOrder(t.Context(), c.published[0].ID.String())
+	ctx := newContext(t, catchUpDeadline)
+	consumer, err := predecessor.Client.OpenConsumer(ctx, "siren", client.ConsumerOptions{})
 	requireSuccess(t, err)
-	if !order.Recovered {
-		t.Errorf("the spare takes command %s for a new one, although its predecessor had it", order.ID)
+	before, err := predecessor.Client.GetStatus(ctx)
+	requireSuccess(t, err)
+	c.publishSirenCommand()
+	_, err = consumer.Next(ctx)
+	requireSuccess(t, err)
+	// The predecessor registers after the command, and fences since it finds the spare's token.
+	requireSuccess(t, predecessor.WaitForStatus(ctx, func(status client.Status) bool {
+		return status.Evidence.FenceTime.After(before.Evidence.FenceTime.Time) && len(status.Evidence.Awaited) == 0
+	}))
+	requireSuccess(t, predecessor.Stop())
+
+	runSpare(1)
+	consumer, err = spare.Client.OpenConsumer(ctx, "siren", client.ConsumerOptions{})
+	requireSuccess(t, err)
+	if delivery, isFound, err := consumer.PollNext(ctx, 5*time.Second); isFound || err != nil {
+		t.Errorf("the spare got command %q, error %v, although its predecessor has run it", delivery.ID, err)
 	}
+	requireSuccess(t, spare.WaitForStatus(ctx, func(status client.Status) bool {
+		return slices.ContainsFunc(status.Problems, func(problem client.Problem) bool { return problem.Code == client.ProblemOrderFenced })
+	}))
 }

@@ -29,9 +29,13 @@ func TestWrongClockAfterBootChangesNothing(t *testing.T) {
 		station.stop()
 		startTime := time.Now()
 		station.Now = func() time.Time { return clock.Add(time.Since(startTime)) }
+		seed.client.SkipsConfirmation = true
 		order := seed.issueOrder(record.Header{Subject: fmt.Sprint("intake/", index), ExpiresAt: trueTime.Add(time.Hour).UnixMilli()}, "close")
 		station.start().waitForStatus("only the report of the clock", func(status client.Status) bool {
 			isReported := len(status.Problems) == 1 && hasProblem(status, client.ProblemClockWrong)
+			if clock.Unix() == 0 { // Such a clock is not set, which is normal for a device without a battery.
+				isReported = status.Healthy
+			}
 			return status.Synchronized && status.OrderCount == uint64(len(history)+1) && isReported
 		})
 		for index, entry := range station.readLog()[:len(history)] {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/knowntime"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -28,8 +29,16 @@ func startStation(t *testing.T, configure ...func(*testPeer)) *testPeer {
 		apply(station)
 	}
 	station.start().waitForOrderCount(0)
-	station.waitForStatus("the evidence", func(status client.Status) bool { return len(status.Evidence.Awaited) == 0 })
+	station.waitForEvidence()
 	return station
+}
+
+// waitForEvidence returns once the device has all evidence, and every order that is issued counts as new.
+func (p *testPeer) waitForEvidence() {
+	p.t.Helper()
+	p.waitForStatus("the evidence", func(status client.Status) bool { return len(status.Evidence.Awaited) == 0 })
+	evidence := p.GetStatus().Evidence
+	time.Sleep(evidence.LatestTime.Sub(evidence.EarliestTime.Time) + 2*knowntime.Margin) // A start is dated by the upper end.
 }
 
 // issueOrder publishes an order that is issued now, unless header has an issue time, and outranks the earlier ones.
@@ -123,7 +132,7 @@ func TestConsumerContinuesAfterItsDaemonReturnsWithAnEmptyOrOlderStore(t *testin
 func TestDeletedOrReplacedConsumerIsNotOpenedAgain(t *testing.T) {
 	t.Parallel()
 	station := startStation(t)
-	replaced, deleted := station.connectConsumer("valve", client.ConsumerOptions{}), station.openConsumer("valve", client.ConsumerOptions{})
+	replaced, deleted := station.connectConsumer("valve", client.ConsumerOptions{}), station.connectConsumer("valve", client.ConsumerOptions{})
 	station.stop()
 	station.start()
 	if _, _, err := replaced.PollNext(t.Context(), 0); !client.HasCode(err, client.CodeConsumerReplaced) {
@@ -143,7 +152,7 @@ func TestUnacknowledgedCommandIsRepeatedOnlyOnRequest(t *testing.T) {
 		always := station.connectConsumer("always", client.ConsumerOptions{
 			IncludeSuperseded: isObserver, Subjects: []string{"b"}, OneShotRetry: client.OneShotRetryAlways,
 		})
-		time.Sleep(100 * time.Millisecond) // The second consumer's fence is dated by the upper end of the known time.
+		station.waitForEvidence()
 		station.issueOrder(record.Header{Subject: "a", OneShot: true}, "dose")
 		station.issueOrder(record.Header{Subject: "b", OneShot: true}, "flush")
 		requireSuccess(t, station.consumers.Withdraw("once", station.requireNext(once, "dose", 1)))
@@ -203,8 +212,7 @@ func TestStatusNamesWhatACommandWaitsFor(t *testing.T) {
 	station := enrollPeer(t, 2, witness).start()
 	station.waitForOrderCount(0)
 	consumer := station.connectConsumer("valve", client.ConsumerOptions{})
-	station.waitForStatus("the evidence", func(status client.Status) bool { return len(status.Evidence.Awaited) == 0 })
-	time.Sleep(time.Second) // The fence is dated by the upper end of the known time.
+	station.waitForEvidence()
 	station.issueOrder(record.Header{Subject: "siren", OneShot: true}, "sound")
 	witness.stop()
 	for _, step := range []struct {

@@ -149,18 +149,18 @@ func TestLostSetpointIsRepeatedUntilASubscriberArrives(t *testing.T) {
 	t.Parallel()
 	b, c := startPersistentBroker(t), startCluster(t, 2)
 	bridge := c.startRawBridge(b)
-	c.publishCurrentSetpoint("intake", "close")
-	c.publishCurrentSetpoint("siren", "silence")
+	c.publishCurrentSetpoint("intake", "10")
+	c.publishCurrentSetpoint("gate", "90")
 	c.waitForForwarding()
-	command := c.publishCurrentCommand("siren", "sound")
+	command := c.publishCurrentCommand("gate", "0")
 	c.waitForForwarding()
 	b.kill() // It has not saved the subscriber's session.
 	b.start()
 	bridge.waitForOutput("no MQTT subscriber")
 	subscriber := c.startExampleSubscriber(b, filepath.Join(t.TempDir(), "state.db"), "-V", "5")
-	invalid := c.published[0]
-	c.waitForUnresolvedOrders(invalid, command) // The subscriber has failed the first, and the broker has lost the second.
-	subscriber.expectActions()
+	subscriber.waitForOutput("intake")
+	c.waitForUnresolvedOrders(command)
+	subscriber.expectActions("intake 10")
 }
 
 func TestOrderThatTheBrokerDropsIsReported(t *testing.T) {
@@ -197,8 +197,9 @@ func TestBridgesContinueWhenTheDaemonReturnsEmpty(t *testing.T) {
 	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 3)
 	station := c.Peers[2]
 	subscriber := b.subscribe("-V", "5", "-F", "%p %P")
-	c.startRawBridge(b, "--data", station.Directory, "--subject", "intake")
 	handler := c.startConsumer("exec", "--data", station.Directory, "--name", "handler", "--subject", "gate", "sh", "-c", `echo "$(cat) attempt $QUORUMCAST_ATTEMPT"`)
+	handler.waitForOutput("consumer started")
+	c.startRawBridge(b, "--data", station.Directory, "--subject", "intake").waitForOutput("consumer started")
 	order := c.publishCurrentSetpoint("intake", "open")
 	c.publishCurrentSetpoint("gate", "open")
 	subscriber.waitForOutput("open id:")

@@ -177,8 +177,10 @@ func TestOrderWithoutAResultIsReportedUnlessTheBridgeFeedsADisplay(t *testing.T)
 
 func TestSecondWriterOfTheSameTopicsIsNamed(t *testing.T) {
 	runWithEachBroker(t, func(t *testing.T, b *broker, c *cluster) {
-		c.startRawBridge(b).waitForOutput("connected to broker")
-		startCluster(t, 1).startRawBridge(b).waitForOutput("give each its own --topic-prefix")
+		first, second := c.startRawBridge(b), startCluster(t, 1).startRawBridge(b)
+		waitUntil(t, "the cause", func() bool {
+			return strings.Contains(first.errorOutput.String()+second.errorOutput.String(), "give each its own --topic-prefix")
+		})
 	})
 }
 

@@ -32,7 +32,7 @@ func TestNewNameSkipsCommandsOfBridgeThatIsShuttingDown(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2)
 	bridge := c.startConsumer("exec", "--concurrency", "1", "sh", "-c", `[ "$(cat)" = sound ] || { echo busy; sleep 600; }`)
-	c.publishSirenCommand()
+	c.publishCurrentCommand("siren", "sound")
 	c.waitForResults(1, 0)
 	c.publishText("notice", "text")
 	bridge.waitForOutput("busy")

@@ -55,7 +55,7 @@ func TestCommandThatReplacedProcessCompletesIsApplied(t *testing.T) {
 	t.Parallel()
 	c, releasePath := startCluster(t, 2), filepath.Join(t.TempDir(), "release")
 	previous := c.startConsumer("exec", "sh", "-c", `echo moving; until [ -e "$0" ]; do sleep 0.05; done`, releasePath)
-	c.publishSirenCommand()
+	c.publishCurrentCommand("siren", "sound")
 	previous.waitForOutput("moving")
 	c.startConsumer("exec", "true").waitForOutput("waiting for the previous process")
 	requireSuccess(t, os.WriteFile(releasePath, nil, 0o600))
@@ -70,7 +70,7 @@ func TestCommandThatCannotBeWrittenToClientStaysFirstAttempt(t *testing.T) {
 	c, options := startCluster(t, 2), client.ConsumerOptions{OneShotRetry: client.OneShotRetryNever}
 	_, err := c.Peers[0].Client.OpenConsumer(t.Context(), "test", options)
 	requireSuccess(t, err)
-	c.publishSirenCommand()
+	c.publishCurrentCommand("siren", "sound")
 	c.publishText("marker", "last")
 	waitUntil(t, "two waiting orders", func() bool {
 		consumers, _ := c.Peers[0].Client.ListConsumers(t.Context())

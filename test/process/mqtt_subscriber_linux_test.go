@@ -200,6 +200,7 @@ func TestBridgesContinueWhenTheDaemonReturnsEmpty(t *testing.T) {
 	handler := c.startConsumer("exec", "--data", station.Directory, "--name", "handler", "--subject", "gate", "sh", "-c", `echo "$(cat) attempt $QUORUMCAST_ATTEMPT"`)
 	handler.waitForOutput("consumer started")
 	c.startRawBridge(b, "--data", station.Directory, "--subject", "intake").waitForOutput("consumer started")
+	c.waitForStartDate()
 	order := c.publishCurrentSetpoint("intake", "open")
 	c.publishCurrentSetpoint("gate", "open")
 	subscriber.waitForOutput("open id:")
@@ -212,6 +213,7 @@ func TestBridgesContinueWhenTheDaemonReturnsEmpty(t *testing.T) {
 	if fields := strings.Fields(subscriber.output.String()); fields[len(fields)-1] <= fields[4] {
 		t.Errorf("messages %q, expected a later fence in the repetition", &subscriber.output)
 	}
+	c.waitForStartDate()
 	c.publishCurrentSetpoint("gate", "close")
 	handler.waitForOutput("close attempt 1")
 }

@@ -41,10 +41,6 @@ case $payload in hang | leave) setpriv --reuid=65534 cat <"$0" >/dev/null 2>&1 &
 		arguments, []string{"sh", "-c", script, f.lifetime.Name()})...))
 }
 
-func (f unkillableFixture) publishCommand(subject, payload string) {
-	f.publishCurrentCommand(subject, payload)
-}
-
 func TestNoOrderWaitsInsideTheBridgeForAnUnkillableProcess(t *testing.T) {
 	t.Parallel()
 	for payload, appliedCount := range map[string]uint64{"hang": 0, "leave": 1} {
@@ -52,11 +48,11 @@ func TestNoOrderWaitsInsideTheBridgeForAnUnkillableProcess(t *testing.T) {
 			t.Parallel()
 			f := newUnkillableFixture(t)
 			bridge := f.startBridge()
-			f.publishCommand("valve", payload)
+			f.publishCurrentCommand("valve", payload)
 			f.waitForResults(appliedCount, 1-appliedCount)
-			f.publishCommand("valve", "flush")
+			f.publishCurrentCommand("valve", "flush")
 			f.waitForConsumer("the handout", func(status client.ConsumerStatus) bool { return status.RunningCount > 0 || status.UnreadCount == 0 })
-			f.publishText("valve", "close")
+			f.publishCurrentSetpoint("valve", "close")
 			requireSuccess(t, f.lifetime.Close())
 			if bridge.waitForOutput("started close"); strings.Contains(bridge.output.String(), "flush") {
 				t.Errorf("output %q, expected the command to fail unstarted", &bridge.output)
@@ -69,9 +65,9 @@ func TestUnkillableProcessKeepsItsSlot(t *testing.T) {
 	t.Parallel()
 	f := newUnkillableFixture(t)
 	bridge := f.startBridge("--concurrency", "1")
-	f.publishCommand("valve", "hang")
+	f.publishCurrentCommand("valve", "hang")
 	f.waitForResults(0, 1)
-	f.publishText("pump", "stop")
+	f.publishCurrentSetpoint("pump", "stop")
 	if time.Sleep(2 * time.Second); strings.Contains(bridge.output.String(), "stop") {
 		t.Errorf("output %q, expected no handler beside the process", &bridge.output)
 	}
@@ -86,13 +82,13 @@ func TestUnkillableProcessBlocksOnlyItsSubjectAfterARestart(t *testing.T) {
 			t.Parallel()
 			f := newUnkillableFixture(t)
 			first := f.startBridge()
-			f.publishCommand("valve", "hang")
+			f.publishCurrentCommand("valve", "hang")
 			f.waitForResults(0, 1)
 			requireSuccess(t, first.command.Process.Signal(signal))
 			bridge := f.startBridge()
 			bridge.waitForOutput("waiting for the previous process")
-			f.publishText("valve", "close")
-			f.publishCommand("pump", "stop")
+			f.publishCurrentSetpoint("valve", "close")
+			f.publishCurrentCommand("pump", "stop")
 			bridge.waitForOutput("started stop")
 			if bridge.waitForOutput("cannot be killed"); strings.Contains(bridge.output.String(), "close") {
 				t.Errorf("output %q, expected no handler beside the process of its subject", &bridge.output)
@@ -114,9 +110,9 @@ func TestBlockedAttemptsDoNotCountTowardMaxAttempts(t *testing.T) {
 				arguments = append(arguments, "--retry-delay", "1h")
 			}
 			bridge := f.startBridge(arguments...)
-			f.publishCommand("valve", "hang")
+			f.publishCurrentCommand("valve", "hang")
 			f.waitForResults(0, 1)
-			f.publishText("valve", "fail")
+			f.publishCurrentSetpoint("valve", "fail")
 			bridge.waitForOutput("previous attempt cannot be killed")
 			if isRestarted {
 				f.waitForConsumer("the blocked attempt", func(status client.ConsumerStatus) bool { return status.RetryingCount == 1 })
@@ -130,7 +126,7 @@ func TestBlockedAttemptsDoNotCountTowardMaxAttempts(t *testing.T) {
 			f.waitForConsumer("the final failure", func(status client.ConsumerStatus) bool {
 				return status.RetryingCount == 0 && status.RunningCount == 0 && status.UnreadCount == 0
 			})
-			f.publishText("pump", "stop")
+			f.publishCurrentSetpoint("pump", "stop")
 			bridge.waitForOutput("started stop")
 			if runCount := strings.Count(bridge.output.String(), "started fail"); runCount != 2 {
 				t.Errorf("the handler ran %d times, expected 2", runCount)
@@ -143,14 +139,14 @@ func TestUnkillableProcessOfAStoppedBridgeBlocksOnlyItsSubjectAtAnotherConsumer(
 	t.Parallel()
 	f := newUnkillableFixture(t)
 	first := f.startBridge()
-	f.publishCommand("valve", "hang")
+	f.publishCurrentCommand("valve", "hang")
 	f.waitForResults(0, 1)
 	requireSuccess(t, first.command.Process.Signal(syscall.SIGTERM))
 	first.waitForOutput("consumer is stopping")
 	bridge := f.startBridge("--name", "other")
 	bridge.waitForOutput("consumer started")
-	f.publishText("valve", "close")
-	f.publishCommand("pump", "stop")
+	f.publishCurrentSetpoint("valve", "close")
+	f.publishCurrentCommand("pump", "stop")
 	bridge.waitForOutput("started stop")
 	if bridge.waitForOutput("cannot be killed"); strings.Contains(bridge.output.String(), "close") {
 		t.Errorf("output %q, expected no handler beside the process of its subject", &bridge.output)
@@ -163,14 +159,14 @@ func TestCommandWaitsForTheRunningHandlerOfAStoppingBridgeBeyondItsOwnTimeout(t 
 	t.Parallel()
 	f := newUnkillableFixture(t)
 	first := f.startBridge("--timeout", "5m")
-	f.publishCommand("valve", "hang")
+	f.publishCurrentCommand("valve", "hang")
 	first.waitForOutput("started hang")
 	f.waitForConsumer("the result running", func(status client.ConsumerStatus) bool { return status.RunningCount > 0 })
 	requireSuccess(t, first.command.Process.Signal(syscall.SIGTERM))
 	first.waitForOutput("consumer is stopping")
 	bridge := f.startBridge("--name", "other")
 	bridge.waitForOutput("consumer started")
-	f.publishCommand("valve", "flush")
+	f.publishCurrentCommand("valve", "flush")
 	bridge.waitForOutput("a process that is stopping")
 	time.Sleep(9 * time.Second)
 	requireSuccess(t, f.lifetime.Close())

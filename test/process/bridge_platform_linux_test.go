@@ -21,7 +21,7 @@ func TestSIGHUPEndsNeitherACommandNorTheDaemon(t *testing.T) {
 	daemon := startProcess(t, exec.Command(executable, "run", "--data", c.Peers[0].Directory, "--listen", c.Peers[0].Address))
 	bridge := c.startConsumer("exec", "sh", "-c", `echo moving; until [ -e "$0" ]; do sleep 0.05; done`, releasePath)
 	bridge.waitForOutput("consumer started")
-	c.publishSirenCommand()
+	c.publishCurrentCommand("siren", "sound")
 	bridge.waitForOutput("moving")
 	for _, receiver := range []*process{bridge, daemon} {
 		requireSuccess(t, receiver.command.Process.Signal(syscall.SIGHUP))

@@ -26,6 +26,7 @@ import (
 	mochipackets "github.com/mochi-mqtt/server/v2/packets"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/cli/localcluster"
 	"marrowbasin.example/quorumcast/internal/protocol/knowntime"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
@@ -214,15 +215,15 @@ func (c *cluster) publishCurrentSetpoint(subject, payload string) credentials.Or
 	return c.publishCurrentOrder(record.Header{Subject: subject}, payload, 0)
 }
 
-// waitForStartDate returns once a new order counts as issued after the first peer's start and the creation of its consumers.
-func (c *cluster) waitForStartDate() {
-	status, _ := c.Peers[0].Client.GetStatus(c.t.Context())
+// waitForStartDate returns once a new order counts as issued after the start of peer and the creation of its consumers.
+func (c *cluster) waitForStartDate(peer *localcluster.Peer) {
+	status, _ := peer.Client.GetStatus(c.t.Context())
 	time.Sleep(time.Until(status.Evidence.LatestTime.Add(knowntime.Margin + time.Millisecond)))
 }
 
 func (c *cluster) publishCurrentCommand(subject, payload string) credentials.Order {
 	c.t.Helper()
-	c.waitForStartDate()
+	c.waitForStartDate(c.Peers[0])
 	return c.publishCurrentOrder(record.Header{Subject: subject, OneShot: true}, payload, 0)
 }
 

@@ -200,10 +200,10 @@ func TestBridgesContinueWhenTheDaemonReturnsEmpty(t *testing.T) {
 	handler := c.startConsumer("exec", "--data", station.Directory, "--name", "handler", "--subject", "gate", "sh", "-c", `echo "$(cat) attempt $QUORUMCAST_ATTEMPT"`)
 	handler.waitForOutput("consumer started")
 	c.startRawBridge(b, "--data", station.Directory, "--subject", "intake").waitForOutput("consumer started")
-	c.waitForStartDate()
+	c.waitForStartDate(station)
 	order := c.publishCurrentSetpoint("intake", "open")
 	c.publishCurrentSetpoint("gate", "open")
-	subscriber.waitForOutput("open id:")
+	subscriber.waitForOutput(fmt.Sprintf("open id:%s attempt:1", order.ID))
 	handler.waitForOutput("open attempt 1")
 	station.Kill()
 	requireSuccess(t, os.RemoveAll(filepath.Join(station.Directory, "store")))
@@ -213,7 +213,7 @@ func TestBridgesContinueWhenTheDaemonReturnsEmpty(t *testing.T) {
 	if fields := strings.Fields(subscriber.output.String()); fields[len(fields)-1] <= fields[4] {
 		t.Errorf("messages %q, expected a later fence in the repetition", &subscriber.output)
 	}
-	c.waitForStartDate()
+	c.waitForStartDate(station)
 	c.publishCurrentSetpoint("gate", "close")
 	handler.waitForOutput("close attempt 1")
 }

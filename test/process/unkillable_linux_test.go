@@ -51,7 +51,7 @@ func TestNoOrderWaitsInsideTheBridgeForAnUnkillableProcess(t *testing.T) {
 			f.publishCurrentCommand("valve", payload)
 			f.waitForResults(appliedCount, 1-appliedCount)
 			f.publishCurrentCommand("valve", "flush")
-			f.waitForConsumer("the handout", func(status client.ConsumerStatus) bool { return status.RunningCount > 0 || status.UnreadCount == 0 })
+			f.waitForConsumer("the blocked attempt", func(status client.ConsumerStatus) bool { return status.RetryingCount > 0 })
 			f.publishCurrentSetpoint("valve", "close")
 			requireSuccess(t, f.lifetime.Close())
 			if bridge.waitForOutput("started close"); strings.Contains(bridge.output.String(), "flush") {

@@ -1,0 +1,282 @@
+package peer
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/registration"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// registrationDelay is how long a site's station can take to register after a command.
+const registrationDelay = 2 * time.Minute
+
+func TestIntactStationRunsACommandThatWasIssuedWhileItWasOff(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		fenceTime := s.getEvidence().Fence.Time
+		s.publishWhileOff(s.newCommand(0))
+		s.publishWhileOff(s.signOrder("open", record.Header{}))
+		s.station.setSynchronized()
+		s.hideWitnesses(s.witnesses[1:]...)
+		for range 300 {
+			s.restartStation()
+			s.Run(time.Second)
+		}
+		s.expectActions(10*time.Minute, "open")
+		s.requireHeld(decision.StatusAwaitsConfirmation)
+		s.hideWitnesses(s.witnesses[2])
+		if s.expectActions(2*time.Minute, "open", "sound"); s.getEvidence().Fence.Time != fenceTime {
+			t.Errorf("evidence %+v, expected no new fence", s.getEvidence())
+		}
+	})
+}
+
+func TestDiskImageRepeatsNoCommandAndUndoesNone(t *testing.T) {
+	for name, class := range map[string]record.LinkClass{"cellular": cellularClass, "metered": meteredClass, "UHF": uhfClass} {
+		t.Run(name, func(t *testing.T) {
+			runSiteAs(t, class, func(t *testing.T, s *site) {
+				s.station.actuator.isPaused = true
+				s.publishSetpoint("open")
+				restoreImage := s.takeDiskImage(s.station)
+				s.station.actuator.isPaused = false
+				command := s.publishCommand("close")
+				s.Run(registrationDelay)
+				setOffline(true, s.witnesses[0])
+				restoreImage(s.relay)
+				s.expectActions(2*time.Minute, "open", "close")
+				s.requireFencedReport(command)
+			})
+		})
+	}
+}
+
+func TestDiskImageHoldsItsCommandsUntilAMajorityAnswers(t *testing.T) {
+	for name, prepare := range map[string]func(s *site) (restoreImage func(...*testPeer)){
+		"plain image": func(s *site) func(...*testPeer) { return s.takeDiskImage(s.station) },
+		"image of a recovered disk, then a wipe": func(s *site) func(...*testPeer) {
+			s.hideWitnesses(s.witnesses[0])
+			s.wipeStation()
+			s.settle()
+			defer s.settle()
+			defer s.wipeStation()
+			defer s.hideWitnesses()
+			return s.takeDiskImage(s.station)
+		},
+		"image from during a recovery": func(s *site) func(...*testPeer) {
+			s.wipeStation()
+			s.RunUntil(time.Minute, func() bool { return s.getEvidence().Fence.Time != decision.Undated })
+			defer s.settle()
+			return s.takeDiskImage(s.station)
+		},
+		"image without a token": func(s *site) func(...*testPeer) {
+			token := s.station.journal[registration.JournalKey]
+			defer func() { s.station.journal[registration.JournalKey] = token }()
+			delete(s.station.journal, registration.JournalKey)
+			return s.takeDiskImage(s.station)
+		},
+		"copy of the enrollment directory": func(s *site) func(...*testPeer) {
+			return func(pinned ...*testPeer) { s.enrollAnew(s.station, pinned...) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSite(t, func(t *testing.T, s *site) {
+				s.station.setSynchronized()
+				restoreImage := prepare(s)
+				command := s.publishCommand("dose")
+				s.Run(registrationDelay)
+				s.hideWitnesses(s.witnesses...)
+				restoreImage(s.relay)
+				for range 3 { // Starts without an answer must not raise the disk's token.
+					s.Run(time.Minute)
+					s.restartStation()
+				}
+				s.hideWitnesses(s.witnesses[1:]...)
+				s.expectActions(5*time.Minute, "dose")
+				s.hideWitnesses(s.witnesses[2])
+				s.expectActions(2*time.Minute, "dose")
+				if s.requireFencedReport(command); s.getEvidence().Fence.IsFirst || !s.getEvidence().IsConfirmed {
+					t.Errorf("evidence %+v, expected an ordinary fence and a confirmation", s.getEvidence())
+				}
+			})
+		})
+	}
+}
+
+// The image equals the disk of a station that was off when the command was issued.
+func TestImageOfWorkThatNoWitnessKnowsRepeatsItsCommand(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		restoreImage := s.takeDiskImage(s.station)
+		s.hideWitnesses(s.witnesses...)
+		s.publishCommand("dose")
+		s.hideWitnesses()
+		restoreImage(s.relay)
+		s.expectActions(time.Minute, "dose", "dose")
+	})
+}
+
+func TestSpareThatWasTestedRepeatsNoCommandOfItsPredecessor(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		predecessor, spare := s.station, s.addStation(cellularClass)
+		device := s.keys.Enroll(record.Certificate{Serial: predecessor.getSerial(), Name: "spare", Link: cellularClass})
+		spare.config.Certificate, spare.config.DeviceKey = device.Certificate, device.Key
+		spare.setWitnesses(s.witnesses...)
+		setOffline(true, predecessor)
+		s.enrollAnew(spare, s.relay)
+		s.Run(10 * time.Minute)
+		setOffline(true, spare)
+		setOffline(false, predecessor)
+		s.restartStation()
+		s.Run(10 * time.Minute)
+		command := s.publishCommand("dose")
+		s.expectActions(registrationDelay, "dose")
+		setOffline(true, predecessor)
+		s.revokeAt(s.relay, predecessor.config.Certificate)
+		setOffline(false, spare)
+		s.station = spare
+		s.restartStation()
+		s.expectActions(2 * time.Minute)
+		s.requireFencedReport(command)
+	})
+}
+
+// Another core continues from the disk of the frozen one, as the machine did after its snapshot.
+func TestResumedSnapshotOfARunningMachineRepeatsNoCommand(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		s.station.setSynchronized()
+		s.restartStation()
+		s.settle()
+		snapshot, consumer := s.station.Peer, *s.station.actuator
+		journal, states := maps.Clone(s.station.journal), maps.Clone(s.station.states)
+		s.restartStation()
+		s.settle()
+		command := s.publishCommand("dose")
+		s.Run(registrationDelay)
+		consumer.actions = s.station.actuator.actions
+		s.station.Peer, s.station.journal, s.station.states, *s.station.actuator = snapshot, journal, states, consumer
+		s.expectActions(3*time.Minute, "dose")
+		s.requireFencedReport(command)
+	})
+}
+
+func TestRegistrationAfterACommandExposesAClone(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		clone := s.addPeer(cellularClass)
+		config := s.station.config
+		config.Interceptor, config.Journal, config.Pinned = testInterceptor{clone}, maps.Clone(s.station.journal), nil
+		setOffline(true, s.station)
+		s.startCore(clone, config, nil)
+		s.RunUntil(5*time.Minute, func() bool { return clone.GetEvidence(s.Now()).IsConfirmed })
+		setOffline(true, clone)
+		setOffline(false, s.station)
+		s.Run(10 * time.Minute)
+		command := s.publishCommand("dose")
+		s.expectActions(registrationDelay, "dose")
+		if fence := s.getEvidence().Fence; fence.IsFirst || fence.Time <= command.Header.IssuedAt {
+			t.Errorf("fence %+v, expected one after the command", fence)
+		}
+	})
+}
+
+func TestFailingDiskSendsNoToken(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		s.station.diskError = errors.New("disk full")
+		s.restartStation()
+		if s.settle(); s.getEvidence().IsConfirmed {
+			t.Fatal("the station is confirmed without a token on its disk")
+		}
+		fence := s.getEvidence().Fence
+		s.station.diskError = nil
+		s.restartStation()
+		if s.settle(); !s.getEvidence().IsConfirmed || s.getEvidence().Fence != fence {
+			t.Fatalf("evidence %+v, expected a confirmation and no new fence", s.getEvidence())
+		}
+	})
+}
+
+// visitFleet has a UHF station with so many witnesses that it must visit some after each command.
+type visitFleet struct {
+	*testFleet
+	station             *testPeer
+	witnesses, unlinked []*testPeer
+	// visitTimes has the arrival of the first request on each link to one of unlinked.
+	visitTimes []time.Duration
+}
+
+const visitFleetDelay = 300 * time.Millisecond
+
+func newVisitFleet(t *testing.T) *visitFleet {
+	f := &visitFleet{testFleet: newTestFleet(t, 1)}
+	for f.witnesses = f.addRelays(0); len(f.witnesses) < 31; {
+		f.witnesses = append(f.witnesses, f.addPeer(wiredClass, f.witnesses[0]))
+	}
+	neighbor := f.addPeer(wiredClass, f.witnesses[0])
+	f.station = f.addStation(uhfClass)
+	f.station.host.Delay, f.LossRate = visitFleetDelay, 0
+	f.station.setWitnesses(f.witnesses...)
+	f.enrollAnew(f.station, neighbor)
+	f.Run(10 * time.Minute)
+	for _, w := range f.witnesses {
+		if f.station.endpoint.FindLink(w.getSerial()) != nil {
+			continue
+		}
+		var lastLink *link.Link
+		w.filterIncoming = func(l *link.Link, kind wire.Kind, _ []byte) bool {
+			if kind == registration.KindRequest && l != lastLink && l.Certificate().Serial == f.station.getSerial() {
+				lastLink, f.visitTimes = l, append(f.visitTimes, f.Now())
+			}
+			return true
+		}
+		f.unlinked = append(f.unlinked, w)
+	}
+	return f
+}
+
+// register reports a command, and returns the number of witnesses that have a new token after duration.
+func (f *visitFleet) register(duration time.Duration) (holderCount int) {
+	key, before := registration.TableKeyPrefix+"33", map[*testPeer][]byte{}
+	for _, w := range f.witnesses {
+		before[w] = w.journal[key]
+	}
+	f.visitTimes = nil
+	f.station.handleCommandHandedOut(f.Now())
+	f.Run(duration)
+	return len(slices.DeleteFunc(slices.Clone(f.witnesses), func(w *testPeer) bool { return slices.Equal(w.journal[key], before[w]) }))
+}
+
+// Regression: the concurrent handshakes after a command overflowed a UHF downlink, so small orders of a burst were late.
+func TestSlowStationVisitsOneWitnessAtATimeAndWithinItsBudget(t *testing.T) {
+	t.Parallel()
+	f := newVisitFleet(t)
+	for round := range 3 {
+		if holderCount := f.register(90 * time.Second); holderCount < 16 || len(f.visitTimes) < 3 || len(f.visitTimes) >= len(f.unlinked) {
+			t.Fatalf("round %d: %d holders after %d visits, expected a majority after 3 to %d", round, holderCount, len(f.visitTimes), len(f.unlinked)-1)
+		}
+		concurrentCount := 0
+		for index, visitedAt := range f.visitTimes[1:] {
+			if visitedAt-f.visitTimes[index] < 4*visitFleetDelay { // An answer, a handshake and a request lie between two visits.
+				concurrentCount++
+			}
+		}
+		if concurrentCount > 1 { // A round escalates if a visit stalls.
+			t.Errorf("%d of the visits at %v overlapped the previous one, expected at most 1", concurrentCount, f.visitTimes)
+		}
+	}
+	if f.register(90 * time.Second); len(f.visitTimes) > 0 {
+		t.Errorf("a fourth round made visits at %v, expected none until the budget of 3 rounds has refilled", f.visitTimes)
+	}
+}
+
+func TestSequentialVisitsPassDeadWitnesses(t *testing.T) {
+	t.Parallel()
+	f := newVisitFleet(t)
+	setOffline(true, f.unlinked[:len(f.unlinked)/2]...)
+	if holderCount := f.register(3 * time.Minute); holderCount < 16 {
+		t.Errorf("%d witnesses have the new token, expected a majority", holderCount)
+	}
+}

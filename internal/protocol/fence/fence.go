@@ -18,8 +18,8 @@ const (
 	// A start waits for at least MinWaitTime, and at most MaxWaitTime, from its first link.
 	MinWaitTime = 10 * time.Second
 	MaxWaitTime = 20 * time.Second
-	// A device without configured witnesses needs minNeighborCount answers until neighborSettleTime has passed, in which
-	// its former neighbors notice its restart.
+	// The former neighbors of a device notice its restart within neighborSettleTime. Until then, one without configured
+	// witnesses needs minNeighborCount answers, and one whose witnesses have all lost their disks copies from the fleet.
 	minNeighborCount   = 3
 	neighborSettleTime = 30 * time.Second
 )
@@ -76,12 +76,14 @@ type Inputs struct {
 	IsConfirmed bool
 	// IsChainAwaited means that the peer still compares its chain head.
 	IsChainAwaited bool
+	// IsTimeDisputed means that the clocks of further witnesses may change the time.
+	IsTimeDisputed bool
 	// IsCaughtUp means that the log has the orders of the neighbors, and that the copied tokens are on disk.
 	IsCaughtUp bool
 	// IsFleetCopied means that the neighbors have supplied their heads; see NeedsFleet.
 	IsFleetCopied bool
-	// IsLogEmpty means that the device knows of no order or rotation.
-	IsLogEmpty bool
+	// HasHistory means that the device knows of an order or a rotation from before this start.
+	HasHistory bool
 	// WaitTime is the length of a start's wait on this link.
 	WaitTime time.Duration
 }
@@ -175,11 +177,13 @@ func (t *Tracker) RenewScope(now time.Duration) {
 	t.round, t.askedAt, t.needsFleet = t.round+1, now, false
 }
 
-// HandleTimeCorrected dates the fence of this start again, because the clocks that dated it have been outvoted.
+// HandleTimeCorrected dates the fence of this start again, because the clocks that dated it have been outvoted or tied.
 func (t *Tracker) HandleTimeCorrected(now time.Duration) {
 	date, isKnown := t.clock.DateStart(t.startedAt)
-	if t.fencedAt != t.startedAt || t.state.Fence.Time == decision.Undated || !isKnown {
+	if t.fencedAt != t.startedAt || t.state.Fence.Time == decision.Undated {
 		return
+	} else if !isKnown {
+		date = decision.Undated
 	}
 	if date > t.state.Fence.Time {
 		t.reopen(now)
@@ -228,8 +232,8 @@ func (t *Tracker) countMajority(now time.Duration, witnesses Witnesses) int {
 
 // DateFence dates an undated fence. During the start's wait, it first awaits the witnesses that the fence needs, whose
 // clocks may outvote the device's. answerCount of them have answered the registration. Call it before GetScope.
-func (t *Tracker) DateFence(now time.Duration, witnesses Witnesses, answerCount int) {
-	hasWitnessClocks := answerCount >= t.countFenceQuorum(now, witnesses)
+func (t *Tracker) DateFence(now time.Duration, witnesses Witnesses, answerCount int, isTimeDisputed bool) {
+	hasWitnessClocks := answerCount >= t.countFenceQuorum(now, witnesses) && !isTimeDisputed
 	date, isKnown := t.clock.DateStart(t.startedAt)
 	if t.state.Fence.Time != decision.Undated || !isKnown || !hasWitnessClocks && t.IsStartAwaited() {
 		return
@@ -258,7 +262,7 @@ func (t *Tracker) Advance(now time.Duration, inputs Inputs) (deadline time.Durat
 	endsAt := now
 	if inputs.IsChainAwaited {
 		endsAt = t.waitBeganAt + MaxWaitTime
-	} else if !t.hasEvidence {
+	} else if !t.hasEvidence || inputs.IsTimeDisputed {
 		endsAt = t.waitBeganAt + min(max(inputs.WaitTime, MinWaitTime), MaxWaitTime)
 	}
 	if now < endsAt {
@@ -290,8 +294,9 @@ func (t *Tracker) advanceRecovery(now time.Duration, inputs Inputs) {
 	}
 	majority := t.countMajority(now, inputs.Witnesses)
 	isExhausted := doneCount < majority && t.areWitnessesExhausted(now, inputs, doneCount+recoveringCount)
-	t.needsFleet = isExhausted && !inputs.IsLogEmpty
-	isCopied := majority == 0 || inputs.IsCaughtUp && (doneCount >= majority || isExhausted && (inputs.IsFleetCopied || !t.needsFleet))
+	t.needsFleet = isExhausted && (inputs.HasHistory || !t.state.Fence.IsFirst)
+	hasFleet := inputs.IsFleetCopied && (doneCount > 0 || now >= t.startedAt+neighborSettleTime)
+	isCopied := majority == 0 || inputs.IsCaughtUp && (doneCount >= majority || isExhausted && (hasFleet || !t.needsFleet))
 
 	t.isPassed = t.isPassed || doneCount >= quorum || isCopied
 	if t.isPassed && (inputs.IsCaughtUp || isCopied) {
@@ -314,7 +319,7 @@ func (t *Tracker) areWitnessesExhausted(now time.Duration, inputs Inputs, finish
 		return true
 	}
 	// A device that has never run needs any one witness, but takes what the others supply in time.
-	return t.state.Fence.IsFirst && finishedCount == len(inputs.Answers) && (inputs.IsLogEmpty || now >= t.askedAt+MinWaitTime)
+	return t.state.Fence.IsFirst && finishedCount == len(inputs.Answers) && (!inputs.HasHistory || now >= t.askedAt+MinWaitTime)
 }
 
 // Close ends the wait for the witnesses' heads and tokens.

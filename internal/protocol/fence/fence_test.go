@@ -35,7 +35,7 @@ func newTracker(now time.Duration, saved State, logEpoch uint64) (*Tracker, *tes
 // advance dates the fence, and then applies answers, as if they were for the resulting scope.
 func advance(t *Tracker, now time.Duration, inputs Inputs, answers ...Answer) decision.Evidence {
 	inputs.Answers = answers
-	t.DateFence(now, inputs.Witnesses, len(answers))
+	t.DateFence(now, inputs.Witnesses, len(answers), inputs.IsTimeDisputed)
 	t.Advance(now, inputs)
 	return t.GetEvidence(now, decision.Time{}, inputs.IsConfirmed)
 }
@@ -53,6 +53,7 @@ func TestStartWaitsForTheChainAndTheRegistrationWithinBounds(t *testing.T) {
 		"confirmed":      {Inputs{IsConfirmed: true}, 0, 0},
 		"no witness":     {Inputs{}, MinWaitTime, 1},
 		"slow link":      {Inputs{WaitTime: time.Minute}, MaxWaitTime, 1},
+		"clocks differ":  {Inputs{IsConfirmed: true, IsTimeDisputed: true}, MinWaitTime, 0},
 		"chain in doubt": {Inputs{IsConfirmed: true, IsChainAwaited: true}, MaxWaitTime, 0},
 	} {
 		tracker, _ := newTracker(0, State{}, 0)
@@ -119,7 +120,7 @@ func TestUndatedFenceIsDatedByTheFirstStartThatKnowsTheTime(t *testing.T) {
 	}
 	scope := tracker.GetScope()
 	clock.offset = epoch
-	if tracker.DateFence(time.Second, three, 2); tracker.GetScope().Round == scope.Round || !tracker.GetEvidence(0, decision.Time{}, true).IsFenceOpen {
+	if tracker.DateFence(time.Second, three, 2, false); tracker.GetScope().Round == scope.Round || !tracker.GetEvidence(0, decision.Time{}, true).IsFenceOpen {
 		t.Fatal("the witnesses are not asked for the orders before the fence time")
 	}
 	tracker, _ = newTracker(time.Hour, State{LogEpoch: 1, Fence: decision.Fence{Time: decision.Undated}, IsRecovering: true}, 1)
@@ -187,9 +188,10 @@ func TestWitnessCopiesBeforeItServes(t *testing.T) {
 		"both others":               {inputs: Inputs{Witnesses: two}, answers: []Answer{done, done}, isReady: true},
 		"one other is down":         {now: time.Hour, inputs: Inputs{Witnesses: two, IsFleetCopied: true}, answers: []Answer{done}},
 		"one other is wiped":        {inputs: Inputs{Witnesses: two}, answers: []Answer{done, recovering}, needsFleet: true},
-		"all wiped, fleet copied":   {inputs: Inputs{Witnesses: two, IsFleetCopied: true}, answers: []Answer{recovering, recovering}, isReady: true},
+		"all wiped, fleet not back": {inputs: Inputs{Witnesses: two, IsFleetCopied: true}, answers: []Answer{recovering, recovering}, needsFleet: true},
+		"all wiped, fleet copied":   {now: neighborSettleTime, inputs: Inputs{Witnesses: two, IsFleetCopied: true}, answers: []Answer{recovering, recovering}, isReady: true},
 		"station of wiped ones":     {isStation: true, inputs: Inputs{Witnesses: two, IsFleetCopied: true}, answers: []Answer{recovering, recovering}},
-		"new network":               {isNeverRun: true, inputs: Inputs{Witnesses: two, IsLogEmpty: true}, answers: []Answer{recovering}, isReady: true},
+		"new network":               {isNeverRun: true, inputs: Inputs{Witnesses: two}, answers: []Answer{recovering}, isReady: true},
 		"first peer":                {isNeverRun: true, inputs: Inputs{Witnesses: Witnesses{AreNeighbors: true}}, isReady: true},
 		"spare, one other so far":   {isNeverRun: true, inputs: Inputs{Witnesses: two, IsFleetCopied: true}, answers: []Answer{done}},
 		"spare, one other for good": {isNeverRun: true, now: MinWaitTime, inputs: Inputs{Witnesses: two, IsFleetCopied: true}, answers: []Answer{done}, isReady: true},
@@ -201,7 +203,7 @@ func TestWitnessCopiesBeforeItServes(t *testing.T) {
 		if !test.isStation {
 			tracker.HandleNamed(0)
 		}
-		test.inputs.IsCaughtUp = true
+		test.inputs.IsCaughtUp, test.inputs.HasHistory = true, name != "new network"
 		advance(tracker, test.now, test.inputs, test.answers...)
 		if isReady := !tracker.IsRecovering() && !tracker.IsCopying(); isReady != test.isReady || tracker.NeedsFleet() != test.needsFleet {
 			t.Errorf("%s: ready %v and NeedsFleet %v, expected %v and %v", name, isReady, tracker.NeedsFleet(), test.isReady, test.needsFleet)

@@ -123,7 +123,7 @@ func (c *Clock) updateEstimate(now time.Duration) {
 	fresh := slices.DeleteFunc(slices.Clone(c.samples), func(s sample) bool { return s.at < c.roundAt })
 	isRoundEnding := c.isAsking && c.isRoundComplete(now, fresh)
 	if isRoundEnding {
-		c.samples, c.isAsking = fresh, false
+		c.samples, c.isAsking, c.hasCompleteRound = fresh, false, true
 	}
 	old := c.estimate
 	c.estimate = c.computeEstimate(now)

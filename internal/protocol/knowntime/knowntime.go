@@ -89,8 +89,9 @@ type Clock struct {
 	revision, correctionCount int
 
 	// isAsking is true from roundAt until the samples since then suffice.
-	isAsking           bool
-	roundAt, refreshAt time.Duration
+	// hasCompleteRound means that one has ended since resetAt.
+	isAsking, hasCompleteRound bool
+	roundAt, refreshAt         time.Duration
 }
 
 // New returns a Clock whose first round begins now.
@@ -155,7 +156,7 @@ func (c *Clock) pollKernel(now time.Duration) (isChanged bool) {
 // reset discards the samples, since the monotonic clock omits a suspension, and begins a round.
 func (c *Clock) reset(now time.Duration) {
 	c.samples, c.resetAt, c.estimate, c.lastKnown = nil, now, estimate{}, estimate{}
-	c.revision++
+	c.revision, c.hasCompleteRound = c.revision+1, false
 	c.BeginRound(now)
 }
 
@@ -205,8 +206,18 @@ func (c *Clock) AddSample(now, sentAt time.Duration, witness [32]byte, name stri
 	reading := int64(min(wallTime, maxWallTime))
 	c.samples = slices.DeleteFunc(c.samples, func(s sample) bool { return s.witness == witness })
 	c.samples = append(c.samples, sample{witness, name, now, interval{reading - now.Milliseconds() - 1, reading - sentAt.Milliseconds() + 1}})
-	c.updateEstimate(now)
+	wasProvisional := c.estimate.isKnown && !c.hasCompleteRound
+	if c.updateEstimate(now); wasProvisional && !c.estimate.isKnown {
+		c.correctionCount++
+	}
 	return true
+}
+
+// IsDisputed reports whether the current round lacks a sample of the answerCount witnesses that are in contact,
+// or has one that disagrees. The further answers may then change the time.
+func (c *Clock) IsDisputed(now time.Duration, answerCount int) bool {
+	isWitness := func(clock WrongClock) bool { return clock.Name != "" }
+	return c.isAsking && (len(c.samples) < answerCount || slices.ContainsFunc(c.ListWrongClocks(now), isWitness))
 }
 
 // RetainSamples discards the samples of the devices that are no longer witnesses, and then asks again.
@@ -218,7 +229,7 @@ func (c *Clock) RetainSamples(now time.Duration, isWitness func(witness [32]byte
 }
 
 // GetRevision returns a number that changes with the result of GetTime, other than by the passing of time,
-// and the number of times that the known time has moved by more than Tolerance.
+// and the number of times that the known time has moved by more than Tolerance, or that the first round of a start has withdrawn it.
 func (c *Clock) GetRevision() (revision, correctionCount int) { return c.revision, c.correctionCount }
 
 // GetTime returns the known time at the monotonic time at.

@@ -122,10 +122,12 @@ func TestCommandThatIsDraftedJustAfterAWipeIsNew(t *testing.T) {
 func TestRebootDuringAFenceKeepsItsDate(t *testing.T) {
 	runSite(t, func(t *testing.T, s *site) {
 		s.publishCommand("dose")
-		s.station.setSynchronized()
-		setOffline(true, s.station)
 		s.wipeStation()
-		s.Run(fence.MaxWaitTime)
+		s.RunUntil(time.Minute, func() bool { return s.getEvidence().Fence.Time != decision.Undated })
+		if setOffline(true, s.station); !s.getEvidence().IsFenceOpen {
+			t.Fatal("the fence has closed before the reboot")
+		}
+		s.Run(time.Second)
 		s.publishCommand("flush")
 		s.restartStation()
 		setOffline(false, s.station)
@@ -146,7 +148,7 @@ func TestCommandFromBeforeTheFenceIsReportedAndNeverRuns(t *testing.T) {
 			s.settle()
 			return s.publish(command)
 		},
-		"reboot before the time is known": func(s *site) credentials.Order {
+		"reboot before the registration": func(s *site) credentials.Order {
 			setOffline(true, s.station)
 			s.wipeStation()
 			defer s.restartStation()
@@ -230,6 +232,22 @@ func TestWitnessesOutvoteATrustedClockInTheDateOfAFence(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The station and one witness are slow alike, and the answer that ties them comes only after the start's wait.
+func TestTieOfTheClocksWithdrawsTheDateOfAFence(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		s.publishCommand("dose")
+		s.hideWitnesses(s.witnesses[2])
+		s.setClocks(-time.Hour, -time.Hour)
+		s.wipeStation()
+		s.Run(time.Minute)
+		s.hideWitnesses()
+		s.Run(5 * time.Minute)
+		s.station.setClock(0)
+		s.restartStation()
+		s.expectActions(2*time.Minute, "dose")
+	})
 }
 
 func TestPostdatedCommandWaitsForItsIssueTimeAndRunsOnce(t *testing.T) {
@@ -320,6 +338,7 @@ func TestNewStationFencesWithOneWitnessAndStartsAtTheFirstAttempt(t *testing.T) 
 		s.enrollAnew(s.station, s.relay)
 		s.Run(300 * time.Millisecond)
 		s.publish(s.newCommand(0))
+		slices.Sort(s.station.actuator.actions)
 		s.expectActions(0, "close", "sound")
 	})
 }

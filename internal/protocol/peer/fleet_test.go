@@ -87,7 +87,7 @@ func (f *testFleet) enrollAnew(p *testPeer, pinned ...*testPeer) {
 
 // takeDiskImage returns a function that starts p from its present disk, in its present epoch.
 func (f *testFleet) takeDiskImage(p *testPeer) (restoreImage func(pinned ...*testPeer)) {
-	states, journal, index, config := maps.Clone(p.states), maps.Clone(p.journal), p.orderSet.Index().Clone(), p.config
+	states, journal, index, config := maps.Clone(p.states), maps.Clone(p.journal), p.cloneSyncedIndex(), p.config
 	return func(pinned ...*testPeer) {
 		p.states, p.journal = maps.Clone(states), maps.Clone(journal)
 		config.State, config.Journal, config.Index, config.Pinned = maps.Clone(states), maps.Clone(journal), p.reloadIndex(index), nil

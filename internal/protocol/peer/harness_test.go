@@ -101,7 +101,7 @@ func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPe
 // restart replaces p's core with one that has only the disk, and has pinned as its neighbors.
 func (f *testFleet) restart(p *testPeer, pinned ...*testPeer) {
 	config := p.config
-	config.State, config.Index, config.Pinned = maps.Clone(p.states), p.reloadIndex(p.orderSet.Index()), nil
+	config.State, config.Index, config.Pinned = maps.Clone(p.states), p.reloadIndex(p.cloneSyncedIndex()), nil
 	config.Published, config.Journal = p.published, maps.Clone(p.journal)
 	f.startCore(p, config, pinned)
 }
@@ -114,6 +114,17 @@ func (f *testFleet) restore(p *testPeer, backup *orderset.Index, pinned ...*test
 	clear(p.states)
 	clear(p.journal)
 	f.startCore(p, config, pinned)
+}
+
+// cloneSyncedIndex omits the orders whose writes are held or have failed.
+func (p *testPeer) cloneSyncedIndex() *orderset.Index {
+	var entries []orderset.Entry
+	for entry := range p.orderSet.Index().Descending(orderset.Range{To: orderset.MaxKey}) {
+		if p.orderSet.IsDurable(entry.ID) {
+			entries = append(entries, *entry)
+		}
+	}
+	return orderset.NewIndex(entries)
 }
 
 // reloadIndex returns index as a start finds it on disk, where only the wall clock dates a delivery.

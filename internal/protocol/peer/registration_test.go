@@ -177,7 +177,7 @@ func TestRegistrationAfterACommandExposesAClone(t *testing.T) {
 		s.Run(10 * time.Minute)
 		command := s.publishCommand("dose")
 		s.expectActions(registrationDelay, "dose")
-		if fence := s.getEvidence().Fence; fence.IsFirst || fence.Time <= command.Header.IssuedAt {
+		if fence := s.getEvidence().Fence; fence.IsFirst || fence.Time <= command.Verified.Header().IssuedAt {
 			t.Errorf("fence %+v, expected one after the command", fence)
 		}
 	})

@@ -70,11 +70,12 @@ func (s *site) publish(order credentials.Order) credentials.Order {
 	return order
 }
 
-// publishUnchecked lets order in at a peer that has no clock.
+// publishUnchecked lets order in at a peer whose trusted clock is fast.
 func (s *site) publishUnchecked(order credentials.Order) credentials.Order {
 	s.t.Helper()
 	entry := s.addPeer(wiredClass)
-	entry.config.WallClock = nil
+	entry.setClock(2 * year)
+	entry.config.IsWallClockTrusted = true
 	s.restart(entry, s.relay)
 	s.requirePublication(entry, order.File, nil)
 	s.requireDelivery(order, liveDeadline, s.relay)

@@ -13,7 +13,7 @@ import (
 )
 
 // unsetOffset is that of a clock which has started in 1970.
-const unsetOffset = -credentials.Epoch * time.Millisecond
+const unsetOffset = -time.Duration(credentials.Epoch) * time.Millisecond
 
 // setClocks restarts the witnesses, and then the station, with wrong clocks.
 func (s *site) setClocks(own time.Duration, witnessOffsets ...time.Duration) {
@@ -211,7 +211,7 @@ func TestVersionRanksACorrectionAboveAPostdatedOrder(t *testing.T) {
 			runSite(t, func(t *testing.T, s *site) {
 				s.publishSetpoint("before")
 				postdated := s.publishUnchecked(s.signOrder("postdated", record.Header{IssuedAt: (20 * time.Minute).Milliseconds(), OneShot: isCommand}))
-				s.publish(s.signOrder("correction", record.Header{Version: postdated.Header.IssuedAt + 1}))
+				s.publish(s.signOrder("correction", record.Header{Version: postdated.Verified.Header().IssuedAt + 1}))
 				s.Run(time.Hour)
 				s.setClocks(-year, -year)
 				s.wipeStation()

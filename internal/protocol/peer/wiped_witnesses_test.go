@@ -30,7 +30,7 @@ func TestWitnessesThatAreWipedInTurnKeepTheTokensAndHeads(t *testing.T) {
 	for name, isReplaced := range map[string]bool{"wiped": false, "never run": true} {
 		t.Run(name, func(t *testing.T) {
 			runSite(t, func(t *testing.T, s *site) {
-				s.publish(s.signOrder("auto", record.Header{Subject: "mode", IssuedAt: -year.Milliseconds(), TargetGroups: []string{record.DeviceTarget(s.station.config.Certificate.Name)}}))
+				s.publish(s.signOrder("auto", record.Header{Subject: "mode", IssuedAt: -year.Milliseconds(), TargetGroups: []string{record.FormatDeviceTarget(s.station.config.Certificate.Name)}}))
 				restoreImage := s.takeDiskImage(s.station)
 				command := s.publishCommand("dose")
 				s.Run(registrationDelay)

@@ -8,6 +8,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/fence"
 	"marrowbasin.example/quorumcast/internal/protocol/knowntime"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
@@ -30,6 +31,9 @@ type start struct {
 	tracker   *fence.Tracker
 	// wasUnregistered means that the disk had no token at the start. Without a witness it then needs no confirmation.
 	wasUnregistered, usesNeighbors bool
+
+	// hasOldOrder means that the log had an order at the start, or has got one by catch-up.
+	hasOldOrder bool
 
 	// savedState is the fence's state as of the latest write that has not failed. A write is repeated at saveAt.
 	savedState fence.State
@@ -67,6 +71,10 @@ func (s *Service) restoreStart(now time.Duration, journal map[string][]byte) {
 	})
 	st.savedState, _ = fence.DecodeState(journal[fence.JournalKey])
 	st.saveAt, st.wasUnregistered, st.tokenProgressAt, st.isActive = wire.Never, !st.registrar.HasToken(), now, true
+	st.hasOldOrder = config.OrderSet.Count() > 0
+	config.OrderSet.Subscribe(func(_ time.Duration, write orderset.Write) {
+		st.hasOldOrder = st.hasOldOrder || write.Origin == orderset.OriginCatchUp
+	})
 	s.server = newServer(registration.NewTable(authority, journal, func(onSynced func(time.Duration, error), writes ...wire.JournalWrite) {
 		s.config.WriteJournal(func(now time.Duration, err error) {
 			if onSynced(now, err); st.tracker.IsCopying() {
@@ -228,10 +236,11 @@ func (s *Service) advanceStart(now time.Duration) {
 
 func (s *Service) advanceFence(now time.Duration, witnesses fence.Witnesses, distinct []*contact) {
 	st := &s.start
-	st.tracker.DateFence(now, witnesses, st.registrar.CountAnswers())
+	isTimeDisputed := st.clock.IsDisputed(now, st.registrar.CountAnswers())
+	st.tracker.DateFence(now, witnesses, st.registrar.CountAnswers(), isTimeDisputed)
 	s.applyScope(now)
 	inputs := fence.Inputs{
-		Witnesses: witnesses, IsConfirmed: s.isConfirmed(), IsChainAwaited: s.config.Chain.IsDeliveryHeld(),
+		Witnesses: witnesses, IsConfirmed: s.isConfirmed(), IsTimeDisputed: isTimeDisputed, IsChainAwaited: s.config.Chain.IsDeliveryHeld(),
 		WaitTime: fence.MinWaitTime + s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(startWaitBytes),
 	}
 	for _, w := range distinct {
@@ -242,7 +251,7 @@ func (s *Service) advanceFence(now time.Duration, witnesses fence.Witnesses, dis
 	wasRecovering := st.tracker.IsRecovering()
 	if state := st.tracker.GetState(); state.IsRecovering || st.tracker.IsCopying() {
 		inputs.IsCaughtUp, inputs.IsFleetCopied = s.config.IsCaughtUp(now) && s.server.tokens.IsSynced(), s.copyFromFleet(now)
-		inputs.IsLogEmpty = s.config.OrderSet.Count() == 0 && s.config.Chain.Chain().Generation() == 1
+		inputs.HasHistory = st.hasOldOrder || s.config.Chain.Chain().Generation() > 1
 	}
 	s.wakeAt(st.tracker.Advance(now, inputs))
 	s.applyScope(now)

@@ -59,8 +59,9 @@ func TestTransientReadErrorStrandsNoPublicationAndHoldsNoCommand(t *testing.T) {
 	isFailing := publisher.injectReadErrors()
 	publisher.start().waitForOrderCount(0)
 	publisher.openConsumer()
+	command := publisher.newDoseCommand(1)
 	witness.stop()
-	publisher.storeOrders(newDoseCommand(1))
+	publisher.storeOrders(command)
 
 	isFailing.Store(true)
 	publisher.waitForStatus("the hold", func(client.Status) bool { return publisher.readLog()[0].Held == client.HeldRepair })
@@ -104,7 +105,7 @@ func TestEveryEntryOfALargeDamagedLogIsFetchedAgain(t *testing.T) {
 	}
 }
 
-func TestDamageBeforeTheWindowDoesNotBlockCurrentAndIsRepairedByPublishing(t *testing.T) {
+func TestDamagedHeadBeforeTheWindowIsReportedAndIsRepairedByPublishing(t *testing.T) {
 	t.Parallel()
 	station := enrollPeer(t, 1).start()
 	old := newOrder("pump/3", -34*24*time.Hour, []byte("old-setpoint"))
@@ -112,13 +113,14 @@ func TestDamageBeforeTheWindowDoesNotBlockCurrentAndIsRepairedByPublishing(t *te
 	station.stop()
 	station.damagePayloads("old-setpoint")
 	station.start()
-	for _, expected := range []string{"", "old-setpoint"} {
-		current, err := station.log.ReadCurrentOrders(nil)
-		requireSuccess(t, err)
-		if orders := slices.Collect(current); len(orders) != 2 || string(orders[0].Payload) != expected {
-			t.Fatalf("current orders %+v, expected two, the first with the payload %q", orders, expected)
-		}
-		station.storeOrders(old)
+	if _, err := station.log.ReadCurrentOrders(nil); !client.HasCode(err, client.CodeUnavailable) {
+		t.Errorf("error %v, expected no answer without the order in force", err)
+	}
+	station.storeOrders(old)
+	current, err := station.log.ReadCurrentOrders(nil)
+	requireSuccess(t, err)
+	if orders := slices.Collect(current); len(orders) != 2 || string(orders[0].Payload) != "old-setpoint" {
+		t.Fatalf("current orders %+v, expected two, the first with its payload", orders)
 	}
 }
 

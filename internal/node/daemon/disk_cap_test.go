@@ -1,8 +1,7 @@
-//go:build unported
-
 package daemon
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/store"
-	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -90,12 +88,12 @@ func TestBacklogOfAFailedDiskRunsCommandsInSequenceUnderADiskCap(t *testing.T) {
 	}}
 	station.start().waitForOrderCount(0)
 	station.openConsumer()
-	seed.storeOrders(newDoseCommand(1))
+	seed.storeOrders(station.newDoseCommand(1))
 	station.applyOrders(1) // ends the waits that follow a start
 	isFailing.Store(true)
-	expected := make([]string, commandCount)
+	expected, issuedAt := make([]string, commandCount), time.Now().UnixMilli()
 	for index := commandCount - 1; index >= 0; index-- {
-		header := record.Header{Subject: "gate", IssuedAt: credentials.Epoch + 1000 + int64(index), OneShot: true}
+		header := record.Header{Subject: "gate", IssuedAt: issuedAt + int64(index), OneShot: true}
 		seed.storeOrders(network.SignOrder(header, fmt.Appendf(nil, "%-60000d", index)))
 		expected[index] = fmt.Sprintf("%-16d:1", index)
 	}
@@ -107,38 +105,58 @@ func TestBacklogOfAFailedDiskRunsCommandsInSequenceUnderADiskCap(t *testing.T) {
 	}
 }
 
-// The gateway cannot fetch its pruned orders again while the witness is stopped, so the later ones would stay held.
-func TestBacklogHoldsEndOnceTheLogExceedsTheDiskCap(t *testing.T) {
-	t.Parallel()
-	const orderCount = 20
-	witness := enrollPeer(t, 1)
-	witness.LossPercent = 0
-	gateway := enrollPeer(t, 2, witness.start())
-	gateway.Config.Storage.MaxMiB, gateway.LossPercent = 1, 0
-	witness.storeOrders(newOrder("valve", 0, []byte("close")))
-	gateway.start().waitForOrderCount(1)
-	witness.storeLargeSetpoints("map/", time.Minute, orderCount, gateway)
-	gateway.waitForOrderCount(1 + orderCount)
-	gateway.waitForStatus("the pruning", func(status client.Status) bool { return !status.Recovering && gateway.isSubjectPruned("valve") })
-	gateway.stop()
-	gateway.Config.Storage.MaxMiB = 64
-	witness.storeLargeSetpoints("pump/", time.Hour, orderCount, gateway.start())
-	gateway.waitForStatus("all orders", func(status client.Status) bool { return status.OrderCount == 1+2*orderCount })
-	witness.stop()
-	gateway.stop() // After the restart, it offers no order as a new one.
-	station := enrollPeer(t, 3, gateway.start())
-	station.LossPercent = 0
-	// The consumer is opened without a route to the gateway, so that it awaits every order.
-	_, err := station.startBehindGateway(witness).consumers.Open(actuatorName, client.ConsumerOptions{IncludeRecovered: true})
-	requireSuccess(t, err)
-	station.stop()
-	station.startBehindGateway(gateway).waitForStatus("the end of the recovery above the cap", func(status client.Status) bool {
-		return status.OrderCount >= orderCount && !status.Recovering && hasProblem(status, client.ProblemDiskCapExceeded)
-	})
-	station.pruneLog() // The disk writer's call may not have returned yet.
-	for _, order := range station.readLog() {
-		if order.Held == client.HeldBacklog {
-			t.Fatalf("order %q is held for the backlog, expected no such hold above storage.max_mib", order.Subject)
+// limitedFileSystem is a small disk, on which no file can grow beyond a total of maxBytes.
+type limitedFileSystem struct {
+	store.OSFileSystem
+	directory string
+	maxBytes  int64
+}
+
+type limitedFile struct {
+	store.File
+	fileSystem limitedFileSystem
+}
+
+func (s limitedFileSystem) OpenFile(path string, flag int) (store.File, error) {
+	file, err := s.OSFileSystem.OpenFile(path, flag)
+	if err != nil {
+		return nil, err
+	}
+	return limitedFile{file, s}, nil
+}
+
+func (limitedFile) PunchHole(_, _ int64) error { return errors.ErrUnsupported }
+
+func (f limitedFile) WriteAt(data []byte, offset int64) (int, error) {
+	size, _ := f.Size()
+	growth := offset + int64(len(data)) - size
+	paths, _ := filepath.Glob(filepath.Join(f.fileSystem.directory, "*", "*"))
+	var usedBytes int64
+	for _, path := range paths {
+		if file, err := os.Stat(path); err == nil {
+			usedBytes += file.Size()
 		}
 	}
+	// After an order has not fitted, smaller writes would soon fill the rest.
+	if growth > 0 && usedBytes+max(growth, record.MaxPayloadSize) > f.fileSystem.maxBytes {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+// A103: the acknowledgement needed free space, and pruning needed the acknowledgement.
+func TestSlowConsumerThatFillsTheDiskGetsEveryOrder(t *testing.T) {
+	t.Parallel()
+	const orderCount = 48
+	seed := enrollPeer(t, 1).start()
+	station := enrollCappedPeer(t, 2, seed)
+	station.FileSystem = limitedFileSystem{directory: station.Directory.StorePath(), maxBytes: 2 << 20}
+	station.start().waitForOrderCount(0)
+	station.openConsumer()
+	for index := range orderCount {
+		seed.storeOrders(newOrder(formatPumpSubject(index), time.Duration(index)*time.Second, make([]byte, record.MaxPayloadSize)))
+	}
+	station.waitForStatus("the full disk", func(status client.Status) bool { return hasProblem(status, client.ProblemDiskWriteFailed) })
+	station.applyOrders(orderCount)
+	station.waitForOrderCount(orderCount)
 }

@@ -43,8 +43,8 @@ func TestFailedWriteThatNobodyRepeatsIsReportedOnlyUntilTheDiskWorks(t *testing.
 	t.Parallel()
 	var isFull atomic.Bool
 	station := enrollPeer(t, 1)
-	station.FileSystem = failingOpenFileSystem{beforeOpen: func(_ string, flag int) error {
-		if isFull.Load() && flag&os.O_CREATE != 0 {
+	station.FileSystem = &hookedFileSystem{beforeSync: func() error {
+		if isFull.Load() {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -78,11 +78,12 @@ func TestPeerWithALostPinRelaysButHandsOutNothing(t *testing.T) {
 	t.Parallel()
 	gateway := enrollPeer(t, 1).start()
 	gateway.openConsumer()
-	gateway.storeOrders(newDoseCommand(1))
+	gateway.storeOrders(newOrder("valve", 0, []byte("close")))
 	gateway.stop()
 	requireSuccess(t, os.WriteFile(filepath.Join(gateway.Directory.StorePath(), "state", "fork.state"), make([]byte, 80), 0o600))
 	station := enrollPeer(t, 2, gateway.start()).start()
 	station.waitForStatus("the relayed order", func(status client.Status) bool { return status.OrderCount == 1 })
+	gateway.waitForStatus("the end of the start", func(status client.Status) bool { return len(status.Evidence.Awaited) == 0 })
 	if _, isFound, err := gateway.takeNext(actuatorName); isFound || err != nil || !hasProblem(gateway.GetStatus(), "pin_damaged") {
 		t.Errorf("order found %t, error %v, status %+v; expected no order and the problem", isFound, err, gateway.GetStatus())
 	}

@@ -185,13 +185,14 @@ func TestBacklogAfterEmptyOrRestoredDiskIsRecovered(t *testing.T) {
 			seed := enrollPeer(t, 1).start()
 			station := enrollPeer(t, 2, seed).start()
 			station.waitForOrderCount(0)
-			seed.publishOrders(newOrder("intake/13", 0, []byte("close")))
+			seed.publishOrders(station.newCommand("intake/13", "close"))
 			station.waitForOrderCount(1)
 			station.stop()
 			storePath, backupPath := station.Directory.StorePath(), t.TempDir()
 			requireSuccess(t, os.CopyFS(backupPath, os.DirFS(storePath)))
-			seed.storeOrders(newOrder("intake/14", time.Second, []byte("open")), newOrder("intake/14", 2*time.Second, []byte("close")),
-				network.SignOrder(record.Header{Subject: "siren", IssuedAt: credentials.Epoch, OneShot: true}, []byte("sound")))
+			offset := time.Since(time.UnixMilli(credentials.Epoch))
+			seed.storeOrders(newOrder("intake/14", offset-time.Millisecond, []byte("open")), newOrder("intake/14", offset, []byte("close")),
+				network.SignOrder(record.Header{Subject: "siren", IssuedAt: time.Now().UnixMilli(), OneShot: true}, []byte("sound")))
 			if disk != "kept" {
 				requireSuccess(t, os.RemoveAll(storePath))
 			}
@@ -202,7 +203,7 @@ func TestBacklogAfterEmptyOrRestoredDiskIsRecovered(t *testing.T) {
 				t.Skip("the file system records no birth times")
 			}
 			station.waitForOrderCount(4)
-			seed.publishOrders(newOrder("intake/15", time.Minute, []byte("close")))
+			seed.publishOrders(station.newCommand("intake/15", "close"))
 			station.waitForOrderCount(5)
 			for _, order := range station.readLog() {
 				expected := disk != "kept" && order.Sequence <= 4

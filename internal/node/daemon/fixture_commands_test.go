@@ -5,11 +5,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -20,9 +18,17 @@ const recoveredFixture = "testdata/version2-recovered"
 // actuatorName is the consumer of openConsumer.
 const actuatorName = "actuator"
 
-func newDoseCommand(number int) credentials.Order {
-	header := record.Header{Subject: fmt.Sprint("dosing/", number), IssuedAt: credentials.Epoch + int64(number), OneShot: true}
-	return network.SignOrder(header, fmt.Append(nil, "dose-", number))
+// newCommand returns a command that is issued now, and after the latest fence of p.
+func (p *testPeer) newCommand(subject, payload string) credentials.Order {
+	p.t.Helper()
+	p.waitForStatus("the date of the fence", func(status client.Status) bool {
+		return !status.Evidence.FenceTime.IsZero() && p.options.Now().After(status.Evidence.FenceTime.Time)
+	})
+	return network.SignOrder(record.Header{Subject: subject, IssuedAt: p.options.Now().UnixMilli(), OneShot: true}, []byte(payload))
+}
+
+func (p *testPeer) newDoseCommand(number int) credentials.Order {
+	return p.newCommand(fmt.Sprint("dosing/", number), fmt.Sprint("dose-", number))
 }
 
 // takeOrder waits for the next order of the consumer.
@@ -64,16 +70,16 @@ func TestWriteRecoveredFixture(t *testing.T) {
 	station := enrollPeer(t, 2, witness).start()
 	station.waitForOrderCount(0)
 	station.openConsumer()
-	witness.publishOrders(newDoseCommand(1))
+	witness.publishOrders(station.newDoseCommand(1))
 	station.applyOrders(1)
 	station.stop()
 	requireSuccess(t, os.RemoveAll(station.Directory.StorePath()))
 	station.start().waitForOrderCount(1)
 	station.openConsumer()
-	witness.publishOrders(newDoseCommand(2), newDoseCommand(3))
+	witness.publishOrders(station.newDoseCommand(2), station.newDoseCommand(3))
 	station.applyOrders(1)
 	station.takeOrder()
-	witness.publishOrders(newDoseCommand(4))
+	witness.publishOrders(station.newDoseCommand(4))
 	for name, p := range map[string]*testPeer{"station": station, "witness": witness} {
 		p.stop()
 		requireSuccess(t, os.RemoveAll(filepath.Join(p.Directory.StorePath(), "state", "addresses.state"))) // Its ports will be foreign.
@@ -81,33 +87,25 @@ func TestWriteRecoveredFixture(t *testing.T) {
 	}
 }
 
-func TestUpgradeAfterARecoveryRepeatsAndSkipsNoCommand(t *testing.T) {
+// The commands that were outstanding or unread at the upgrade are reported instead.
+func TestUpgradeAfterARecoveryRepeatsNoCommandAndSkipsNoneSilently(t *testing.T) {
 	t.Parallel()
-	startOriginal := func(name string, bootstrap ...string) *testPeer {
-		fixtureDirectory, directory := filepath.Join(recoveredFixture, name), filepath.Join(t.TempDir(), name)
-		requireSuccess(t, os.CopyFS(directory, os.DirFS(fixtureDirectory)))
-		p := &testPeer{t: t, client: client.New(directory)}
-		p.Options = Options{Directory: datadir.Directory(directory), Config: datadir.DefaultConfig()}
-		p.FileSystem, p.Config.Listen, p.Config.Bootstrap = newOriginalFileSystem(t, fixtureDirectory, directory), selectListenAddress(t), bootstrap
-		t.Cleanup(p.stop)
-		if status := p.start().GetStatus(); status.Recovering || status.OrderCount != 4 {
-			t.Fatalf("%s: status %+v, expected 4 orders and no recovery", name, status)
-		}
-		return p
-	}
-	witness := startOriginal("witness")
-	station := startOriginal("station", witness.listenAddress)
-	applied := station.applyOrders(2)
-	station.stop()
-	station.start()
-	witness.storeOrders(newDoseCommand(5))
-	applied = append(applied, station.applyOrders(1)...)
-	if expected := []string{"dose-3:2", "dose-4:1", "dose-5:1"}; !slices.Equal(applied, expected) {
-		t.Errorf("the consumer got %q, expected %q", applied, expected)
-	}
-	for _, order := range station.readLog() {
-		if order.Recovered != (order.Sequence == 1) || order.Unavailable != "" {
-			t.Errorf("entry %+v, expected its payload, and only the first entry to be recovered", order)
-		}
+	for _, fixture := range []string{recoveredFixture, "testdata/version3-recovered"} {
+		t.Run(filepath.Base(fixture), func(t *testing.T) {
+			t.Parallel()
+			witness := copyOriginal(t, fixture+"/witness").start()
+			station := copyOriginal(t, fixture+"/station", witness).start()
+			for _, p := range []*testPeer{witness, station} {
+				if status := p.GetStatus(); status.Recovering || status.OrderCount != 4 {
+					t.Fatalf("status %+v, expected 4 orders and no recovery", status)
+				}
+			}
+			station.checkUpgradeOutcomes(map[string]upgradeOutcome{actuatorName: {"", "dosing/1:skipped dosing/3:failed dosing/4:fenced"}})
+			station.stop()
+			witness.storeOrders(station.start().newDoseCommand(5))
+			if applied := station.applyOrders(1); applied[0] != "dose-5:1" {
+				t.Errorf("the consumer got %q, expected dose-5:1", applied)
+			}
+		})
 	}
 }

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,22 +36,19 @@ func TestUpgradeDuringARecoveryRepeatsNoCommand(t *testing.T) {
 		t.Fatalf("status %+v, consumers %+v; expected 5 orders, generation 2 and 2 consumers", status, station.consumers.List())
 	}
 	station.waitForStatus("the end of the recovery", func(status client.Status) bool { return !status.Recovering })
+	for _, name := range []string{"actuator", "dosing"} {
+		if applied := station.drainConsumer(name); applied != "close:2" { // The current setpoint may be applied again.
+			t.Errorf("%s got %q, expected only close:2", name, applied)
+		}
+	}
+	// Its issue time, like that of every command in the log, precedes the fence.
 	command, err := os.ReadFile(filepath.Join(recoveringFixture, "next-command"))
 	requireSuccess(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), liveDeadline)
-	defer cancel()
-	_, err = witness.client.Publish(ctx, command)
+	_, err = witness.client.Publish(t.Context(), command)
 	requireSuccess(t, err)
-	for _, name := range []string{"actuator", "dosing"} {
-		for payload := ""; payload != "dose-4"; {
-			delivery, _, err := station.consumers.Next(ctx, name, 0)
-			requireSuccess(t, err)
-			// The current setpoint may be applied again.
-			if payload = string(delivery.Payload); payload != "close" && (payload != "dose-4" || delivery.Attempt != 1) {
-				t.Fatalf("%s got %q as attempt %d, expected only close and the first attempt of dose-4", name, payload, delivery.Attempt)
-			}
-			requireSuccess(t, station.consumers.Acknowledge(name, 0, client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}))
-		}
+	station.waitForStatus("the command", func(status client.Status) bool { return status.OrderCount == 6 })
+	if applied := station.drainConsumer("actuator"); applied != "" {
+		t.Errorf("got %q, expected no command from before the fence", applied)
 	}
 }
 

@@ -20,9 +20,9 @@ var fixtureOutput = flag.String("write-fixture", "", "new directory in which to 
 
 // fixtureFilePatterns lists every kind of file in the store.
 var fixtureFilePatterns = []string{
-	"log/*.data", "log/*.index", "log/*.pruned", "state/epoch-*", "state/snapshot.state",
+	"log/*.data", "log/*.index", "log/*.pruned", "state/epoch-*", "journal/values",
 	"state/chain.state", "state/amendments.state", "state/pages-*.state", "state/fork.state", "state/abandoned.state",
-	"state/addresses.state", "state/gap.state", "state/consumer.*.state",
+	"state/addresses.state", "state/consumer._journal.state",
 }
 
 // TestWriteFixture adds a fixture, once for each release that changes a file format.

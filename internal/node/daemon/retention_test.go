@@ -42,7 +42,8 @@ func TestYearOfOrdersKeepsDiskFlat(t *testing.T) {
 	)
 	station, payload := enrollPeer(t, 1), make([]byte, record.MaxPayloadSize)
 	station.Now = func() time.Time { return time.UnixMilli(credentials.Epoch).Add(dayCount * day) } // A postdated order causes no pruning.
-	station.start()
+	station.Config.Clock.Trusted = true
+	station.start().storeOrders(newOrder("valve", 0, []byte("close")))
 	for count := 1; count <= dayCount; count++ {
 		_, err := station.Publish(t.Context(), newOrder("pumps", time.Duration(count)*day, payload).File)
 		requireSuccess(t, err)
@@ -57,6 +58,10 @@ func TestYearOfOrdersKeepsDiskFlat(t *testing.T) {
 		station.start()
 	}
 	log := station.readLog()
+	if string(log[0].Payload) != "close" {
+		t.Errorf("the order in force of a year ago is %q, expected its payload", log[0].Unavailable)
+	}
+	log = log[1:]
 	if len(log) != dayCount || log[0].Unavailable != client.PayloadPruned {
 		t.Fatalf("%d entries, expected %d with the oldest pruned", len(log), dayCount)
 	}
@@ -73,5 +78,32 @@ func TestYearOfOrdersKeepsDiskFlat(t *testing.T) {
 	}
 	if prunedCount := int64(station.GetStatus().Storage.PrunedCount); prunedSize == 0 || prunedSize > prunedCount*maxMetadataSize {
 		t.Errorf("%d bytes remain of %d pruned orders, expected at most %d for each", prunedSize, prunedCount, maxMetadataSize)
+	}
+}
+
+func TestWitnessKeepsTheHeadsOfOtherStationsAndAStationOnlyItsOwn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("signs and stores 5 MB at two peers")
+	}
+	t.Parallel()
+	const day, fillerCount = 24 * time.Hour, 70
+	witness := enrollPeer(t, 1)
+	witness.LossPercent = 0
+	station := enrollPeer(t, 2, witness.start())
+	station.LossPercent = 0
+	station.start().waitForOrderCount(0)
+	foreign := record.Header{Subject: "foreign", IssuedAt: credentials.Epoch - (60 * day).Milliseconds(), TargetGroups: []string{"south"}}
+	witness.storeOrders(network.SignOrder(foreign, []byte("40")), newOrder("own", -60*day, []byte("close")))
+	station.waitForOrderCount(2)
+	for index := range fillerCount { // These fill the first segment.
+		witness.storeOrders(newOrder("map", time.Duration(index)*time.Second-60*day, make([]byte, record.MaxPayloadSize)))
+	}
+	station.waitForOrderCount(2 + fillerCount)
+	witness.storeOrders(newOrder("map", 0, nil))
+	for _, p := range []*testPeer{witness, station} {
+		p.waitForStatus("the pruning", func(client.Status) bool { return p.isSubjectPruned("map") })
+		if p.isSubjectPruned("own") || p.isSubjectPruned("foreign") != (p == station) {
+			t.Errorf("station %t: the own head is pruned: %t; the foreign one: %t", p == station, p.isSubjectPruned("own"), p.isSubjectPruned("foreign"))
+		}
 	}
 }

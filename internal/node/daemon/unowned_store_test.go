@@ -1,29 +1,31 @@
 package daemon
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
-
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
-func TestStoreThatNamesNoOwnerStartsARecoveryForAnotherDevice(t *testing.T) {
+// U4: the store names no owner, as the second release left it.
+func TestEnrollmentOverAStoreThatNamesNoOwnerInheritsNothing(t *testing.T) {
 	t.Parallel()
-	unit := enrollPeer(t, 1)
-	unit.start().stop()
-	requireSuccess(t, os.Remove(filepath.Join(unit.Directory.StorePath(), "state", "owner.state"))) // The second release wrote none.
-	identity, err := unit.Directory.LoadIdentity()
-	requireSuccess(t, err)
-	template := *identity.Certificate
-	template.Serial = 2
-	certificate, err := network.Chain.IssueCertificate(template, network.EnrollmentKey.Signer)
-	requireSuccess(t, err)
-	requireSuccess(t, os.WriteFile(unit.Directory.CertificatePath(), certificate.Armor(), 0o600))
-	var violation error
-	if unit.start().Store().IsNeverRun() {
-		violation = errors.New("the store is in the epoch of the other device, expected a new one")
+	for _, isFirstEnrollment := range []bool{false, true} {
+		witness := copyOriginal(t, recoveredFixture+"/witness").start()
+		unit, enrollment := copyOriginal(t, recoveredFixture+"/station", witness), enrollPeer(t, 3)
+		names := []string{"device.key", "device.cert"}
+		if isFirstEnrollment {
+			names = append(names, "never-run")
+		}
+		for _, name := range names {
+			requireSuccess(t, os.Rename(filepath.Join(string(enrollment.Directory), name), filepath.Join(string(unit.Directory), name)))
+		}
+		if consumers := unit.start().consumers.List(); isFirstEnrollment && (len(consumers) > 0 || !unit.IsRecovering()) {
+			t.Errorf("consumers %+v, recovering %t; expected none and a recovery", consumers, unit.IsRecovering())
+		}
+		if unit.openConsumer(); unit.drainConsumer(actuatorName) != "" {
+			t.Errorf("first enrollment %t: a command from before the reuse has run", isFirstEnrollment)
+		}
+		unit.stop()
+		witness.stop()
 	}
-	knownbug.ExpectFailure(t, "U4", violation)
 }

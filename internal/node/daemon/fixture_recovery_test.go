@@ -36,9 +36,9 @@ func TestUpgradeDuringARecoveryRepeatsNoCommand(t *testing.T) {
 		t.Fatalf("status %+v, consumers %+v; expected 5 orders, generation 2 and 2 consumers", status, station.consumers.List())
 	}
 	station.waitForStatus("the end of the recovery", func(status client.Status) bool { return !status.Recovering })
-	for _, name := range []string{"actuator", "dosing"} {
-		if applied := station.drainConsumer(name); applied != "close:2" { // The current setpoint may be applied again.
-			t.Errorf("%s got %q, expected only close:2", name, applied)
+	for name, expected := range map[string]string{"actuator": "close:2", "dosing": ""} { // A fence repeats the setpoint.
+		if applied := station.drainConsumer(name); applied != expected {
+			t.Errorf("%s got %q, expected %q", name, applied, expected)
 		}
 	}
 	// Its issue time, like that of every command in the log, precedes the fence.

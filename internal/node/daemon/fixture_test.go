@@ -3,7 +3,6 @@ package daemon
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"encoding/json"
 	"log/slog"
@@ -240,13 +239,22 @@ func checkFixtureConsumers(p *testPeer, expected fixtureContent) {
 		}
 		return
 	}
-	ctx, cancel := context.WithTimeout(p.t.Context(), liveDeadline)
-	defer cancel()
-	delivery, _, err := p.consumers.Next(ctx, "gate", 0)
+	attempts := map[string]uint32{}
+	p.waitForStatus("the last order of the observer", func(status client.Status) bool {
+		delivery, isFound, err := p.takeNext("gate")
+		if requireSuccess(p.t, err); isFound {
+			attempts[delivery.ID] = delivery.Attempt
+			requireSuccess(p.t, p.consumers.Acknowledge("gate", 0, client.Acknowledgement{ID: delivery.ID}))
+		}
+		return !isFound && !slices.Contains(status.Evidence.Awaited, client.HeldStart)
+	})
 	failedIndex := slices.IndexFunc(expected.Orders, func(order client.Order) bool { return order.Subject == "pumps/schedule" })
 	outstandingID, attempt := cmp.Or(expected.OutstandingOrder, expected.Orders[failedIndex+1].ID), cmp.Or(expected.NextAttempt, 3)
-	if err != nil || delivery.ID != outstandingID || delivery.Attempt != attempt {
-		p.t.Errorf("delivery of order %s, attempt %d, error %v, expected order %s, attempt %d", delivery.ID, delivery.Attempt, err, outstandingID, attempt)
+	if slices.ContainsFunc(expected.Orders, func(order client.Order) bool { return order.ID == outstandingID && order.OneShot }) {
+		attempt = 0 // A command is not handed out again.
+	}
+	if attempts[outstandingID] != attempt || attempts[cmp.Or(expected.FailedOrder, expected.Orders[failedIndex].ID)] != 0 {
+		p.t.Errorf("attempts %v, expected attempt %d at order %s, and none at the failed one", attempts, attempt, outstandingID)
 	}
 }
 

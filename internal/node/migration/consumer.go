@@ -23,23 +23,25 @@ type consumer struct {
 }
 
 func (c *consumer) convert(name string) []wire.JournalWrite {
-	snapshot := actuator.Snapshot{
-		Name: name, Options: delivery.ConvertOptions(c.Options), Epoch: c.Epoch,
-		Cursors: map[string]actuator.Cursor{}, Results: map[record.OrderID]actuator.Result{},
-		Counters: actuator.Counters{
-			AppliedCount: c.AppliedCount, FailedCount: c.FailedCount, SkippedCount: c.SkippedCount,
-			FailedCommandCount: c.FailedCommandCount, SkippedCommandCount: c.SkippedCommandCount,
-		},
-	}
 	entries := c.listMatchingEntries()
-	if c.Reservation != nil {
-		index := slices.IndexFunc(entries, func(entry store.Entry) bool { return entry.Sequence >= c.Reservation.FirstSequence })
-		if index >= 0 && !entries[index].OneShot && !c.hasPassed(entries[index].Sequence) {
-			c.reservedSequence = entries[index].Sequence
-		}
+	if !c.Options.IncludeSuperseded {
+		return c.buildSnapshot(name, entries).Encode()
 	}
-	if c.Options.IncludeSuperseded {
-		return append(snapshot.Encode(), delivery.EncodeObserver(name, c.convertObserver(entries, snapshot.Counters)))
+	snapshot := actuator.Snapshot{Name: name, Options: delivery.ConvertOptions(c.Options), Epoch: c.Epoch}
+	return append(snapshot.Encode(), delivery.EncodeObserver(name, c.convertObserver(entries)))
+}
+
+func (c *consumer) convertCounters() actuator.Counters {
+	return actuator.Counters{
+		AppliedCount: c.AppliedCount, FailedCount: c.FailedCount, SkippedCount: c.SkippedCount,
+		FailedCommandCount: c.FailedCommandCount, SkippedCommandCount: c.SkippedCommandCount,
+	}
+}
+
+func (c *consumer) buildSnapshot(name string, entries []store.Entry) *actuator.Snapshot {
+	snapshot := &actuator.Snapshot{
+		Name: name, Options: delivery.ConvertOptions(c.Options), Epoch: c.Epoch, Counters: c.convertCounters(),
+		Cursors: map[string]actuator.Cursor{}, Results: map[record.OrderID]actuator.Result{},
 	}
 	c.isDiscounted = ListDiscountedOrders(c.States)
 	subjects := map[string][]store.Entry{}
@@ -50,12 +52,12 @@ func (c *consumer) convert(name string) []wire.JournalWrite {
 	}
 	for _, orders := range subjects {
 		slices.SortFunc(orders, func(a, b store.Entry) int { return b.Rank().Compare(a.Rank()) })
-		c.convertSubject(&snapshot, orders)
+		c.convertSubject(snapshot, orders)
 	}
-	return snapshot.Encode()
+	return snapshot
 }
 
-// listMatchingEntries applies the consumer's last filters and the device's present groups.
+// listMatchingEntries applies the consumer's last filters and the device's present groups. It sets reservedSequence.
 func (c *consumer) listMatchingEntries() (entries []store.Entry) {
 	targets := slices.DeleteFunc(slices.Clone(c.Targets), func(target string) bool {
 		return len(c.Options.Groups) > 0 && !record.IsDeviceTarget(target) && !slices.Contains(c.Options.Groups, target)
@@ -64,6 +66,12 @@ func (c *consumer) listMatchingEntries() (entries []store.Entry) {
 		header := record.Header{TargetGroups: entry.TargetGroups}
 		if entry.State != store.StateLost && header.Targets(targets) && actuator.MatchesSubject(c.Options.Subjects, entry.Subject) {
 			entries = append(entries, entry)
+		}
+	}
+	if c.Reservation != nil {
+		index := slices.IndexFunc(entries, func(entry store.Entry) bool { return entry.Sequence >= c.Reservation.FirstSequence })
+		if index >= 0 && !entries[index].OneShot && !c.hasPassed(entries[index].Sequence) {
+			c.reservedSequence = entries[index].Sequence
 		}
 	}
 	return entries
@@ -91,8 +99,8 @@ func (c *consumer) isInProgress(sequence uint64) bool {
 	return sequence == c.reservedSequence || sequence <= c.Position && (sequence == c.Outstanding || c.Running.contains(sequence))
 }
 
-func (c *consumer) convertObserver(entries []store.Entry, counters actuator.Counters) delivery.ObserverState {
-	state, position := delivery.ObserverState{Counters: counters}, max(c.Position, c.reservedSequence)
+func (c *consumer) convertObserver(entries []store.Entry) delivery.ObserverState {
+	state, position := delivery.ObserverState{Counters: c.convertCounters()}, max(c.Position, c.reservedSequence)
 	if entry, isFound := c.Log.GetEntry(position); isFound {
 		state.Cursor = entry.Cursor()
 	}

@@ -154,6 +154,16 @@ func TestHandoutFailsIfAnEarlierWriteHas(t *testing.T) {
 	d.requireActions("a", "flush")
 }
 
+func TestCursorThatOutlivesItsFailedResultIsReported(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	command := d.publish("gate", "flush", asCommand)
+	d.requireActions("a", "flush")
+	delete(d.disk, journalKey{kind: keyResult, name: "a", id: command.Rank.ID}.String())
+	d.restart()
+	d.publish("gate", "close")
+	d.requireReports("a", "flush: unverified")
+}
+
 func TestUnacknowledgedSetpointReturnsAlsoAfterRestart(t *testing.T) {
 	d := newOpenDevice(t, Options{})
 	d.publish("gate", "open")

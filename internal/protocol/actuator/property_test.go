@@ -1,6 +1,7 @@
 package actuator
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -12,6 +13,8 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/record"
 )
+
+var seedCount = flag.Uint64("seeds", 600, "number of random histories")
 
 // randomHistory drives one actuator through random events, and checks what its equipment sees.
 type randomHistory struct {
@@ -222,7 +225,7 @@ func (h *randomHistory) checkSubject(subject string, reports []UnresolvedOrder) 
 }
 
 func TestPromisesHoldUnderRandomHistories(t *testing.T) {
-	for seed := range uint64(propertySeedCount) {
+	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			h := &randomHistory{
 				testDevice: newOpenDevice(t, Options{}), random: rand.New(rand.NewPCG(seed, 0)), hasGroups: seed%3 == 0,
@@ -242,11 +245,9 @@ func TestPromisesHoldUnderRandomHistories(t *testing.T) {
 			h.restart()
 			h.requireActions("a")
 			reloaded := h.getStatus("a")
-			if reloaded.Counters.SkippedCount != status.SkippedCount || len(reloaded.Unresolved) != len(status.Unresolved) {
+			if reloaded.SkippedCount != status.SkippedCount || len(reloaded.Unresolved) != len(status.Unresolved) {
 				t.Fatalf("status %+v after a restart, expected %+v", reloaded, status)
 			}
 		})
 	}
 }
-
-const propertySeedCount = 600

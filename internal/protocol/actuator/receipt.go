@@ -98,7 +98,8 @@ func assessResult(a *actuator, result *Result) (standing, string) {
 	switch {
 	case result.Outcome == OutcomeFailed && result.Report == ReasonCrashLoop:
 		return standingFailed, a.name + ": " + string(ReasonCrashLoop)
-	case result.Report == ReasonInterrupted, result.Report == ReasonFenced && result.Outcome == OutcomeFailed && result.IsInterrupted:
+	case result.Report == ReasonInterrupted,
+		result.Report == ReasonFenced && result.Outcome == OutcomeFailed && result.IsInterrupted:
 		return standingFailed, a.name + ": " + string(ReasonInterrupted)
 	case result.Outcome == OutcomeFailed:
 		return standingFailed, a.name + ": " + result.Detail

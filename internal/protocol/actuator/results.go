@@ -1,6 +1,7 @@
 package actuator
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -32,7 +33,7 @@ const (
 	// ReasonFenced is that of a command that may have run before a discontinuity, and of the setpoint that it withholds.
 	ReasonFenced       Reason = "fenced"
 	ReasonStartedAtEnd Reason = "ignored by start_at_end"
-	// ReasonUnverified is that of a head for which the migrated state has no success.
+	// ReasonUnverified is that of an order at the cursor without a result, after a migration or a failed write.
 	ReasonUnverified Reason = "unverified"
 )
 
@@ -145,7 +146,7 @@ func (s *Set) recordSkips(a *actuator, e *evaluation) {
 		if result.Outcome == OutcomeFailed && !result.IsFailureCounted && !result.IsForwarded {
 			s.countFailure(a, e.subject, order)
 		} else if e.isSkipUnrecorded(index, &result) && isFenceKnown && order.Fence.Time != decision.Undated {
-			s.recordSkip(a, e, order, skipReasons[status])
+			s.recordSkip(a, e, order, cmp.Or(skipReasons[status], ReasonUnverified))
 		}
 	}
 }
@@ -170,7 +171,7 @@ func (s *Set) countFailure(a *actuator, subject string, order *decision.Order) {
 func (s *Set) recordSkip(a *actuator, e *evaluation, order *decision.Order, reason Reason) {
 	isCommand, isCovered := order.Kind == decision.KindCommand, order.IssuedAt < e.getFenceTime(order)
 	// An order that has ended before a fence may have run, so nothing is known to be skipped.
-	if reason == "" || isCovered && (reason == ReasonSuperseded || !s.isRecent(order)) && reason != ReasonOvertaken {
+	if isCovered && (reason == ReasonSuperseded || reason == ReasonUnverified || !s.isRecent(order) && reason != ReasonOvertaken) {
 		return
 	}
 	result, counters := s.modifyResult(a, order.Rank.ID, e.subject), s.modifyCounters(a)

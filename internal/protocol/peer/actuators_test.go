@@ -141,6 +141,15 @@ func (f *plantFleet) respond(name string, order credentials.Order, response actu
 	f.Run(time.Millisecond)
 }
 
+// publishBacklog publishes 1.6 MB of orders for other stations.
+func (f *plantFleet) publishBacklog() {
+	for index := range 800 {
+		header := record.Header{Subject: fmt.Sprint("other/", index), TargetGroups: []string{"south"}}
+		f.publishAt(f.signPlantOrder("schedule", 2000, header), f.witnesses...)
+	}
+	f.Run(2 * time.Minute)
+}
+
 var (
 	plainSetpoint = record.Header{}
 	plainCommand  = record.Header{OneShot: true}
@@ -151,11 +160,7 @@ func TestNewCommandDuringARecoveryFollowsTheStandingSetpoint(t *testing.T) {
 	runPlantTest(t, record.LinkClass{UplinkKbit: 500, DownlinkKbit: 500, MTU: 1280}, func(f *plantFleet) {
 		f.station.host.Offline = true
 		f.spread(f.signPlantOrder("speed", 4000, record.Header{IssuedAt: credentials.Epoch - 10*24*time.Hour.Milliseconds()}))
-		for index := range 800 {
-			header := record.Header{Subject: fmt.Sprint("other/", index), TargetGroups: []string{"south"}}
-			f.publishAt(f.signPlantOrder("schedule", 2000, header), f.witnesses...)
-		}
-		f.Run(2 * time.Minute)
+		f.publishBacklog()
 		f.station.host.Offline = false
 		f.wipeStation()
 		if f.Run(8 * time.Second); !f.station.IsRecovering() {
@@ -204,6 +209,40 @@ func TestPostdatedOrderBlocksNoEmergencyOrder(t *testing.T) {
 		f.issue("close", record.Header{Version: record.ComputeVersion(getTime(0), issuedAt)})
 		f.Run(5 * time.Minute)
 		f.requireOutcome([]string{"open", "close"})
+	})
+}
+
+// Q23
+func TestSetpointFollowsACommandOfAFastDraftingClock(t *testing.T) {
+	runPlantTest(t, cellularClass, func(f *plantFleet) {
+		issuedAt := credentials.Epoch + (f.Now() + 25*time.Second).Milliseconds()
+		f.issue("stop", record.Header{OneShot: true, IssuedAt: issuedAt})
+		f.Run(liveDeadline)
+		slowTime := issuedAt - time.Minute.Milliseconds()
+		f.issue("run", record.Header{IssuedAt: slowTime, Version: record.ComputeVersion(slowTime, issuedAt)})
+		f.requireOutcome([]string{"stop", "run"})
+	})
+}
+
+// Q31
+func TestNewCommandFollowsItsSetpointAfterTheRecoveryWasClosed(t *testing.T) {
+	runPlantTest(t, record.LinkClass{UplinkKbit: 500, DownlinkKbit: 500, MTU: 1280}, func(f *plantFleet) {
+		relay := f.addPeer(wiredClass, f.witnesses...)
+		f.station.host.Offline = true
+		f.spread(f.signPlantOrder("speed", 4000, record.Header{IssuedAt: credentials.Epoch - 10*24*time.Hour.Milliseconds()}))
+		f.publishBacklog()
+		f.station.setWitnesses(f.witnesses...)
+		f.station.setSynchronized()
+		setOffline(true, f.witnesses...)
+		f.station.host.Offline = false
+		f.restore(f.station, nil, relay)
+		if err := f.station.CloseRecovery(f.Now(), func(error) {}); err != nil {
+			f.t.Fatal(err)
+		}
+		f.Run(8 * time.Second)
+		f.publishAt(f.signPlantOrder("start", 0, plainCommand), relay)
+		f.Run(5 * time.Minute)
+		f.requireOutcome([]string{"speed again", "start"})
 	})
 }
 

@@ -59,11 +59,16 @@ func (t *Tracker) listLowerOrders(now time.Duration, command *orderset.Entry, ta
 // addLowerOrders makes a command wait for the orders that l has named with it, unless its wait may have ended.
 func (t *Tracker) addLowerOrders(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64) {
 	command := t.pending.byPrefix[commandPrefix]
-	if prefixes = slices.DeleteFunc(prefixes, t.IsHeaderKnown); len(prefixes) == 0 || command == nil || !command.OneShot || !command.isOwn {
+	if command == nil || !command.OneShot || !command.isOwn {
 		return
 	}
+	// The command also waits for the body of a known header, so that must not stay behind a backlog.
+	prefixes = slices.DeleteFunc(prefixes, func(prefix uint64) bool {
+		header := t.pending.byPrefix[prefix]
+		return t.IsHeaderKnown(prefix) && (header == nil || header.Subject != command.Subject || !t.isHeaderOnly(header))
+	})
 	state := t.links.Add(l)
-	if state.hasFalseName || state.lowerCount >= maxLinkLowerCount {
+	if len(prefixes) == 0 || state.hasFalseName || state.lowerCount >= maxLinkLowerCount {
 		return
 	}
 	if t.lowerOrders == nil {

@@ -396,3 +396,41 @@ func TestOrdersThatACappedGatewayHasDroppedComeFromTheWitness(t *testing.T) {
 		}
 	}
 }
+
+func TestStationOffersTheHeadThatItsWitnessLacks(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	center := f.addPeer(wiredClass)
+	witness, station := f.addPeer(wiredClass, center), f.addStation(cellularClass)
+	f.setGroups(station, []string{"valves"})
+	head := f.newAgedOrder(valveSetpoint, 90*day, "open", 5000)
+	f.requirePublications(station, head)
+	f.requirePublications(center, f.newOrder(100))
+	f.settle()
+	station.published = nil
+	f.restart(station, witness)
+	f.requireDelivery(head, time.Minute, witness)
+}
+
+// The seal lists too many orders for the station to rebuild its first page, which has left the window.
+func TestReturningStationFetchesTheSealPageOfItsOldHead(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	witness, station := f.addOldSite(cellularClass)
+	station.actuator.isPaused = true
+	f.requirePublications(witness, f.newAgedOrder(valveSetpoint, 90*day, "open", 0))
+	f.settle()
+	setOffline(true, station)
+	f.requirePublications(witness, f.newAgedOrder(otherSetpoint, 89*day, "other", 0))
+	f.rotateAtWithHeads(witness)
+	f.requirePublications(witness, f.newAgedOrder(otherSetpoint, 0, "today", 0))
+	f.rotateAtWithHeads(witness)
+	witness.published = nil // It would offer those orders, whose page the station would then request.
+	f.restart(witness)
+	f.Run(10 * time.Minute)
+	setOffline(false, station)
+	f.restart(station, witness)
+	station.actuator.isPaused = false
+	f.settle()
+	f.requireActions(station, "open")
+}

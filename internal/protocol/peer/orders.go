@@ -215,7 +215,8 @@ func (p *Peer) requireSeals() {
 		return orderset.Valid
 	}
 	index, scope := p.orderSet.Index(), p.getKeptScope()
-	for _, entry := range append(index.ListHeads(scope, p.orderSet.WindowStart(), assumeListed), p.successors.ListHeaderOnly(scope)...) {
+	kept := slices.Concat(index.ListHeads(scope, orderset.AnyTime, assumeListed), index.ListHeads(scope, p.orderSet.WindowStart(), assumeListed))
+	for _, entry := range append(kept, p.successors.ListHeaderOnly(scope)...) {
 		if p.chain.GetValidity(entry) == orderset.SealAwaited {
 			p.chain.RequireSeal(entry)
 		}

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 

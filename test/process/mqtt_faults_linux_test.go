@@ -199,8 +199,8 @@ func TestLostPubackKeepsResultOfSubscriberAndRetainedOrder(t *testing.T) {
 	requireSuccess(t, bridge.command.Process.Signal(syscall.SIGCONT))
 	c.publishCurrentSetpoint("notice", "last")
 	b.waitForRetainedMessages("intake close", "notice last")
-	if output := subscriber.output.String(); strings.Contains(output[strings.Index(output, "close"):], "intake (null)") {
-		t.Errorf("messages %q, expected no deletion of the setpoint", output)
+	if _, output, _ := strings.Cut(subscriber.output.String(), "close"); strings.Contains(output, "intake (null)") {
+		t.Errorf("later messages %q, expected no deletion of the setpoint", output)
 	}
 	c.waitForResults(1, 0)
 }

@@ -53,7 +53,8 @@ type Options struct {
 
 // Validate checks the topic prefix, and that the files of the credentials can be read.
 func (o *Options) Validate() error {
-	if prefix := strings.ReplaceAll(o.TopicPrefix, "%", "_"); prefix == "" || escapeTopic(prefix) != prefix || !utf8.ValidString(prefix) {
+	prefix := strings.ReplaceAll(o.TopicPrefix, "%", "_")
+	if prefix == "" || escapeTopic(prefix) != prefix || !utf8.ValidString(prefix) {
 		return fmt.Errorf("topic prefix %q must not be empty or contain '+', '#' or unprintable characters", o.TopicPrefix)
 	}
 	_, passwordErr := o.Credentials.readPassword()
@@ -149,8 +150,8 @@ func (f *forwarder) checkTakeover(ending connectionError) error {
 }
 
 func (f *forwarder) describeSecondWriter() string {
-	return fmt.Sprintf("another bridge may use the client identifier %s and write to %s/; give each its own --topic-prefix, such as 'quorumcast/{device}'",
-		f.options.ClientID, f.options.TopicPrefix)
+	return fmt.Sprintf("another bridge may use the client identifier %s and write to %s/; "+
+		"give each its own --topic-prefix, such as 'quorumcast/{device}'", f.options.ClientID, f.options.TopicPrefix)
 }
 
 // prepareReconnection logs the end of a connection, and returns the delay before the next.

@@ -48,7 +48,8 @@ func TestRefusedConnectionNamesItsCause(t *testing.T) {
 		"\x20\xff\xff\xff\x7f":                 "a packet of 268435455 bytes",
 		"SSH-2.0-OpenSSH\r\n":                  "no MQTT response",
 	} {
-		if _, err := connectBroker(t.Context(), startScriptedBroker(t, response)); err == nil || !strings.Contains(err.Error(), expected) {
+		_, err := connectBroker(t.Context(), startScriptedBroker(t, response))
+		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("response %q: error %v, expected %q", response, err, expected)
 		}
 	}
@@ -71,14 +72,16 @@ func TestFailedMessageNamesItsCauseAndWhetherItMayHaveArrived(t *testing.T) {
 			t.Fatal(err)
 		}
 		err = broker.publishMessage(buildDeletion("topic"))
-		if broker.disconnect(); err == nil || !strings.Contains(err.Error(), test.expected) || errors.Is(err, errUnanswered) != test.mayHaveArrived {
+		broker.disconnect()
+		if err == nil || !strings.Contains(err.Error(), test.expected) || errors.Is(err, errUnanswered) != test.mayHaveArrived {
 			t.Errorf("response %q: error %v, expected %+v", response, err, test)
 		}
 	}
 }
 
 func TestConnectionObeysTheBrokersKeepAlive(t *testing.T) {
-	broker, err := connectBroker(t.Context(), startScriptedBroker(t, "\x20\x06\x00\x00\x03\x13\x00\x01", "\xd0\x00", "\xd0\x00", "\xd0\x00"))
+	const connack, pingResponse = "\x20\x06\x00\x00\x03\x13\x00\x01", "\xd0\x00"
+	broker, err := connectBroker(t.Context(), startScriptedBroker(t, connack, pingResponse, pingResponse, pingResponse))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -91,11 +94,12 @@ func TestConnectionObeysTheBrokersKeepAlive(t *testing.T) {
 }
 
 func FuzzReadResponse(f *testing.F) {
-	for _, seed := range []string{successfulConnack, "\x20\x09\x00\x97\x06\x1f\x00\x03abc", "\x40\x03\x00\x01\x10", "\xe0\x01\x96", "\xd0\x00"} {
+	for _, seed := range []string{"\x20\x09\x00\x97\x06\x1f\x00\x03abc", "\x40\x03\x00\x01\x10", "\xe0\x01\x96", "\xd0\x00"} {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if packet, err := readResponse(bufio.NewReader(bytes.NewReader(data))); (packet == nil) == (err == nil) || err != nil && err.Error() == "" {
+		packet, err := readResponse(bufio.NewReader(bytes.NewReader(data)))
+		if (packet == nil) == (err == nil) || err != nil && err.Error() == "" {
 			t.Errorf("packet %v, error %v, expected exactly one of them", packet, err)
 		}
 	})

@@ -54,7 +54,7 @@ func computeRemainingLifetime(delivery *client.Delivery, receiveTime time.Time) 
 	return min(time.Until(delivery.ExpiresAt.Time), delivery.ExpiresAt.Sub(delivery.IssuedAt.Time)).Seconds()
 }
 
-// computeMessageExpiry returns nil if the order never expires. Otherwise the result is at least 1, since brokers take 0 for no expiry.
+// computeMessageExpiry returns nil if the order never expires, and otherwise at least 1, since brokers take 0 for no expiry.
 func computeMessageExpiry(delivery *client.Delivery, receiveTime time.Time) *uint32 {
 	if delivery.ExpiresAt.IsZero() {
 		return nil

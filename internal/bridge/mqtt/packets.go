@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/eclipse/paho.golang/packets"
 )
@@ -53,7 +54,7 @@ func readResponse(reader *bufio.Reader) (*packets.ControlPacket, error) {
 		return nil, err
 	}
 	packetType := header >> 4
-	if packetType != packets.CONNACK && packetType != packets.PUBACK && packetType != packets.PINGRESP && packetType != packets.DISCONNECT {
+	if !slices.Contains([]byte{packets.CONNACK, packets.PUBACK, packets.PINGRESP, packets.DISCONNECT}, packetType) {
 		return nil, fmt.Errorf("the broker sent a packet that starts with 0x%02X, which is no MQTT response", header)
 	}
 	size, err := binary.ReadUvarint(reader)

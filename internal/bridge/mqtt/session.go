@@ -120,7 +120,8 @@ func (s *session) publishOrder(delivery *client.Delivery, topic *topicState) err
 	if err := s.prepareTopic(delivery, message, topic); err != nil {
 		return err
 	}
-	if lifetime := delivery.ExpiresInSeconds; lifetime != nil && *lifetime > 0 && computeRemainingLifetime(delivery, receiveTime) <= 0 {
+	lifetime := delivery.ExpiresInSeconds
+	if lifetime != nil && *lifetime > 0 && computeRemainingLifetime(delivery, receiveTime) <= 0 {
 		return fmt.Errorf("%w: the order has expired", errUnsent)
 	}
 	message.Properties.MessageExpiry = computeMessageExpiry(delivery, receiveTime)

@@ -52,7 +52,8 @@ func (t *topicState) needsRepetition(status *client.SubjectStatus) bool {
 // needsDeletion reports whether the broker may retain anything but a valid setpoint at the cursor, and a deletion is due.
 // While the daemon cannot judge that setpoint, as during its start, it stays only if this connection has written it.
 func (t *topicState) needsDeletion(status *client.SubjectStatus) bool {
-	isCurrent := t.retainedID != "" && (status.State == client.SubjectPending || status.State != client.SubjectVoid && t.retainedID == status.ID)
+	isCurrent := status.State == client.SubjectAcknowledged && t.retainedID == status.ID ||
+		status.State == client.SubjectPending && t.retainedID != ""
 	return !t.isEmpty && !isCurrent && !t.deletionBackoff.isActive()
 }
 

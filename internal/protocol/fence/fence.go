@@ -94,13 +94,15 @@ type Tracker struct {
 	state State
 
 	// startedAt is the latest start. Its wait began at waitBeganAt, and ended at waitEndedAt unless that is wire.Never.
-	startedAt, waitBeganAt, waitEndedAt  time.Duration
-	hasLinked, hasEvidence, isFirstStart bool
-	timeoutCount                         int
+	startedAt, waitBeganAt, waitEndedAt               time.Duration
+	hasLinked, hasEvidence, isFirstStart, hasTimedOut bool
+	timeoutCount                                      int
 
 	// fencedAt is the start that dates the fence, or wire.Never once a later one has begun. minDate is the previous fence's.
 	fencedAt time.Duration
 	minDate  int64
+	// isProvisional hides the date of the fence from the actuators; see DateFence.
+	isProvisional bool
 	// isPassed means that enough witnesses have supplied all their heads. Until then, they have down to passedRank.
 	isPassed   bool
 	passedRank record.Rank
@@ -132,7 +134,7 @@ func New(now time.Duration, config Config) *Tracker {
 // BeginStart follows a suspension or a forward step of the clock.
 func (t *Tracker) BeginStart(now time.Duration) {
 	t.startedAt, t.waitBeganAt, t.waitEndedAt, t.fencedAt = now, now, wire.Never, wire.Never
-	t.hasEvidence, t.isFirstStart = false, false
+	t.hasEvidence, t.isFirstStart, t.hasTimedOut = false, false, false
 	if t.state.Fence.Time == decision.Undated {
 		t.fencedAt = now
 	}
@@ -149,21 +151,34 @@ func (t *Tracker) HandleFirstLink(now time.Duration) {
 }
 
 // HandleLaterToken fences. The fence is dated by the latest start if its registration has found the token, and otherwise now.
-func (t *Tracker) HandleLaterToken(now time.Duration, isFromStart bool) {
-	if !isFromStart {
+// A token from before the saved fence is that of a disk which the fence already covers, since GetMinToken bounds all later ones.
+func (t *Tracker) HandleLaterToken(now time.Duration, value int64, isFromStart bool) {
+	switch {
+	case !isFromStart:
 		t.BeginStart(now)
-	} else if t.fencedAt == t.startedAt && !t.state.Fence.IsFirst {
-		return
+		t.beginFence(now, false)
+	case t.fencedAt != t.startedAt && value >= t.state.Fence.Time:
+		t.beginFence(now, false)
+	case t.state.Fence.IsFirst:
+		t.state.Fence.IsFirst, t.state.NeedsCopy, t.hasBacklog, t.isFirstStart = false, true, false, false
+		t.reopen(now)
 	}
-	t.beginFence(now, false)
+}
+
+// GetMinToken returns the lowest value of the device's next token: the known time, and the date of its fence.
+func (t *Tracker) GetMinToken(knownTime decision.Time) int64 {
+	if t.state.Fence.Time == decision.Undated {
+		return knownTime.Earliest
+	}
+	return max(knownTime.Earliest, t.state.Fence.Time)
 }
 
 func (t *Tracker) beginFence(now time.Duration, isFirst bool) {
-	if t.state.Fence.Time != decision.Undated && t.fencedAt != t.startedAt {
+	if t.state.Fence.Time != decision.Undated {
 		t.minDate = t.state.Fence.Time
 	}
 	t.state.Fence, t.state.NeedsCopy = decision.Fence{Time: decision.Undated, IsFirst: isFirst}, true
-	t.fencedAt, t.hasBacklog, t.isFirstStart = t.startedAt, false, isFirst
+	t.fencedAt, t.hasBacklog, t.isFirstStart, t.isProvisional = t.startedAt, false, isFirst, false
 	t.reopen(now)
 }
 
@@ -183,7 +198,7 @@ func (t *Tracker) HandleTimeCorrected(now time.Duration) {
 	if t.fencedAt != t.startedAt || t.state.Fence.Time == decision.Undated {
 		return
 	} else if !isKnown {
-		date = decision.Undated
+		date, t.isProvisional = decision.Undated, false
 	}
 	if date > t.state.Fence.Time {
 		t.reopen(now)
@@ -230,15 +245,20 @@ func (t *Tracker) countMajority(now time.Duration, witnesses Witnesses) int {
 	return CountMajority(witnesses.Count)
 }
 
-// DateFence dates an undated fence. During the start's wait, it first awaits the witnesses that the fence needs, whose
-// clocks may outvote the device's. answerCount of them have answered the registration. Call it before GetScope.
+// DateFence dates an undated fence as soon as the time is known. During the start's wait, that date is only saved for a
+// later start, until the witnesses that the fence needs have stated their clocks, which may outvote the device's.
+// answerCount of them have answered the registration. Call it before GetScope.
 func (t *Tracker) DateFence(now time.Duration, witnesses Witnesses, answerCount int, isTimeDisputed bool) {
-	hasWitnessClocks := answerCount >= t.countFenceQuorum(now, witnesses) && !isTimeDisputed
 	date, isKnown := t.clock.DateStart(t.startedAt)
-	if t.state.Fence.Time != decision.Undated || !isKnown || !hasWitnessClocks && t.IsStartAwaited() {
+	isUndated := t.state.Fence.Time == decision.Undated
+	isFinal := !t.IsStartAwaited() || answerCount >= t.countFenceQuorum(now, witnesses) && !isTimeDisputed
+	if isUndated && !isKnown || !isUndated && !(t.isProvisional && isFinal) {
 		return
 	}
-	if t.state.Fence.Time = max(date, t.minDate+1); t.state.IsRecovering {
+	if t.isProvisional = !isFinal; isKnown && t.fencedAt == t.startedAt {
+		t.state.Fence.Time = max(date, t.minDate+1)
+	}
+	if t.state.IsRecovering {
 		t.reopen(now)
 	}
 }
@@ -268,8 +288,8 @@ func (t *Tracker) Advance(now time.Duration, inputs Inputs) (deadline time.Durat
 	if now < endsAt {
 		return min(deadline, endsAt)
 	}
-	if t.waitEndedAt = now; !t.hasEvidence {
-		t.timeoutCount++
+	if t.waitEndedAt = now; !t.hasEvidence && !t.hasTimedOut {
+		t.timeoutCount, t.hasTimedOut = t.timeoutCount+1, true
 	}
 	return now // The fence may be dated now.
 }
@@ -300,7 +320,7 @@ func (t *Tracker) advanceRecovery(now time.Duration, inputs Inputs) {
 
 	t.isPassed = t.isPassed || doneCount >= quorum || isCopied
 	if t.isPassed && (inputs.IsCaughtUp || isCopied) {
-		t.hasBacklog, t.state.IsRecovering = true, t.state.IsRecovering && t.state.Fence.Time == decision.Undated
+		t.hasBacklog, t.state.IsRecovering = true, t.state.IsRecovering && (t.state.Fence.Time == decision.Undated || t.isProvisional)
 	}
 	if isCopied && t.IsCopying() {
 		t.state.NeedsCopy = false
@@ -345,10 +365,7 @@ func (t *Tracker) GetScope() Scope {
 }
 
 // IsDateAwaited reports whether DateFence awaits further witnesses, and will then change the Scope.
-func (t *Tracker) IsDateAwaited() bool {
-	_, isKnown := t.clock.DateStart(t.startedAt)
-	return isKnown && t.state.IsRecovering && t.state.Fence.Time == decision.Undated
-}
+func (t *Tracker) IsDateAwaited() bool { return t.isProvisional && t.state.IsRecovering }
 
 // IsStartAwaited reports whether the bounded wait of a start is running.
 func (t *Tracker) IsStartAwaited() bool { return t.waitEndedAt == wire.Never }
@@ -362,7 +379,7 @@ func (t *Tracker) IsCopying() bool { return t.state.IsWitness && t.state.NeedsCo
 // NeedsFleet reports whether the neighbors must supply their heads, because too few witnesses have kept theirs.
 func (t *Tracker) NeedsFleet() bool { return t.needsFleet && (t.IsRecovering() || t.IsCopying()) }
 
-// GetTimeoutCount returns the number of waits that have ended without the registration or the fence.
+// GetTimeoutCount returns the number of starts whose wait has ended without the registration or the fence.
 func (t *Tracker) GetTimeoutCount() int { return t.timeoutCount }
 
 // GetEvidence returns the device's evidence at the monotonic time now.
@@ -376,7 +393,10 @@ func (t *Tracker) GetEvidence(now time.Duration, knownTime decision.Time, isConf
 	if evidence.IsFenceOpen {
 		evidence.PassedRank = t.passedRank
 	}
-	if evidence.StartedAt, _ = t.clock.DateStart(t.startedAt); t.state.Fence.Time != decision.Undated {
+	if t.isProvisional {
+		evidence.Fence.Time = decision.Undated
+	}
+	if evidence.StartedAt, _ = t.clock.DateStart(t.startedAt); evidence.Fence.Time != decision.Undated {
 		evidence.StartedAt = max(evidence.StartedAt, t.state.Fence.Time)
 	}
 	return evidence

@@ -132,17 +132,34 @@ func TestUndatedFenceIsDatedByTheFirstStartThatKnowsTheTime(t *testing.T) {
 func TestLaterTokenIsDatedByItsRegistration(t *testing.T) {
 	tracker, _ := newTracker(0, State{Fence: decision.Fence{Time: 1, IsFirst: true}}, 0)
 	inputs := Inputs{Witnesses: three, IsConfirmed: true, IsCaughtUp: true}
-	tracker.HandleLaterToken(time.Minute, true)
+	tracker.HandleLaterToken(time.Minute, 2, true)
 	if evidence := advance(tracker, time.Minute, inputs, done, done); evidence.Fence != (decision.Fence{Time: epoch}) {
 		t.Fatalf("fence %+v, expected the date of the start", evidence.Fence)
 	}
-	if tracker.HandleLaterToken(2*time.Minute, true); tracker.IsRecovering() {
+	if tracker.HandleLaterToken(2*time.Minute, epoch+1, true); tracker.IsRecovering() {
 		t.Fatal("a lagging witness repeats the fence of this start")
 	}
-	tracker.HandleLaterToken(time.Hour, false)
+	tracker.HandleLaterToken(time.Hour, epoch+2, false)
 	expected := epoch + time.Hour.Milliseconds()
 	if evidence := advance(tracker, time.Hour, inputs, passTo(1), passTo(1)); evidence.Fence.Time != expected || evidence.StartedAt != expected || !evidence.IsStartAwaited {
 		t.Fatalf("evidence %+v, expected a start and a fence at %d", evidence, expected)
+	}
+}
+
+func TestRestartBeforeTheRegistrationKeepsTheDateOfAFence(t *testing.T) {
+	tracker, _ := newTracker(0, State{}, 1)
+	if evidence := advance(tracker, 0, Inputs{Witnesses: three}); evidence.Fence.Time != decision.Undated || !tracker.IsDateAwaited() {
+		t.Fatalf("fence %+v before any answer, expected it to be undated", evidence.Fence)
+	}
+	for value, expected := range map[int64]int64{epoch - 1: epoch, epoch: epoch + time.Hour.Milliseconds()} {
+		restarted, _ := newTracker(time.Hour, tracker.GetState(), 1)
+		if minValue := restarted.GetMinToken(decision.Time{}); minValue != epoch {
+			t.Errorf("the next token may be %d, expected the fence time", minValue)
+		}
+		restarted.HandleLaterToken(time.Hour, value, true)
+		if evidence := advance(restarted, time.Hour, Inputs{Witnesses: three}, done, done); evidence.Fence.Time != expected {
+			t.Errorf("fence %+v after the token %d, expected the time %d", evidence.Fence, value, expected)
+		}
 	}
 }
 
@@ -167,7 +184,7 @@ func TestNeverRunDeviceNeedsOneWitnessUntilATokenRefutesIt(t *testing.T) {
 	if evidence := advance(tracker, 0, Inputs{Witnesses: three}, done); evidence.IsFenceOpen || evidence.IsStartAwaited || !evidence.Fence.IsFirst {
 		t.Fatalf("evidence %+v, expected a closed first fence", evidence)
 	}
-	tracker.HandleLaterToken(time.Second, true)
+	tracker.HandleLaterToken(time.Second, 1, true)
 	if evidence := advance(tracker, time.Second, Inputs{Witnesses: three}, done); !evidence.IsFenceOpen || evidence.Fence.IsFirst {
 		t.Fatalf("evidence %+v, expected an open ordinary fence", evidence)
 	}

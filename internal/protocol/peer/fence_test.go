@@ -122,11 +122,11 @@ func TestCommandThatIsDraftedJustAfterAWipeIsNew(t *testing.T) {
 func TestRebootDuringAFenceKeepsItsDate(t *testing.T) {
 	runSite(t, func(t *testing.T, s *site) {
 		s.publishCommand("dose")
+		s.station.setSynchronized()
+		setOffline(true, s.station)
 		s.wipeStation()
-		s.RunUntil(time.Minute, func() bool { return s.getEvidence().Fence.Time != decision.Undated })
-		if setOffline(true, s.station); !s.getEvidence().IsFenceOpen {
-			t.Fatal("the fence has closed before the reboot")
-		}
+		s.Run(time.Second)
+		s.restartStation()
 		s.Run(time.Second)
 		s.publishCommand("flush")
 		s.restartStation()
@@ -148,7 +148,7 @@ func TestCommandFromBeforeTheFenceIsReportedAndNeverRuns(t *testing.T) {
 			s.settle()
 			return s.publish(command)
 		},
-		"reboot before the registration": func(s *site) credentials.Order {
+		"reboot before the time is known": func(s *site) credentials.Order {
 			setOffline(true, s.station)
 			s.wipeStation()
 			defer s.restartStation()

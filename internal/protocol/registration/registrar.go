@@ -56,7 +56,7 @@ type Config struct {
 	WriteJournal wire.JournalWriter
 	// OnLaterToken reports that another disk has registered. isFromStart means that the round of a start has found it,
 	// or one that has already reported a later token.
-	OnLaterToken func(now time.Duration, isFromStart bool)
+	OnLaterToken func(now time.Duration, value int64, isFromStart bool)
 }
 
 type phase uint8
@@ -120,9 +120,9 @@ func (r *Registrar) Repeat(now, delay time.Duration) {
 	}
 }
 
-// Advance takes the number of witnesses that form a majority, and a lower bound of the known time, or 0.
+// Advance takes the number of witnesses that form a majority, and the lowest value of a new token, such as the known time.
 // It returns the time at which it must be called again.
-func (r *Registrar) Advance(now time.Duration, majority int, knownTime int64) (deadline time.Duration) {
+func (r *Registrar) Advance(now time.Duration, majority int, minValue int64) (deadline time.Duration) {
 	if r.phase == phaseStoring && r.countStatus(StatusStored) >= majority {
 		r.isStored, r.isConfirmed = true, true
 	}
@@ -134,7 +134,7 @@ func (r *Registrar) Advance(now time.Duration, majority int, knownTime int64) (d
 		if now < r.writeAt {
 			return r.writeAt
 		}
-		r.writeToken(min(max(knownTime, r.latestValue+1), maxValue))
+		r.writeToken(min(max(minValue, r.latestValue+1), maxValue))
 	}
 	if r.isStored {
 		return r.dueAt
@@ -239,7 +239,7 @@ func (r *Registrar) handleLaterToken(now time.Duration, later Token) (err error)
 			r.statuses[witness] = StatusRead
 		}
 	}
-	r.config.OnLaterToken(now, wasStart)
+	r.config.OnLaterToken(now, later.Value, wasStart)
 	return nil
 }
 

@@ -99,7 +99,7 @@ func (n *testNetwork) startStation(device credentials.Device, disk map[string][]
 	maps.Copy(s.journal.values, disk)
 	s.Registrar = NewRegistrar(n.now, Config{
 		Authority: n.authority, Certificate: device.Certificate, DeviceKey: device.Key, Random: n.random, Saved: disk[JournalKey],
-		WriteJournal: s.journal.write, OnLaterToken: func(_ time.Duration, isFromStart bool) { s.fences = append(s.fences, isFromStart) },
+		WriteJournal: s.journal.write, OnLaterToken: func(_ time.Duration, _ int64, isFromStart bool) { s.fences = append(s.fences, isFromStart) },
 	})
 	return s
 }

@@ -108,10 +108,10 @@ func (s *Service) writeWithFence(onSynced func(time.Duration, error), writes ...
 	}, append(writes, wire.JournalWrite{Key: fence.JournalKey, Value: st.savedState.Encode()})...)
 }
 
-func (s *Service) handleLaterToken(now time.Duration, isFromStart bool) {
+func (s *Service) handleLaterToken(now time.Duration, value int64, isFromStart bool) {
 	st := &s.start
 	before := st.tracker.GetScope()
-	if st.tracker.HandleLaterToken(now, isFromStart); st.tracker.GetScope() != before {
+	if st.tracker.HandleLaterToken(now, value, isFromStart); st.tracker.GetScope() != before {
 		s.config.Logger.Warn("a witness has a later token of this device, so the disk is old or another unit has run; fencing")
 	}
 	st.wasUnregistered = false
@@ -224,7 +224,7 @@ func (s *Service) advanceStart(now time.Duration) {
 	st.registrar.RetainAnswers(func(key linkKey) bool {
 		return slices.ContainsFunc(distinct, func(w *contact) bool { return w.key == key })
 	})
-	s.wakeAt(st.registrar.Advance(now, fence.CountMajority(witnesses.Count), st.clock.GetTime(now).Earliest))
+	s.wakeAt(st.registrar.Advance(now, fence.CountMajority(witnesses.Count), st.tracker.GetMinToken(st.clock.GetTime(now))))
 	s.advanceFence(now, witnesses, distinct)
 	s.askWitnesses(now, witnesses, distinct)
 	if st.tracker.GetState() != st.savedState || now >= st.saveAt {

@@ -33,7 +33,8 @@ func (r *run) waitForActuation(id string, stations ...*peer) {
 	for _, station := range stations {
 		r.waitUntil(getDeviceName(station.index)+" has applied order "+id, catchUpDeadline, func() bool {
 			return slices.ContainsFunc(r.history.getEvents(), func(e event) bool {
-				return e.Kind == kindAcknowledged && e.Peer == station.index && e.Detail == actuatorConsumer && e.Entry.ID == id
+				// A command whose acknowledgement the consumer omits never returns.
+				return (e.Kind == kindAcknowledged || e.Kind == kindHanded && e.Entry.OneShot) && e.Peer == station.index && e.Detail == actuatorConsumer && e.Entry.ID == id
 			})
 		})
 	}

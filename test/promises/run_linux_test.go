@@ -107,8 +107,8 @@ func (r *run) requireSuccess(err error) {
 func (r *run) tryCommand(arguments ...string) ([]byte, error) {
 	var standardError bytes.Buffer
 	command := exec.CommandContext(r.ctx, r.executable, arguments...)
-	// The environment is empty so that no command reaches the user's ssh-agent.
-	command.Dir, command.Env, command.Stderr = r.directory, []string{}, &standardError
+	// With this environment, no command reaches the user's ssh-agent or configuration.
+	command.Dir, command.Env, command.Stderr = r.directory, []string{"HOME=" + r.directory}, &standardError
 	output, err := command.Output()
 	if err != nil {
 		return output, fmt.Errorf("quorumcast %q: %w: %s", arguments, err, &standardError)

@@ -53,7 +53,10 @@ func (s *supervisor) installDirectory() error {
 	for _, address := range netmodel.ListBootstrapAddresses(r.plan) {
 		bootstrap = append(bootstrap, address.String())
 	}
-	identity := datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: r.workload.Generations[0].Chain, IsNeverRun: true}
+	// Beside the marker of a first enrollment, a store with a history would count as that of another device.
+	identity := datadir.Identity{
+		DeviceKey: device.Key, Certificate: device.Certificate, Chain: r.workload.Generations[0].Chain, IsNeverRun: r.plan.HistoryCount == 0,
+	}
 	if err := s.directory.InstallUnsynced(identity, bootstrap); err != nil {
 		return err
 	}

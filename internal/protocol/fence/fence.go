@@ -106,8 +106,6 @@ type Tracker struct {
 	// isPassed means that enough witnesses have supplied all their heads. Until then, they have down to passedRank.
 	isPassed   bool
 	passedRank record.Rank
-	// hasBacklog means that the fence has passed, and that the log has then caught up.
-	hasBacklog bool
 
 	// The witnesses have been asked for the current scope since askedAt.
 	round      int
@@ -122,7 +120,7 @@ func New(now time.Duration, config Config) *Tracker {
 		saved = State{}
 	}
 	t := &Tracker{clock: config.Clock, state: saved, passedRank: record.MaxRank}
-	t.isPassed, t.hasBacklog = !saved.IsRecovering, !saved.IsRecovering
+	t.isPassed = !saved.IsRecovering || saved.HasBacklog && saved.Fence.Time == decision.Undated
 	t.BeginStart(now)
 	if err != nil || saved.LogEpoch != config.LogEpoch {
 		t.state.LogEpoch = config.LogEpoch
@@ -160,7 +158,7 @@ func (t *Tracker) HandleLaterToken(now time.Duration, value int64, isFromStart b
 	case t.fencedAt != t.startedAt && value >= t.state.Fence.Time:
 		t.beginFence(now, false)
 	case t.state.Fence.IsFirst:
-		t.state.Fence.IsFirst, t.state.NeedsCopy, t.hasBacklog, t.isFirstStart = false, true, false, false
+		t.state.Fence.IsFirst, t.state.NeedsCopy, t.state.HasBacklog, t.isFirstStart = false, true, false, false
 		t.reopen(now)
 	}
 }
@@ -178,7 +176,7 @@ func (t *Tracker) beginFence(now time.Duration, isFirst bool) {
 		t.minDate = t.state.Fence.Time
 	}
 	t.state.Fence, t.state.NeedsCopy = decision.Fence{Time: decision.Undated, IsFirst: isFirst}, true
-	t.fencedAt, t.hasBacklog, t.isFirstStart, t.isProvisional = t.startedAt, false, isFirst, false
+	t.fencedAt, t.state.HasBacklog, t.isFirstStart, t.isProvisional = t.startedAt, false, isFirst, false
 	t.reopen(now)
 }
 
@@ -201,6 +199,7 @@ func (t *Tracker) HandleTimeCorrected(now time.Duration) {
 		date, t.isProvisional = decision.Undated, false
 	}
 	if date > t.state.Fence.Time {
+		t.state.HasBacklog = !t.state.lacksBacklog()
 		t.reopen(now)
 	}
 	t.state.Fence.Time = max(date, t.minDate+1)
@@ -320,7 +319,7 @@ func (t *Tracker) advanceRecovery(now time.Duration, inputs Inputs) {
 
 	t.isPassed = t.isPassed || doneCount >= quorum || isCopied
 	if t.isPassed && (inputs.IsCaughtUp || isCopied) {
-		t.hasBacklog, t.state.IsRecovering = true, t.state.IsRecovering && (t.state.Fence.Time == decision.Undated || t.isProvisional)
+		t.state.HasBacklog, t.state.IsRecovering = true, t.state.IsRecovering && (t.state.Fence.Time == decision.Undated || t.isProvisional)
 	}
 	if isCopied && t.IsCopying() {
 		t.state.NeedsCopy = false
@@ -348,7 +347,7 @@ func (t *Tracker) Close() error {
 		return ErrNotRecovering
 	}
 	t.state.IsRecovering, t.state.NeedsCopy = false, t.state.NeedsCopy && !t.state.IsWitness
-	t.isPassed, t.hasBacklog = true, true
+	t.isPassed, t.state.HasBacklog = true, true
 	return nil
 }
 
@@ -371,7 +370,7 @@ func (t *Tracker) IsDateAwaited() bool { return t.isProvisional && t.state.IsRec
 func (t *Tracker) IsStartAwaited() bool { return t.waitEndedAt == wire.Never }
 
 // IsRecovering reports whether the log may lack orders that an earlier disk had.
-func (t *Tracker) IsRecovering() bool { return !t.hasBacklog }
+func (t *Tracker) IsRecovering() bool { return t.state.lacksBacklog() }
 
 // IsCopying reports whether stations name the device as their witness, and it has yet to copy the fleet's heads and tokens.
 func (t *Tracker) IsCopying() bool { return t.state.IsWitness && t.state.NeedsCopy }

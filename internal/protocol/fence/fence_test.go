@@ -118,6 +118,9 @@ func TestUndatedFenceIsDatedByTheFirstStartThatKnowsTheTime(t *testing.T) {
 	if evidence := advance(tracker, 0, inputs, done, done); evidence.IsFenceOpen || evidence.Fence.Time != decision.Undated {
 		t.Fatalf("evidence %+v, expected a passed and undated fence", evidence)
 	}
+	if IsRecoveryPending(1, map[string][]byte{JournalKey: tracker.GetState().Encode()}) {
+		t.Fatal("the saved state is recovering, although the log has the backlog")
+	}
 	scope := tracker.GetScope()
 	clock.offset = epoch
 	if tracker.DateFence(time.Second, three, 2, false); tracker.GetScope().Round == scope.Round || !tracker.GetEvidence(0, decision.Time{}, true).IsFenceOpen {

@@ -19,15 +19,19 @@ type State struct {
 	// IsRecovering means that the heads of the witnesses, or the backlog, may not be on disk yet.
 	// A start then compares the heads again.
 	IsRecovering bool
+	// HasBacklog means that they are, and that only the orders before the date of the fence may be missing.
+	HasBacklog bool
 	// NeedsCopy means that the device must copy the fleet's heads and tokens before it answers the stations that name it.
 	NeedsCopy bool
 	// IsWitness means that a station has named the device as its witness.
 	IsWitness bool
 }
 
+func (s State) lacksBacklog() bool { return s.IsRecovering && !s.HasBacklog }
+
 // Encode returns the value of JournalKey.
 func (s State) Encode() []byte {
-	encoded := []byte{wire.EncodeFlags(s.Fence.IsFirst, s.IsRecovering, s.NeedsCopy, s.IsWitness)}
+	encoded := []byte{wire.EncodeFlags(s.Fence.IsFirst, s.IsRecovering, s.NeedsCopy, s.IsWitness, s.HasBacklog)}
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, s.LogEpoch), uint64(s.Fence.Time))
 }
 
@@ -37,7 +41,7 @@ func DecodeState(encoded []byte) (s State, err error) {
 		return s, nil
 	}
 	reader := wire.NewReader(encoded)
-	reader.Flags(&s.Fence.IsFirst, &s.IsRecovering, &s.NeedsCopy, &s.IsWitness)
+	reader.Flags(&s.Fence.IsFirst, &s.IsRecovering, &s.NeedsCopy, &s.IsWitness, &s.HasBacklog)
 	if s.LogEpoch, s.Fence.Time = reader.Uint64(), int64(reader.Uint64()); s.Fence.Time < 0 {
 		reader.Fail()
 	}
@@ -47,5 +51,5 @@ func DecodeState(encoded []byte) (s State, err error) {
 // IsRecoveryPending reports whether a device that starts with the given epoch and journal is recovering.
 func IsRecoveryPending(logEpoch uint64, journal map[string][]byte) bool {
 	saved, err := DecodeState(journal[JournalKey])
-	return err != nil || saved.LogEpoch != logEpoch || saved.IsRecovering
+	return err != nil || saved.LogEpoch != logEpoch || saved.lacksBacklog()
 }

@@ -118,7 +118,8 @@ func (f *testFleet) requireEndOfRecovery(timeout time.Duration, peers ...*testPe
 	end := f.Now() + timeout
 	for _, p := range peers {
 		if !f.RunUntil(end-f.Now(), func() bool { return !p.IsRecovering() && p.Status(f.Now()).Synchronized }) {
-			f.t.Fatalf("peer %d did not end its recovery within %v: %+v", p.getSerial(), timeout, p.Status(f.Now()).Witnesses)
+			f.t.Fatalf("peer %d did not end its recovery within %v: recovering %v, current %v, evidence %+v",
+				p.getSerial(), timeout, p.IsRecovering(), p.Status(f.Now()).Checkpoint.IsCurrent, p.GetEvidence(f.Now()))
 		}
 	}
 }

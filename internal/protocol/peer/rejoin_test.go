@@ -1,11 +1,11 @@
 package peer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -35,8 +35,6 @@ func TestLateBroadcastIsBacklogAndNewOrderIsNot(t *testing.T) {
 				return kind != test.withheld && kind != transfer.KindOffer
 			}
 			neighbor.filterIncoming = joining.filterIncoming
-			var writes []orderset.Write
-			joining.orderSet.Subscribe(func(_ time.Duration, write orderset.Write) { writes = append(writes, write) })
 			f.Run(test.pushDelay)
 			pushEnvelope(neighbor, joining, old.Envelope)
 			f.requireDelivery(old, time.Second, joining)
@@ -45,10 +43,8 @@ func TestLateBroadcastIsBacklogAndNewOrderIsNot(t *testing.T) {
 			f.requireDelivery(current, liveDeadline, joining)
 			f.requireLive(current, time.Second, joining)
 			f.Run(liveDeadline)
-			for index, expected := range []bool{true, false} {
-				if write := writes[index]; write.Origin != orderset.OriginLive || joining.isBacklog(write.Order.ID()) != expected {
-					t.Errorf("write %d has origin %d and backlog %t, expected a live order and %t", index, write.Origin, joining.isBacklog(write.Order.ID()), expected)
-				}
+			if !joining.isBacklog(old.ID) || joining.isBacklog(current.ID) {
+				t.Errorf("assessments %+v and %+v, expected only the first to be fenced", joining.assessOrder(old.ID), joining.assessOrder(current.ID))
 			}
 		})
 	}
@@ -61,10 +57,8 @@ func TestRepeatedPublicationIsBacklogAndNewOneIsNot(t *testing.T) {
 	f := newTestFleet(t, 1)
 	f.LossRate = 0
 	neighbor := f.addPeer(wiredClass)
-	var writes []orderset.Write
-	recordWrite := func(_ time.Duration, write orderset.Write) { writes = append(writes, write) }
 	f.enrollAnew(neighbor)
-	neighbor.orderSet.Subscribe(recordWrite)
+	f.Run(300 * time.Millisecond)
 	old := f.newOrder(100)
 	f.requirePublication(neighbor, old.File, nil)
 	f.settle()
@@ -73,18 +67,15 @@ func TestRepeatedPublicationIsBacklogAndNewOneIsNot(t *testing.T) {
 	joining.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
 		return kind != reconcile.KindAnswer && kind != transfer.KindOffer
 	}
-	joining.orderSet.Subscribe(recordWrite)
 	f.Run(2 * time.Second)
 	joining.Publish(f.Now(), 1, old.File)
 	current := f.newOrder(100)
 	joining.Publish(f.Now(), 2, current.File)
 	f.requireLive(current, 5*time.Second, joining)
 	f.Run(liveDeadline)
-	for index, expected := range []bool{false, true, false} {
-		write, publisher := writes[index], []*testPeer{neighbor, joining, joining}[index]
-		if isBacklog := publisher.isBacklog(write.Order.ID()); write.Origin != orderset.OriginPublish || isBacklog != expected {
-			t.Errorf("write %d has origin %d and backlog %t, expected a publication and %t", index, write.Origin, isBacklog, expected)
-		}
+	fenced := []bool{neighbor.isBacklog(old.ID), joining.isBacklog(old.ID), joining.isBacklog(current.ID)}
+	if expected := []bool{false, true, false}; !slices.Equal(fenced, expected) {
+		t.Errorf("the publications are fenced: %v, expected %v", fenced, expected)
 	}
 }
 

@@ -63,7 +63,7 @@ func (f *testFleet) restoreWithDirectory(p *testPeer) {
 	f.restore(p, nil)
 }
 
-func TestAnotherDeviceAtTheAddressOfAWitnessClosesNoSnapshot(t *testing.T) {
+func TestAnotherDeviceAtTheAddressOfAWitnessClosesNoFence(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays, station := f.addRelays(1), f.addStation(cellularClass)
@@ -99,7 +99,7 @@ func TestClocksOfRevokedWitnessesExpireNothing(t *testing.T) {
 		w.setClock(year)
 		f.restart(w, relays[2])
 	}
-	station.setClock(0)
+	station.setSynchronized()
 	station.setWitnesses(relays[:2]...)
 	f.restart(station, relays[2])
 	f.settle()

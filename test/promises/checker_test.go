@@ -72,6 +72,8 @@ type diskHistory struct {
 	lostRequests []event
 	// starts has the time of each start of the daemon, and of each end of a pause.
 	starts []time.Duration
+	// joinedGroupAt is when the device returned from another group, or 0.
+	joinedGroupAt time.Duration
 	// imageCreatedAt is never unless the disk is a restored image.
 	imageCreatedAt time.Duration
 	isEmpty        bool // the disk began without consumer positions
@@ -269,6 +271,8 @@ func (c *checker) checkEvent(observed event) {
 		disk.intervals = append(disk.intervals, onlineInterval{observed.Time, never})
 		if strings.HasPrefix(disk.fault, faultPause) {
 			disk.starts = append(disk.starts, observed.Time)
+		} else if disk.fault == faultOtherGroup {
+			disk.joinedGroupAt = observed.Time
 		}
 	case kindOffline:
 		disk.intervals[len(disk.intervals)-1].end, disk.fault = observed.Time, observed.Detail
@@ -497,7 +501,9 @@ func (c *checker) checkFinalLog(observed event, peer *peerHistory, disk *diskHis
 		if order.Unavailable != "" && (order.Unavailable != unavailablePruned || !peer.hasDiskCap) {
 			c.reportViolation(ruleDurable, observed, "order %.8s is still %s", order.ID, order.Unavailable)
 		}
-		if targeted && !c.hasReceived(disk, archiveConsumer, order.ID) {
+		// An observer does not go back in the log when its device joins a group.
+		isBeforeGroup := len(order.TargetGroups) > 0 && disk.seenAt[order.ID] < disk.joinedGroupAt
+		if targeted && !isBeforeGroup && !c.hasReceived(disk, archiveConsumer, order.ID) {
 			c.reportViolation(ruleConsumer, observed, "%s never received order %.8s", archiveConsumer, order.ID)
 		}
 	}

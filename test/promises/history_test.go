@@ -36,6 +36,7 @@ const (
 	kindFollowed      eventKind = "followed"       // the follower received Entry
 	kindHanded        eventKind = "handed"         // the consumer in Detail received Entry
 	kindRequestLost   eventKind = "request_lost"   // the default consumer's request for an order got no response
+	kindOmitted       eventKind = "omitted"        // the consumer in Detail does not acknowledge Entry
 	kindUnresolved    eventKind = "unresolved"     // the default consumer's status has the outcome in Detail for Entry, and Reason
 	kindAcknowledged  eventKind = "acknowledged"   // the peer confirmed the acknowledgement of Entry
 	kindLog           eventKind = "log"            // the whole log, as before its disk is replaced
@@ -153,8 +154,9 @@ const (
 	// unavailablePruned is a value of entry.Unavailable.
 	unavailablePruned = "pruned"
 	// These are values of the Detail of kindOffline, or their first words.
-	faultPause    = "pause"
-	faultFullDisk = "full disk"
+	faultOtherGroup = "other group"
+	faultPause      = "pause"
+	faultFullDisk   = "full disk"
 )
 
 // getDeviceGroup returns the one group in the certificate of a peer.

@@ -212,7 +212,7 @@ func TestStationThatJoinsAGroupGetsItsCurrentOrder(t *testing.T) {
 				"--name", getDeviceName(station.index), "--serial", strconv.Itoa(station.index), "--group", group, "--out", group)
 			station.restartProcess(syscall.SIGTERM, 0, func() { r.runCommand("device", "install", "--data", station.directory, group) })
 		}
-		station.recordEvent(event{Kind: kindOffline, Detail: "other group"})
+		station.recordEvent(event{Kind: kindOffline, Detail: faultOtherGroup})
 		changeGroup("spares")
 		r.actuateOrder(random, makeNewSetpoint, r.peers...)
 		r.waitForOrder(r.actuateOrder(random, func(drafted *entry) {

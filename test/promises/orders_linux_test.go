@@ -89,20 +89,27 @@ func (r *run) draftOrder(random *rand.Rand, authority generation, overrides ...f
 		arguments = append(arguments, "--no-expiry")
 	}
 	if drafted.IsInformed {
-		arguments = append(arguments, "--data", r.peers[controlRoomIndex].directory)
+		_, drafted.IsInformed = r.createRecord(&drafted, append(arguments, "--data", r.peers[controlRoomIndex].directory)...)
 	}
-	r.createRecord(&drafted, arguments...)
+	if !drafted.IsInformed {
+		r.createRecord(&drafted, arguments...)
+	}
 	return drafted
 }
 
 // createRecord runs the command that writes drafted.path, and completes drafted with what that command has chosen.
-func (r *run) createRecord(drafted *order, arguments ...string) (issuedAt time.Time) {
+// It returns false if the command rightly refuses a chain file that lacks the control room's latest rotation.
+func (r *run) createRecord(drafted *order, arguments ...string) (issuedAt time.Time, isCreated bool) {
 	drafted.draftedAt = time.Since(r.history.origin)
-	r.runCommand(arguments...)
+	_, err := r.tryCommand(arguments...)
+	if err != nil && strings.Contains(err.Error(), fmt.Sprintf("the peer has generation %d, and the chain file %d", drafted.Generation+1, drafted.Generation)) {
+		return time.Time{}, false
+	}
+	r.requireSuccess(err)
 	var inspected entry
 	r.requireSuccess(json.Unmarshal(r.runCommand("inspect", "--json", drafted.path), &inspected))
 	drafted.ID, drafted.Version, drafted.unsigned = inspected.ID, inspected.Version, r.readFile(drafted.path)
-	return inspected.IssuedAt
+	return inspected.IssuedAt, true
 }
 
 // publishRivalOrders has both desks draft an order of one subject, and publishes them at the same time.
@@ -127,27 +134,35 @@ func (r *run) cancelOrder(random *rand.Rand) {
 	if isPublishedFirst {
 		r.publishOrder(random, cancelled)
 	}
-	r.publishOrder(random, r.issueTombstone(cancelled))
+	var tombstone order
+	r.waitUntil("the chain file has the latest rotation", r.duration+catchUpDeadline, func() (isIssued bool) {
+		tombstone, isIssued = r.issueTombstone(cancelled)
+		return isIssued
+	})
+	r.publishOrder(random, tombstone)
 	if !isPublishedFirst {
 		r.publishOrder(random, cancelled)
 	}
 }
 
-func (r *run) issueTombstone(cancelled order) order {
+func (r *run) issueTombstone(cancelled order) (tombstone order, isIssued bool) {
 	r.authorityMutex.RLock()
 	defer r.authorityMutex.RUnlock()
-	tombstone := order{path: fmt.Sprintf("orders/%d", r.fileCount.Add(1)), entry: entry{
+	tombstone = order{path: fmt.Sprintf("orders/%d", r.fileCount.Add(1)), entry: entry{
 		Subject: cancelled.Subject, Generation: r.authority.number, TargetGroups: cancelled.TargetGroups, Tombstone: true,
 		PayloadHash: hashPayload(nil), IsInformed: true,
 	}}
-	tombstone.IssuedAt = r.createRecord(&tombstone, "order", "cancel", "--tombstone", "--chain", r.authority.chainPath,
+	tombstone.IssuedAt, isIssued = r.createRecord(&tombstone, "order", "cancel", "--tombstone", "--chain", r.authority.chainPath,
 		"--data", r.peers[controlRoomIndex].directory, "--out", tombstone.path, cancelled.path)
+	if !isIssued {
+		return order{}, false
+	}
 	if !isHigherOfSubject(tombstone.entry, cancelled.entry) {
 		r.requireSuccess(fmt.Errorf("tombstone %+v does not outrank the cancelled order %+v", tombstone.entry, cancelled.entry))
 	}
 	r.signRecord(tombstone.path, r.authority.chainPath, r.authority.keyPaths[:threshold])
 	r.registerOrder(tombstone, tombstone.path)
-	return tombstone
+	return tombstone, true
 }
 
 func (r *run) registerOrder(issued order, replayPath string) {

@@ -105,7 +105,7 @@ func (p *peer) startProcess() {
 	for _, runClient := range []func(){
 		func() { p.followLog(ctx) },
 		func() {
-			p.consumeOrders(ctx, archiveConsumer, `{"include_superseded":true,"include_expired":true,"include_recovered":true}`, "")
+			p.consumeOrders(ctx, archiveConsumer, `{"include_superseded":true,"include_expired":true,"include_recovered":true,"one_shot_retry":"always"}`, "")
 		},
 		func() { p.consumeOrders(ctx, actuatorConsumer, `{}`, "applied") },
 		func() {
@@ -243,6 +243,7 @@ func (p *peer) consumeOrders(ctx context.Context, name, options, result string) 
 		p.run.requireSuccess(err)
 		p.recordEvent(event{Kind: kindHanded, Entry: handed, Detail: name, RequestedAt: requestedAt})
 		if sleepFor(ctx, rand.N(maxActuationTime)); rand.Float64() < unacknowledgedProbability {
+			p.recordEvent(event{Kind: kindOmitted, Entry: handed, Detail: name})
 			continue
 		}
 		reported := result

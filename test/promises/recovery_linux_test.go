@@ -34,7 +34,7 @@ func (r *run) waitForActuation(id string, stations ...*peer) {
 		r.waitUntil(getDeviceName(station.index)+" has applied order "+id, catchUpDeadline, func() bool {
 			return slices.ContainsFunc(r.history.getEvents(), func(e event) bool {
 				// A command whose acknowledgement the consumer omits never returns.
-				return (e.Kind == kindAcknowledged || e.Kind == kindHanded && e.Entry.OneShot) && e.Peer == station.index && e.Detail == actuatorConsumer && e.Entry.ID == id
+				return (e.Kind == kindAcknowledged || e.Kind == kindOmitted && e.Entry.OneShot) && e.Peer == station.index && e.Detail == actuatorConsumer && e.Entry.ID == id
 			})
 		})
 	}

@@ -135,6 +135,18 @@ func TestRepeatedFailureEndsNoLaterAttempt(t *testing.T) {
 	d.requireNext("a", "")
 }
 
+func TestRunningAttemptsAreLimited(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	for index := range MaxRunningCount + 1 {
+		order := d.publish(fmt.Sprint("gate/", index), "open")
+		d.requireNext("a", "open")
+		err := d.tryAcknowledge("a", 0, Acknowledgement{ID: order.Rank.ID, Response: ResponseRunning})
+		if (err != nil) != (index == MaxRunningCount) {
+			t.Fatalf("running attempt %d: error %v", index+1, err)
+		}
+	}
+}
+
 // startRunningAttempts starts an attempt, or a retry, at each of runningRetryLimit subjects.
 // Another subject then has a retry due.
 func startRunningAttempts(t *testing.T, areRetries bool) *testDevice {

@@ -58,10 +58,8 @@ type watch struct {
 	// openOrders has the pending and held orders, by ascending rank.
 	openOrders      []openOrder
 	awaitsWitnesses bool
-	// handout is the cursor that is being synced, if there is one. Any change of the stored cursor cancels it.
+	// handout is the cursor that is being synced, if there is one. It replaces the stored one only after that.
 	handout *Cursor
-	// isSyncing lasts until the end of that sync, even if it is cancelled.
-	isSyncing bool
 	// isAttemptConfirmed means that the attempt has begun, or was reported as running, since the start.
 	isAttemptConfirmed, isRetry bool
 	// interruptionCount is the number of consecutive attempts at the cursor's order that an opening has ended.
@@ -150,7 +148,7 @@ func (s *Set) evaluateSubject(a *actuator, subject string, selected scope) evalu
 		e.insertOrders(a, device.ListCommands(subject, a.View.Targets, lowestVersion))
 	}
 	if w := a.watches[subject]; w != nil {
-		e.RetryAt, e.IsBusy = w.retryAt, e.IsBusy || w.isSyncing
+		e.RetryAt, e.IsBusy = w.retryAt, e.IsBusy || w.handout != nil
 		for _, order := range w.openOrders {
 			s.includeOrder(a, &e, order.rank)
 		}
@@ -223,7 +221,6 @@ func (s *Set) materializeWatch(a *actuator, subject string) *watch {
 func (s *Set) removeWatch(w *watch) {
 	s.reviews.update(w, false)
 	w.actuator.ready.update(w, false)
-	w.handout = nil
 	s.setWitnessWait(w, false)
 	delete(w.actuator.watches, w.subject)
 }

@@ -390,6 +390,54 @@ func TestEndOfARestoredAttemptHidesNoSkip(t *testing.T) {
 	d.requireReports("a", "flush: superseded")
 }
 
+func TestLateFenceRepeatsSetpointsWhateverTheirEarlierAttemptsReport(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	d.publish("pump", "run")
+	d.requireActions("a", "run")
+	order := d.publish("gate", "open")
+	d.requireNext("a", "open")
+	d.advance(time.Second)
+	d.evidence.Fence.Time = d.getWallTime()
+	d.HandleEvidenceChanged()
+	d.respond("a", order, ResponseApplied)
+	d.requireActions("a", "run#2", "open#2")
+}
+
+func TestFencedCommandOfAFormerGroupStillWithholdsItsSetpoint(t *testing.T) {
+	d := newTestDevice(t)
+	d.publish("gate", "open")
+	d.publish("gate", "stop", asCommand, withTargets("north"))
+	d.restore(nil)
+	d.open("a", Options{})
+	d.setGroups()
+	d.requireActions("a")
+}
+
+func TestCommandOfAnImageIsNotReportedBeforeItsFenceIsKnown(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	orders := []*Order{d.draft("gate", "flush", asCommand), d.draft("gate", "close")}
+	d.evidence.IsStartAwaited = true
+	d.restart()
+	for _, order := range orders {
+		d.receive(order)
+	}
+	d.advance(time.Second)
+	d.evidence.IsStartAwaited, d.evidence.Fence.Time = false, d.evidence.StartedAt
+	d.HandleEvidenceChanged()
+	d.requireActions("a", "close#2")
+	d.requireReports("a")
+}
+
+func TestStartAtEndBeforeTheKnownTimeOutlastsItsOwnFence(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	d.publish("gate", "open")
+	d.isTimeUnknown = true
+	d.open("b", Options{StartsAtEnd: true})
+	d.isTimeUnknown = false
+	d.HandleEvidenceChanged()
+	d.requireActions("b")
+}
+
 func TestSnapshotContinuesRetriesAndRepeatsNothingElse(t *testing.T) {
 	d := newTestDevice(t)
 	snapshot := Snapshot{Name: "a", Epoch: 7, Cursors: map[string]Cursor{}, Results: map[record.OrderID]Result{}}

@@ -67,7 +67,7 @@ func (s *Set) startHandout(a *actuator, r *request) {
 			continue
 		}
 		s.modifyCursor(a, w.subject)
-		w.handout, w.isSyncing = &Cursor{Cursor: e.HandoutCursor, AttemptID: e.HandoutCursor.Rank.ID}, true
+		w.handout = &Cursor{Cursor: e.HandoutCursor, AttemptID: e.HandoutCursor.Rank.ID}
 		a.ready.update(w, false)
 		s.commit(func(err error) { s.finishHandout(w, r, err) })
 		return
@@ -114,11 +114,10 @@ func (s *Set) finishHandout(w *watch, r *request, err error) {
 	a := w.actuator
 	s.refresh(s.now)
 	synced := w.handout
-	w.handout, w.isSyncing = nil, false
-	if err == nil {
+	if w.handout = nil; err == nil {
 		_, err = s.findActuator(r.name, r.epoch)
 	}
-	if err == nil && synced != nil {
+	if err == nil {
 		if e := s.evaluateSubject(a, w.subject, scope{}); e.HandoutIndex != decision.NoHandout && e.HandoutCursor == synced.Cursor {
 			s.releaseHandout(w, r, &e, synced)
 			return

@@ -297,6 +297,9 @@ func TestHeldOrdersAreCountedAndReleasedByTheirEvidence(t *testing.T) {
 	if status := d.getStatus("a"); !maps.Equal(status.HeldCounts, expected) || status.WaitingCount != 0 || !d.AwaitsWitnesses() {
 		t.Fatalf("status %+v, expected the held counts %v", status, expected)
 	}
+	if d.awaitedID != damaged.Rank.ID {
+		t.Fatalf("OnBodyAwaited was last called for %v, expected the incomplete order", d.awaitedID)
+	}
 	d.requireReceipt(command, survey.StateHeld, "awaits_confirmation")
 	d.evidence.IsConfirmed, damaged.IsComplete, d.wakeCount = true, true, 0
 	d.HandleEvidenceChanged()

@@ -44,6 +44,7 @@ type testDevice struct {
 	batches     []testBatch
 	diskError   error
 	written     []wire.JournalWrite
+	awaitedID   record.OrderID
 	wakeCount   int
 	epochs      map[string]uint64
 	isInHistory func(record.OrderID) bool
@@ -144,7 +145,7 @@ func (d *testDevice) restart() {
 	if d.Set, err = New(d.now, Config{
 		Device: d, Targets: d.targets, Journal: d.disk, LogEpoch: d.logEpoch, IsInHistory: d.isInHistory,
 		OnChanged: func() { d.wakeCount++ }, OnCommandHandedOut: func(time.Duration) {}, OnWitnessesAwaited: func(time.Duration) {},
-		OnBodyAwaited: func(record.OrderID) {},
+		OnBodyAwaited: func(id record.OrderID) { d.awaitedID = id },
 		WriteJournal: func(onSynced func(time.Duration, error), writes ...wire.JournalWrite) {
 			d.batches, d.written = append(d.batches, testBatch{writes, onSynced}), append(d.written, writes...)
 		},

@@ -83,9 +83,6 @@ func (s *Set) materializeCursor(a *actuator, subject string) *Cursor {
 
 func (s *Set) modifyCursor(a *actuator, subject string) *Cursor {
 	s.journal.changedKeys.add(journalKey{kind: keyCursor, name: a.name, subject: subject})
-	if w := a.watches[subject]; w != nil {
-		w.handout = nil
-	}
 	return s.materializeCursor(a, subject)
 }
 

@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """Follows the upgrade procedure of docs/procedures.md on 21 peers on loopback, under load and 20% packet loss.
 
-The exit status is 0 only if no order is lost, no command is repeated and no setpoint goes back.
+Each order is published at one peer, so the old and the new peers must form one network. The exit status is 0 only if
+no order is lost, repeated or skipped without a report, no subject goes back, and the old program refuses an upgraded directory.
 """
 
 import argparse
+import collections
 import concurrent.futures
 import dataclasses
 import json
@@ -22,8 +24,8 @@ WITNESS_COUNT, STATION_COUNT = 5, 14
 ORDER_INTERVAL_S = 0.3
 STEP_INTERVAL_S = 3
 TIMEOUT_S = 120
-# A recovering station may skip the commands that are published within this time of its start.
-RECOVERY_MARGIN_S = 10
+# The fence of an upgrade covers the commands that are on their way, and those issued within the uncertainty of its date.
+FENCE_MARGIN_S = 10
 
 
 def run_command(*arguments, input_text=None):
@@ -63,8 +65,10 @@ class Peer:
     def __init__(self, name, address, program):
         self.name, self.address, self.program = name, address, program
         self.processes = {}
-        # The commands that are published in this period may be skipped.
-        self.recovery_start = self.recovery_end = math.inf
+        # The commands that are published in this period may be fenced.
+        self.fence_start = self.fence_end = math.inf
+        # A handout that a kill or a lost disk has left without a result is repeated, if it is a setpoint.
+        self.may_repeat_setpoints = False
 
     def start_process(self, role, *arguments):
         self.stop_process(role)
@@ -77,6 +81,7 @@ class Peer:
             process.wait(TIMEOUT_S)
 
     def stop_processes(self):
+        self.fence_start = min(self.fence_start, time.monotonic() - FENCE_MARGIN_S)
         self.stop_process("consumer")
         self.stop_process("daemon")
 
@@ -95,6 +100,11 @@ class Peer:
 
     def list_logged_ids(self):
         return [json.loads(line)["id"] for line in run_command(self.program, "log", "--data", self.name, "--json").splitlines()]
+
+    def get_consumer_status(self):
+        output = subprocess.run([self.program, "consumer", "list", "--data", self.name, "--json"], capture_output=True, check=False)
+        statuses = json.loads(output.stdout)
+        return statuses[0] if isinstance(statuses, list) else statuses
 
     def list_attempts(self):
         """Returns the order ID and the attempt number, as text, of each run of the handler."""
@@ -119,9 +129,9 @@ class Fleet:
             run_command(self.old_program, "key", "generate", "--no-passphrase", "--out", f"{name}{generation}")
         return [f"--admin={name}={name}{generation}.pub" for name in "abc"]
 
-    def sign_record(self, path, generation):
+    def sign_record(self, program, path, generation, *flags):
         for name in "ab":
-            run_command(self.old_program, "sign", f"--chain=chain{self.generation}", f"--key={name}{generation}", "--yes", path)
+            run_command(program, "sign", f"--chain=chain{self.generation}", f"--key={name}{generation}", "--yes", *flags, path)
 
     def start_peers(self):
         run_command(self.old_program, "key", "generate", "--no-passphrase", "--out=enroll")
@@ -147,47 +157,51 @@ class Fleet:
         while not self.is_load_stopped.wait(ORDER_INTERVAL_S):
             with self.publish_lock:
                 index = len(self.orders)
-                path, is_one_shot = f"order-{index}", index % 2 == 1
-                subject = "dose" if is_one_shot else f"gate/{index % 3}"
-                run_command(self.old_program, "order", "create", f"--chain=chain{self.generation}", f"--subject={subject}",
+                path, is_one_shot, peer = f"order-{index}", index % 2 == 1, self.control_rooms[index // 2 % 2]
+                subject = f"{'dose' if is_one_shot else 'gate'}/{index % 3}"
+                run_command(peer.program, "order", "create", f"--chain=chain{self.generation}", f"--subject={subject}",
                             f"--one-shot={is_one_shot}", "--payload=-", f"--out={path}",
                             input_text=os.urandom(30_000 if index % 11 == 0 else 50).hex())
-                self.sign_record(path, self.generation)
-                for peer in self.control_rooms:
-                    output = run_command(peer.program, "publish", "--data", peer.name, "--json", path)
+                self.sign_record(peer.program, path, self.generation)
+                output = run_command(peer.program, "publish", "--data", peer.name, "--json", path)
                 self.orders.append(Order(json.loads(output)["id"], subject, is_one_shot, time.monotonic()))
 
     def rotate_keys(self):
+        peer, generation = self.control_rooms[0], self.generation + 1
         with self.publish_lock:
-            data_flag = f"--data={self.control_rooms[0].name}"
-            run_command(self.old_program, "rotation", "create", "--chain=chain1", data_flag, "--out=rotation",
-                        *self.generate_admin_flags(2))
-            self.sign_record("rotation", 2)
-            self.sign_record("rotation", 1)
-            run_command(self.old_program, "publish", data_flag, "rotation")
-            run_command(self.old_program, "chain", "export", data_flag, "--out=chain2")
-            wait_until("the rotation at the second control room", lambda: self.control_rooms[1].get_status()["generation"] == 2)
-            self.generation = 2
+            wait_until("every order at the control room", lambda: peer.get_status()["order_count"] == len(self.orders))
+            path = f"rotation{generation}"
+            run_command(peer.program, "rotation", "create", f"--chain=chain{self.generation}", f"--data={peer.name}", f"--out={path}",
+                        *self.generate_admin_flags(generation))
+            self.sign_record(peer.program, path, generation)
+            # The new program has no record of the keys that the old one has generated.
+            self.sign_record(peer.program, path, self.generation, *["--no-other-rotation"] * (peer.program == self.new_program))
+            run_command(peer.program, "publish", f"--data={peer.name}", path)
+            run_command(peer.program, "chain", "export", f"--data={peer.name}", f"--out=chain{generation}")
+            wait_until("the rotation at the second control room", lambda: self.control_rooms[1].get_status()["generation"] == generation)
+            self.generation = generation
 
     def upgrade_peer(self, peer, restarts_consumer=False):
-        peer.program = self.new_program
+        report = subprocess.run([self.new_program, "doctor", "--data", peer.name, "--json"], capture_output=True, text=True, check=False)
+        if '"heads"' not in report.stdout:
+            raise RuntimeError(f"doctor has not examined the heads of {peer.name} before its upgrade: {report.stdout}{report.stderr}")
+        peer.program, peer.fence_start = self.new_program, min(peer.fence_start, time.monotonic() - FENCE_MARGIN_S)
         peer.start_daemon()
+        peer.fence_end = time.monotonic() + FENCE_MARGIN_S
         if restarts_consumer:
             peer.start_consumer()
         time.sleep(STEP_INTERVAL_S)
 
     def upgrade_during_recovery(self, station):
-        with self.publish_lock:
-            wait_until(f"the last order at {station.name}", lambda: [self.orders[-1].id, "1"] in station.list_attempts())
-            station.stop_processes()
-            station.recovery_start = time.monotonic()
+        """An old station cannot recover once its witnesses are upgraded."""
+        station.stop_processes()
+        station.may_repeat_setpoints = True
         shutil.rmtree(f"{station.name}/store")
-        station.start_daemon(loss_percent=90)
+        station.start_daemon()
         station.start_consumer()
         time.sleep(1)
         if not station.get_status()["recovering"]:
             raise RuntimeError(f"{station.name} has recovered before its upgrade, so the drill does not cover that case")
-        station.recovery_end = time.monotonic() + RECOVERY_MARGIN_S
         self.upgrade_peer(station, restarts_consumer=True)
 
     def follow_procedure(self):
@@ -195,26 +209,39 @@ class Fleet:
         time.sleep(STEP_INTERVAL_S)
         offline.stop_processes()
         self.rotate_keys()
-        for witness in self.witnesses[:3]:
+        for witness in self.witnesses:
             self.upgrade_peer(witness)
         with self.publish_lock:
             self.upgrade_peer(self.control_rooms[0])
+        self.rotate_keys()
+        others[-1].start_daemon()  # An old station restarts among upgraded witnesses.
         for station in wiped:
             self.upgrade_during_recovery(station)
         killed.processes["daemon"].kill()
-        for index, station in enumerate([offline, *others, killed]):
-            self.upgrade_peer(station, restarts_consumer=index % 2 == 0)
+        killed.may_repeat_setpoints = True
+        for index, station in enumerate([killed, offline, *others]):
+            self.upgrade_peer(station, restarts_consumer=index % 2 == 1)
         with self.publish_lock:
             self.upgrade_peer(self.control_rooms[1])
-        for witness in self.witnesses[3:]:
-            self.upgrade_peer(witness)
+        time.sleep(FENCE_MARGIN_S)
 
-    def list_unapplied_ids(self, station):
-        """Returns the commands and the newest setpoints that the handler of station is owed."""
-        newest = {order.subject: order.id for order in self.orders if not order.is_one_shot}
-        commands = {order.id for order in self.orders
-                    if order.is_one_shot and not station.recovery_start <= order.published_at <= station.recovery_end}
-        return commands.union(newest.values()) - {order_id for order_id, _ in station.list_attempts()}
+    def classify_unapplied_orders(self, station):
+        """Returns the reason of each command and newest setpoint that the handler of station has not run, or None if it has none."""
+        newest_ids = {order.subject: order.id for order in self.orders}.values()
+        applied_ids = {order_id for order_id, _ in station.list_attempts()}
+        reports = station.get_consumer_status().get("unresolved", [])
+        outcomes = {report["id"]: report["outcome"] for report in reports}
+        fenced_subjects = {report["subject"] for report in reports if report["outcome"] == "fenced"}
+        reasons = {}
+        for order in self.orders:
+            if order.id in applied_ids or not order.is_one_shot and order.id not in newest_ids:
+                continue
+            is_covered = order.is_one_shot and station.fence_start <= order.published_at <= station.fence_end
+            if is_covered and (order.id in outcomes or order.subject in fenced_subjects):
+                reasons[order.id] = outcomes.get(order.id, "fenced")
+            else:
+                reasons[order.id] = "overtaken" if outcomes.get(order.id) == "overtaken" and order.is_one_shot else None
+        return reasons
 
     def list_failures(self):
         indexes = {order.id: index for index, order in enumerate(self.orders)}
@@ -222,20 +249,27 @@ class Fleet:
             if sorted(peer.list_logged_ids()) != sorted(indexes):
                 yield f"{peer.name}: the log does not hold each of {len(indexes)} orders once"
         for station in self.stations:
-            applied_commands, newest_indexes = set(), {}
+            applied_ids, newest_indexes = set(), {}
             for order_id, attempt in station.list_attempts():
                 index = indexes[order_id]
                 order = self.orders[index]
-                if order_id in applied_commands:
-                    yield f"{station.name}: command {index} ran again, as attempt {attempt}"
-                elif order.is_one_shot:
-                    applied_commands.add(order_id)
-                elif index < newest_indexes.get(order.subject, 0):
+                if order_id in applied_ids and (order.is_one_shot or attempt == "1" or not station.may_repeat_setpoints):
+                    yield f"{station.name}: order {index} of {order.subject} ran again, as attempt {attempt}"
+                # The old program runs a late command.
+                elif index < newest_indexes.get(order.subject, 0) and (not order.is_one_shot or order.published_at > station.fence_end):
                     yield f"{station.name}: order {index} ran after its successor {newest_indexes[order.subject]}"
-                else:
-                    newest_indexes[order.subject] = index
-            for order_id in self.list_unapplied_ids(station):
-                yield f"{station.name}: order {indexes[order_id]} ({order_id}) never ran"
+                applied_ids.add(order_id)
+                newest_indexes[order.subject] = max(index, newest_indexes.get(order.subject, 0))
+            for order_id, reason in self.classify_unapplied_orders(station).items():
+                if reason is None:
+                    yield f"{station.name}: order {indexes[order_id]} ({order_id}) never ran, and has no report"
+
+    def check_downgrade(self, station):
+        station.stop_processes()
+        result = subprocess.run([self.old_program, "run", "--data", station.name, "--listen", station.address],
+                                capture_output=True, text=True, timeout=TIMEOUT_S, check=False)
+        if result.returncode == 0 or "unsupported storage format" not in result.stderr:
+            yield f"{station.name}: the old program ended with status {result.returncode} and {result.stderr!r}, expected a refusal"
 
     def run_drill(self):
         self.start_peers()
@@ -247,11 +281,14 @@ class Fleet:
                 self.is_load_stopped.set()
                 load.result()
         self.wait_for_synchronization()
+        failures = []
         try:
-            wait_until("the consumers", lambda: not any(map(self.list_unapplied_ids, self.stations)))
+            wait_until("the consumers", lambda: all(all(self.classify_unapplied_orders(station).values()) for station in self.stations))
         except TimeoutError as error:
-            return [str(error), *self.list_failures()]
-        return list(self.list_failures())
+            failures.append(str(error))
+        counts = collections.Counter(reason for station in self.stations for reason in self.classify_unapplied_orders(station).values())
+        print(f"commands that did not run, at all {STATION_COUNT} stations: {dict(counts)}")
+        return [*failures, *self.list_failures(), *self.check_downgrade(self.stations[-1])]
 
 
 def main():

@@ -162,11 +162,6 @@ func (s *Store) advanceMarker() error {
 	return s.renameMarker(nil)
 }
 
-// SyncMarker makes the marker durable, so that a later loss of any present entry starts a new epoch. It costs one sync.
-func (s *Store) SyncMarker() error {
-	return s.changeState(markerName, func(string) error { return s.advanceAndSyncMarker() })
-}
-
 // advanceAndSyncMarker makes the marker durable, so that a later loss of anything that it covers starts a new epoch.
 func (s *Store) advanceAndSyncMarker() error {
 	if err := s.advanceMarker(); err != nil {

@@ -19,8 +19,6 @@ const (
 
 	stateExtension      = ".state"
 	consumerStatePrefix = "consumer"
-	// counterStateName is missing from a disk image of an earlier release, so damage must not look like its absence.
-	counterStateName = "counter"
 )
 
 var stateNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$`)
@@ -31,6 +29,7 @@ func isCriticalState(name string) bool {
 	return name == "chain" || isConsumerState(name) || isIrreplaceableState(name)
 }
 
+// isConsumerState selects states that only the releases before the journal wrote, and that the migration reads.
 func isConsumerState(name string) bool { return strings.HasPrefix(name, consumerStatePrefix) }
 
 // isIrreplaceableState reports whether a state records an operator's choice of a branch, which no recovery can learn.
@@ -146,7 +145,7 @@ func (s *Store) probeStateWrite(path string) error {
 
 // ReadStates returns the data of every state file, by name. An unreadable file that the peer can rebuild is omitted, and
 // so is one for which Open has started a new epoch. Any other is an error, with which the remaining files are returned.
-// It matches ErrBranchUnknown if only states of a pin are damaged. A damaged counter is returned as empty.
+// It matches ErrBranchUnknown if only states of a pin are damaged.
 func (s *Store) ReadStates() (map[string][]byte, error) {
 	if err := s.finishStateDirectoryReplacement(); err != nil {
 		return nil, err
@@ -166,9 +165,6 @@ func (s *Store) ReadStates() (map[string][]byte, error) {
 		case errors.Is(err, fs.ErrNotExist): // removed since the listing
 		case isIrreplaceableState(name) && errors.Is(err, ErrDamaged):
 			branchError = fmt.Errorf("%w: %w", ErrBranchUnknown, err)
-		case name == counterStateName && errors.Is(err, ErrDamaged):
-			s.config.Logger.Warn("the counter is damaged, and continues from the witnesses' value", "error", err)
-			states[name] = []byte{}
 		case s.isStateRequired(name):
 			failures = append(failures, err)
 		default:

@@ -53,7 +53,7 @@ func (s *Store) copyStateDirectory(destination string) error {
 			continue
 		case err == nil:
 			err = writeStateFile(fileSystem, path, data)
-		case errors.Is(err, ErrDamaged) && (isIrreplaceableState(name) || name == counterStateName):
+		case errors.Is(err, ErrDamaged) && isIrreplaceableState(name):
 			err = writeFile(fileSystem, path, nil) // stays damaged, and can be removed
 		case errors.Is(err, ErrDamaged) && !s.isStateRequired(name):
 			continue

@@ -1,4 +1,4 @@
-// Package store is the durable log of delivered orders, and the named state
+// Package store is the durable log of delivered orders, and the journal and the named state
 // files beside it. A synced append to the log is the delivery.
 //
 // The log is a series of segments. Each has a data file of checksummed records

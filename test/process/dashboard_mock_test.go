@@ -140,7 +140,7 @@ func (m *mockPeer) addBatch(orders ...client.Order) {
 		issuedAt := client.NewTimestamp(int64(1000 * (len(m.orders) + 1)))
 		for _, order := range orders {
 			order.Sequence, order.Cursor, order.IssuedAt = uint64(len(m.orders)+1), strconv.Itoa(len(m.orders)), cmp.Or(order.IssuedAt, issuedAt)
-			rank := record.Rank{Version: order.IssuedAt.UnixMilli(), ID: sha256.Sum256([]byte(order.Cursor))}
+			rank := record.Rank{Generation: order.Generation, Version: order.IssuedAt.UnixMilli(), ID: sha256.Sum256([]byte(order.Cursor))}
 			order.ID, order.Version, order.Rank = rank.ID.String(), rank.Version, rank.String()
 			m.orders = append(m.orders, order)
 		}

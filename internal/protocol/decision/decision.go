@@ -44,6 +44,7 @@ func DecideSubject(subject Subject, evidence Evidence) Decision {
 		}
 		result.Statuses[index], isLowerOrderHeld = status, isLowerOrderHeld || status.IsHeld()
 	}
+	releaseLowerCommands(result.Statuses)
 	if index := e.selectHandout(result.Statuses); index != NoHandout {
 		result.HandoutIndex, result.HandoutCursor = index, e.buildHandoutCursor(&e.Orders[index])
 	}
@@ -96,6 +97,17 @@ func (e *evaluation) awaitsLowerOrder(command *Order) bool {
 		endsAt = min(endsAt, e.convertWallTime(command.ExpiresAt, e.Time.Latest)-LowerOrderTimeout)
 	}
 	return e.isBefore(endsAt)
+}
+
+// releaseLowerCommands ends the wait of each command below one that has stopped waiting, which would overtake it.
+func releaseLowerCommands(statuses []Status) {
+	isHigherPending := false
+	for index, status := range slices.Backward(statuses) {
+		if isHigherPending && status == StatusAwaitsLowerOrder {
+			statuses[index] = StatusPending
+		}
+		isHigherPending = isHigherPending || status == StatusPending
+	}
 }
 
 // selectHandout returns the index of the lowest pending order. The one at the cursor yields to a higher one after it has

@@ -63,6 +63,10 @@ var ruleCases = []ruleCase{
 		prepare: func(s *decision.Subject, e *decision.Evidence) {
 			s.Orders[0].IsComplete, e.Now = false, e.Now+10*time.Second
 		}},
+	{name: "it ends for the lower commands too", kinds: "scc", statuses: []string{"awaits_body", "pending", "pending"}, rank: 2, attempt: 1, reviewDelay: 10 * time.Second,
+		prepare: func(s *decision.Subject, _ *decision.Evidence) {
+			s.Orders[0].IsComplete, s.Orders[2].CompletedAt = false, 0
+		}},
 	{name: "that wait follows the start's", kinds: "sc", statuses: []string{"awaits_body", "awaits_lower_order"}, reviewDelay: 9 * time.Second,
 		prepare: func(s *decision.Subject, e *decision.Evidence) {
 			s.Orders[0].IsComplete, s.Orders[1].CompletedAt, e.StartWaitEndedAt = false, 0, e.Now-time.Second

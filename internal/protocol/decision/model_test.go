@@ -175,7 +175,7 @@ func (h *history) buildEvidence(s *state) decision.Evidence {
 		evidence.StartedAt = int64(s.startedAt)
 	}
 	if s.disk.isRenamed || s.disk.needsFence && !s.isFenceDated {
-		evidence.Fence = decision.Fence{Time: decision.Undated, IsFirst: s.disk.isNeverRun && !s.disk.isRenamed}
+		evidence.Fence = decision.Fence{Time: decision.Undated, IsFirst: s.disk.isNeverRun && !s.hasRenamed}
 	}
 	if s.passedRank != 0 {
 		evidence.PassedRank = convertRank(s.passedRank)
@@ -317,7 +317,8 @@ func (h *history) listFenceTransitions(s state, emit emitFunc) {
 	switch {
 	case !s.isFenceDated && s.isTimeKnown:
 		if next.isFenceDated = true; s.deviceStartedAt >= s.disk.fenceTime {
-			next.disk.fenceTime, next.disk.isFirstFence = s.deviceStartedAt, s.disk.isNeverRun
+			// As in package actuator, a new actuator's fence is never a first one.
+			next.disk.fenceTime, next.disk.isFirstFence = s.deviceStartedAt, s.disk.isNeverRun && !s.hasRenamed
 		}
 		emit("date the fence", next, "")
 	case !s.isFenceDated || !s.hasMajorityAnswered():

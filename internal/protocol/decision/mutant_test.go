@@ -29,6 +29,7 @@ var mutants = []struct {
 	{"a repetition is no first attempt", "decision.go", "max(cursor.Attempt, 2)", "max(cursor.Attempt, 1)", false},
 	{"the lowest order goes first", "decision.go", "return index\n\t}\n\thasFailed", "return len(statuses) - 1\n\t}\n\thasFailed", true},
 	{"a command waits for a lower order", "decision.go", "status = StatusAwaitsLowerOrder", "status = StatusPending", true},
+	{"that wait overtakes no complete command", "decision.go", "isHigherPending && status ==", "false && status ==", true},
 	{"that wait is bounded", "decision.go", "return e.isBefore(endsAt)", "return e.isBefore(endsAt + time.Hour)", true},
 	{"a cursor of this start is kept", "decision.go", "max(cursor.StartedAt, e.StartedAt)", "max(cursor.StartedAt, 0)", false},
 	{"an order must be complete", "evidence.go", "case !order.IsComplete:", "case false:", false},

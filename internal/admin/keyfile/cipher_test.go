@@ -1,6 +1,7 @@
 package keyfile
 
 import (
+	"encoding/pem"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -16,29 +17,29 @@ func generateWithOpenSSH(t *testing.T, cipherName string) (path string) {
 	return path
 }
 
-func TestCiphersOfOpenSSHAreOpenedOrNamed(t *testing.T) {
+func TestCiphersOfOpenSSHAreOpenedOrTheRemedyWorks(t *testing.T) {
 	t.Setenv("SSH_AUTH_SOCK", filepath.Join(t.TempDir(), "absent"))
-	for _, cipherName := range []string{
-		"aes128-ctr", "aes192-ctr", "aes256-ctr", "aes256-cbc", "aes128-gcm@openssh.com", "aes256-gcm@openssh.com", "chacha20-poly1305@openssh.com",
+	for cipherName, isSupported := range map[string]bool{
+		"aes256-ctr": true, "aes256-cbc": true, "aes128-ctr": false, "aes256-gcm@openssh.com": false, "chacha20-poly1305@openssh.com": false,
 	} {
 		t.Run(cipherName, func(t *testing.T) {
 			path := generateWithOpenSSH(t, cipherName)
+			if !isSupported {
+				expectError(t, openKey(t, path).Unlock(supplyPassphrase("correct")), "ssh-keygen -p -Z aes256-ctr -f "+path)
+				conversion := exec.CommandContext(t.Context(), "ssh-keygen", "-p", "-Z", "aes256-ctr", "-f", path, "-a", "2", "-P", "correct", "-N", "correct")
+				requireNoError(t, conversion.Run())
+			}
 			key := openKey(t, path)
 			expectError(t, key.Unlock(supplyPassphrase("wrong")), "password incorrect")
 			requireNoError(t, key.Unlock(supplyPassphrase("correct")))
 			checkSignatures(t, key, path)
 		})
 	}
-	_, err := ReadPrivateKey(generateWithOpenSSH(t, "aes128-cbc"), supplyPassphrase("correct"))
-	expectError(t, err, "ssh-keygen -p -Z aes256-ctr")
 }
 
-func FuzzEncryptedPrivatePart(f *testing.F) {
-	f.Add([]byte("12341234"), make([]byte, 16))
-	f.Fuzz(func(_ *testing.T, privatePart, tag []byte) {
-		for _, algorithm := range extraCiphers {
-			_, _ = algorithm.decrypt(make([]byte, algorithm.secretSize), &container{PrivatePart: privatePart, Tag: tag})
-		}
-		parseContainer(privatePart)
+func FuzzParseContainer(f *testing.F) {
+	f.Add([]byte("\x00\x00\x00\x04none"))
+	f.Fuzz(func(_ *testing.T, fields []byte) {
+		parseContainer(pem.EncodeToMemory(&pem.Block{Type: "OPENSSH PRIVATE KEY", Bytes: append([]byte(containerMagic), fields...)}))
 	})
 }

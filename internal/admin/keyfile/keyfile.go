@@ -161,7 +161,7 @@ func parsePrivateKey(path string, content []byte, readPassphrase PassphraseReade
 		} else if passphrase, err = readPassphrase(); err != nil {
 			return nil, err
 		}
-		parsed, err = parseEncryptedKey(content, passphrase)
+		parsed, err = ssh.ParseRawPrivateKeyWithPassphrase(content, passphrase)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open private key %s: %w", path, err)

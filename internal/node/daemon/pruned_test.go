@@ -75,6 +75,23 @@ func TestDiskCapDropsSupersededOrdersBeforeAnyHead(t *testing.T) {
 	}
 }
 
+func TestDiskCapKeepsTheSetpointThatABridgeRepeats(t *testing.T) {
+	t.Parallel()
+	seed := enrollPeer(t, 1).start()
+	station := enrollCappedPeer(t, 2, seed).start()
+	_, err := station.consumers.Open(actuatorName, client.ConsumerOptions{Subjects: []string{"valve"}, AwaitsResult: true})
+	requireSuccess(t, err)
+	station.fillLog(seed, func(index int) string {
+		if index == 0 {
+			station.applyOrders(1)
+		}
+		return formatPumpSubject(index)
+	})
+	if station.isSubjectPruned("valve") || !station.isSubjectPruned("pump/0") {
+		t.Errorf("log %+v, expected only the heads without a consumer to be pruned", removePayloads(station.readLog()))
+	}
+}
+
 func TestPrunedSetpointsAreFetchedAgainOnceTheyAreDue(t *testing.T) {
 	t.Parallel()
 	_, station := startPrunedStation(t)

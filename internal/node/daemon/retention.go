@@ -5,31 +5,36 @@ import (
 	"sync"
 	"time"
 
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// pruneLog keeps the heads, unless the disk cap leaves no room for them. The core fetches such a head again once an actuator needs it.
+// pruneLog keeps every order that has not spread, or that an actuator may still get. It keeps the heads too, unless the disk
+// cap leaves no room for them. The core fetches such a head again once an actuator needs it.
 func (d *Daemon) pruneLog() {
-	if d.pruneOrders(true); d.store.Status().IsCapUnmet {
-		d.pruneOrders(false)
-	}
-}
-
-// pruneOrders keeps every order that has not spread, or that an actuator may still get.
-func (d *Daemon) pruneOrders(keepsHeads bool) {
 	listUnconfirmed := sync.OnceValue(func() (ids []record.OrderID) {
 		d.Call(func(_ time.Duration, core *peer.Peer) { ids = core.ListUnconfirmedOrders() })
 		return ids
 	})
 	var windowStart int64
 	d.Call(func(now time.Duration, core *peer.Peer) { windowStart = core.GetPruningStart(now) })
-	entries, err := d.store.Prune(windowStart, func(id record.OrderID) (isKept bool) {
+	listConsumers := sync.OnceValue(d.consumers.List)
+	isNeeded := func(id record.OrderID) (isNeeded bool) {
+		entry, _ := d.store.FindEntry(id)
+		isRepeated := slices.ContainsFunc(listConsumers(), func(consumer client.ConsumerStatus) bool { return repeatsSetpoint(consumer.Options, entry) })
 		d.Call(func(now time.Duration, core *peer.Peer) {
-			isKept = keepsHeads && core.IsHeadKept(id) || core.Actuators().IsOrderNeeded(now, id)
+			isNeeded = isRepeated && core.IsHeadKept(id) || core.Actuators().IsOrderNeeded(now, id)
 		})
-		return isKept || slices.Contains(listUnconfirmed(), id)
-	})
+		return isNeeded || slices.Contains(listUnconfirmed(), id)
+	}
+	isHeadOrNeeded := func(id record.OrderID) (isHead bool) {
+		d.Call(func(_ time.Duration, core *peer.Peer) { isHead = core.IsHeadKept(id) })
+		return isHead || isNeeded(id)
+	}
+	entries, err := d.store.Prune(windowStart, isHeadOrNeeded, isNeeded)
 	if err != nil {
 		d.options.Logger.Error("pruning failed", "error", err)
 	}
@@ -41,4 +46,10 @@ func (d *Daemon) pruneOrders(keepsHeads bool) {
 		ids[index] = entry.ID
 	}
 	d.Call(func(_ time.Duration, core *peer.Peer) { core.OrderSet().MarkPruned(ids) })
+}
+
+// repeatsSetpoint reports whether a consumer is a bridge for the subject of a setpoint, and so publishes it at every connection.
+func repeatsSetpoint(options client.ConsumerOptions, entry store.Entry) bool {
+	return (options.AwaitsResult || options.Display || options.HasRetained) && !options.IncludeSuperseded && !entry.OneShot &&
+		actuator.MatchesSubject(options.Subjects, entry.Subject)
 }

@@ -11,12 +11,16 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
+// KeepRule selects the orders that pruning must keep.
+type KeepRule func(record.OrderID) bool
+
 // Prune removes the bodies of every segment whose orders were all issued before windowStart (Unix milliseconds).
 // While the log exceeds Config.MaxDiskBytes it then removes further segments, oldest orders first. It keeps each
 // order for which mustKeep, which may be nil, returns true: such orders move to the end of the log, or keep their segment
 // until windowStart changes or the cap is exceeded. mustKeep may read the store. Prune returns the
 // entries that it moved to StatePruned, also with an error. It does no I/O if there is nothing to remove.
-func (s *Store) Prune(windowStart int64, mustKeep func(record.OrderID) bool) (pruned []Entry, err error) {
+// While the log still exceeds the cap, it repeats all this with each of fallbacks in the place of mustKeep.
+func (s *Store) Prune(windowStart int64, mustKeep KeepRule, fallbacks ...KeepRule) (pruned []Entry, err error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.lock == nil {
@@ -25,6 +29,21 @@ func (s *Store) Prune(windowStart int64, mustKeep func(record.OrderID) bool) (pr
 	if compactionErr := s.finishCompaction(); compactionErr != nil {
 		err = fmt.Errorf("prune segment %d in %s: %w", s.compaction.sourceNumber, s.logDirectory, compactionErr)
 	}
+	var isCapUnmet bool
+	for _, rule := range append([]KeepRule{mustKeep}, fallbacks...) {
+		entries, ruleErr := s.pruneSegments(windowStart, rule)
+		pruned, err = append(pruned, entries...), cmp.Or(err, ruleErr)
+		if isCapUnmet = s.exceedsCap(); !isCapUnmet {
+			break
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isCapUnmet = isCapUnmet
+	return pruned, err
+}
+
+func (s *Store) pruneSegments(windowStart int64, mustKeep KeepRule) (pruned []Entry, err error) {
 	listOrders := sync.OnceValue(s.groupOrdersBySegment)
 	var keptBytes int64
 	for _, index := range s.listPruningCandidates() {
@@ -50,10 +69,6 @@ func (s *Store) Prune(windowStart int64, mustKeep func(record.OrderID) bool) (pr
 			err = cmp.Or(err, fmt.Errorf("prune segment %d in %s: %w", summary.number, s.logDirectory, segmentErr))
 		}
 	}
-	isCapUnmet := s.exceedsCap()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isCapUnmet = isCapUnmet
 	return pruned, err
 }
 

@@ -34,3 +34,28 @@ func TestFailedCompactionFreesTheDiskWithoutARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestKeptOrdersOutlastTheWindowWithoutKeepingTheirSegments(t *testing.T) {
+	m := newMemoryFileSystem(1)
+	config := buildConfig(m)
+	config.segmentSize = 100_000
+	s, callCount := openStore(t, config), 0
+	appendRange(t, s, 1, 1500)
+	mustKeep := func(id record.OrderID) bool {
+		callCount++
+		entry, _ := s.FindEntry(id)
+		return entry.IssuedAt == 1 || entry.IssuedAt > 500 && entry.IssuedAt < 700
+	}
+	for range 2 { // The second call examines no segment, although one has remained.
+		callCount = 0
+		_, err := s.Prune(1400, mustKeep)
+		requireNoError(t, err)
+	}
+	m.cutPower()
+	s = openStore(t, config)
+	for sequence, expected := range map[uint64]State{1: StateStored, 2: StatePruned, 600: StateStored, 900: StatePruned} {
+		if stored, _ := s.Read(sequence); stored.State != expected || callCount != 0 {
+			t.Errorf("entry %d has state %d, expected %d; %d calls of mustKeep, expected 0", sequence, stored.State, expected, callCount)
+		}
+	}
+}

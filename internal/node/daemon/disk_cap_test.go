@@ -149,7 +149,7 @@ func TestSlowConsumerThatFillsTheDiskGetsEveryOrder(t *testing.T) {
 	t.Parallel()
 	const orderCount = 48
 	seed := enrollPeer(t, 1).start()
-	station := enrollCappedPeer(t, 2, seed)
+	station := enrollCappedStation(t, seed)
 	station.FileSystem = limitedFileSystem{directory: station.Directory.StorePath(), maxBytes: 2 << 20}
 	station.start().waitForOrderCount(0)
 	station.openConsumer()

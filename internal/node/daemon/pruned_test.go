@@ -38,8 +38,8 @@ func (p *testPeer) fillLog(source *testPeer, getSubject func(index int) string) 
 
 func formatPumpSubject(index int) string { return fmt.Sprint("pump/", index) }
 
-func enrollCappedPeer(t *testing.T, serial uint32, witnesses ...*testPeer) *testPeer {
-	p := enrollPeer(t, serial, witnesses...)
+func enrollCappedStation(t *testing.T, witness *testPeer) *testPeer {
+	p := enrollPeer(t, 2, witness)
 	p.Config.Storage.MaxMiB = 1
 	return p
 }
@@ -47,7 +47,7 @@ func enrollCappedPeer(t *testing.T, serial uint32, witnesses ...*testPeer) *test
 // startPrunedStation returns a station without a consumer, whose heads exceed its disk cap. It has pruned that of "valve".
 func startPrunedStation(t *testing.T) (seed, station *testPeer) {
 	seed = enrollPeer(t, 1).start()
-	station = enrollCappedPeer(t, 2, seed).start()
+	station = enrollCappedStation(t, seed).start()
 	if station.fillLog(seed, formatPumpSubject); !station.isSubjectPruned("valve") {
 		t.Fatal("the oldest head is not pruned")
 	}
@@ -69,7 +69,7 @@ func (p *testPeer) requireSetpoint(expected string) {
 func TestDiskCapDropsSupersededOrdersBeforeAnyHead(t *testing.T) {
 	t.Parallel()
 	seed := enrollPeer(t, 1).start()
-	station := enrollCappedPeer(t, 2, seed).start()
+	station := enrollCappedStation(t, seed).start()
 	if station.fillLog(seed, func(int) string { return "map" }); station.isSubjectPruned("valve") || !station.isSubjectPruned("map") {
 		t.Errorf("log %+v, expected only superseded orders to be pruned", removePayloads(station.readLog()))
 	}
@@ -78,7 +78,7 @@ func TestDiskCapDropsSupersededOrdersBeforeAnyHead(t *testing.T) {
 func TestDiskCapKeepsTheSetpointThatABridgeRepeats(t *testing.T) {
 	t.Parallel()
 	seed := enrollPeer(t, 1).start()
-	station := enrollCappedPeer(t, 2, seed).start()
+	station := enrollCappedStation(t, seed).start()
 	_, err := station.consumers.Open(actuatorName, client.ConsumerOptions{Subjects: []string{"valve"}, AwaitsResult: true})
 	requireSuccess(t, err)
 	station.fillLog(seed, func(index int) string {

@@ -188,7 +188,8 @@ func (c *consumer) convertResult(order store.Entry, isPassedHead bool) actuator.
 	return result
 }
 
-// hasSuccess reports whether the equipment is known to have followed an order. Another one may have run after a discounted or reversed order.
+// hasSuccess reports whether the equipment is known to have followed an order.
+// Another one may have run after a discounted or reversed order.
 func (c *consumer) hasSuccess(order store.Entry, outcome actuator.Outcome) bool {
 	sequence := order.Sequence
 	return (outcome == actuator.OutcomeApplied || outcome == actuator.OutcomeAcknowledged && !c.Options.AwaitsResult) &&

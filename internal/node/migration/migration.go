@@ -66,7 +66,8 @@ func (s *Source) HoldsCounters() bool {
 	return slices.ContainsFunc(s.listObsoleteStates(), func(name string) bool { return strings.HasPrefix(name, countersStatePrefix) })
 }
 
-// isDue reports whether the journal has yet to replace the states. Only the first release has epoch 0, and may have none of them.
+// isDue reports whether the journal has yet to replace the states.
+// Only the first release has epoch 0, and may have none of them.
 func (s *Source) isDue() bool {
 	return (s.Log.GetEpoch() == 0 || len(s.listObsoleteStates()) > 0) && len(s.Log.ReadJournal()) == 0
 }
@@ -84,7 +85,8 @@ func (s *Source) ReadJournal() map[string][]byte {
 }
 
 // Migrate writes the converted states to the journal of target as one batch, and then removes them, also from s.States.
-// It continues after a crash at any step. After an error, the journal of target has the batch in memory, and the daemon may start.
+// It continues after a crash at any step. After an error, the journal of target has the batch in memory,
+// and the daemon may start.
 func (s *Source) Migrate(target *store.Store) error {
 	var writes []wire.JournalWrite
 	if s.isDue() {

@@ -73,7 +73,9 @@ func describeSubject(t *testing.T, source *Source) string {
 	if !exists {
 		return "no cursor"
 	}
-	resultNames := map[decision.Result]string{decision.ResultUnknown: "unknown", decision.ResultRetry: "retry", decision.ResultFinal: "final"}
+	resultNames := map[decision.Result]string{
+		decision.ResultUnknown: "unknown", decision.ResultRetry: "retry", decision.ResultFinal: "final",
+	}
 	text := fmt.Sprintf("%d %s %d", cursor.Rank.ID[0], resultNames[cursor.Result], cursor.Attempt)
 	for entry := range source.Log.Entries(0) {
 		if result := snapshot.Results[entry.ID]; result.Report != "" {
@@ -97,7 +99,8 @@ func TestCursorIsTheHighestOrderThatWasHandedOutOrPassed(t *testing.T) {
 		{"running", "1c", `{"position":1,"deferred":[[1,1]],"running":[[1,1]],"deferred_attempts":{"1":1}}`, "1 unknown 1"},
 		{"retry", "1", `{"position":1,"deferred":[[1,1]],"deferred_attempts":{"1":4},"failed":[[1,1]]}`, "1 retry 4, 1 failed"},
 		{"interrupted command", "1c", `{"position":1,"deferred":[[1,1]],"deferred_attempts":{"1":1}}`, "1 final 1"},
-		{"retried command", "1c", `{"options":{"one_shot_retry":"always"},"position":1,"deferred":[[1,1]],"deferred_attempts":{"1":2}}`, "1 retry 2"},
+		{"retried command", "1c", `{"options":{"one_shot_retry":"always"},
+			"position":1,"deferred":[[1,1]],"deferred_attempts":{"1":2}}`, "1 retry 2"},
 		{"dismissed failure", "1", `{"view":{},"position":1,"failed":[[1,1]]}`, "1 final 1"},
 		{"reserved setpoint", "1f 2 3", `{"reservation":{"first_sequence":1,"attempt":1}}`, "2 unknown 1"},
 		{"a command is never reserved", "1c", `{"reservation":{"first_sequence":1,"attempt":1}}`, "no cursor"},
@@ -137,7 +140,8 @@ func TestOnlyAPossibleLossMakesTheFenceRepeatSetpoints(t *testing.T) {
 		snapshot, counter []byte
 		isLost            bool
 	}{
-		{"intact", `{"log_epoch":7,"position":1,"anchors":[[1,16777216]]}`, encodeSnapshot(epoch, complete), encodeCounter(epoch, 0), false},
+		{"intact", `{"log_epoch":7,"position":1,"anchors":[[1,16777216]]}`,
+			encodeSnapshot(epoch, complete), encodeCounter(epoch, 0), false},
 		{"unfinished recovery", `{"log_epoch":7}`, encodeSnapshot(epoch, closed), nil, true},
 		{"new epoch", `{"log_epoch":7}`, encodeSnapshot(6, complete), nil, true},
 		{"state of an earlier epoch", `{"log_epoch":6}`, encodeSnapshot(epoch, complete), nil, true},
@@ -175,7 +179,8 @@ func FuzzStates(f *testing.F) {
 	f.Add(`{"options":{"include_superseded":true},"position":9,"anchors":[[9,1]]}`, []byte{}, []byte{}, []byte{})
 	f.Fuzz(func(t *testing.T, state string, snapshot, counter, discounts []byte) {
 		source := buildSource("1 3c 2p 4f 5a 6", state)
-		source.States[snapshotStateName], source.States[counterStateName], source.States[discountsStateName] = snapshot, counter, discounts
+		source.States[snapshotStateName], source.States[counterStateName] = snapshot, counter
+		source.States[discountsStateName] = discounts
 		if _, err := actuator.New(0, actuator.Config{Targets: source.Targets, Journal: source.ReadJournal()}); err != nil {
 			t.Errorf("the actuators refuse the migrated journal: %v", err)
 		}

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// JournalDirectoryName, inside Config.Directory, holds only the journal, so that it can be renamed if that inode is damaged.
+	// JournalDirectoryName is inside Config.Directory. It holds only the journal, so that it can be renamed if that inode is damaged.
 	JournalDirectoryName = "journal"
 	journalFileName      = "values"
 

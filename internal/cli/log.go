@@ -65,6 +65,9 @@ func newCurrentCommand() *cobra.Command {
 			if err != nil && !client.HasCode(err, client.CodeIncomplete) { // reportMissingOrders names the gap.
 				return err
 			}
+			if certificate, err := datadir.Directory(dataDirectory).LoadCertificate(); err == nil && certificate.Operator {
+				fmt.Fprintln(command.ErrOrStderr(), "note: this lists only orders that target this device; 'quorumcast state' lists those of the fleet")
+			}
 			status, err := peer.GetStatus(command.Context())
 			if err == nil {
 				reportMissingOrders(command.ErrOrStderr(), status.Synchronized, status.CatchUp.GapUntil)

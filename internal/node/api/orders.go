@@ -9,7 +9,6 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"strings"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/record"
@@ -67,12 +66,11 @@ func (s *server) serveCurrentOrders(writer http.ResponseWriter, request *http.Re
 		return client.NewError(client.CodeUnavailable, "this peer is recovering, so its log may lack the current orders; try again when 'quorumcast status' shows that it is synchronized")
 	}
 	gapUntil := s.peer.FindGapUntil() // This precedes the read, since the missing orders may arrive in between.
-	subjectPatterns := request.URL.Query()["subject"]
-	orders, err := s.log.ReadCurrentOrders(subjectPatterns)
+	orders, err := s.log.ReadCurrentOrders(request.URL.Query()["subject"])
 	if err != nil {
 		return err
 	}
-	if !gapUntil.IsZero() && !hasLaterOrders(subjectPatterns, s.limitMemory(request, orders), gapUntil) {
+	if !gapUntil.IsZero() {
 		writer.Header().Set(client.GapUntilHeader, gapUntil.String())
 		writer.Header().Set("Content-Type", jsonLinesType)
 		writer.WriteHeader(http.StatusNonAuthoritativeInfo)
@@ -88,18 +86,6 @@ func (s *server) serveHeads(writer http.ResponseWriter, request *http.Request) e
 	}
 	writeOrderLines(writer, s.limitMemory(request, s.log.ReadKnownOrders(heads)), math.MaxUint64)
 	return nil
-}
-
-// hasLaterOrders reports whether each of subjectPatterns names one subject, whose element of orders was not issued before gapUntil.
-func hasLaterOrders(subjectPatterns []string, orders iter.Seq[client.Order], gapUntil client.Timestamp) bool {
-	if len(subjectPatterns) == 0 || strings.Contains(strings.Join(subjectPatterns, ""), "*") {
-		return false
-	}
-	isLater := map[string]bool{}
-	for order := range orders {
-		isLater[order.Subject] = !order.IssuedAt.Before(gapUntil.Time)
-	}
-	return !slices.ContainsFunc(subjectPatterns, func(subject string) bool { return !isLater[subject] })
 }
 
 // writeOrderLines streams up to limit orders as JSON Lines.

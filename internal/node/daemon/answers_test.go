@@ -36,7 +36,7 @@ func TestCurrentOrdersAcrossAGapEndWithAnErrorUntilTheHeadsAreCompared(t *testin
 		isIncomplete bool
 	}{
 		{nil, 2, true},
-		{[]string{"pump"}, 1, false},
+		{[]string{"pump"}, 1, true},
 		{[]string{"pump*"}, 1, true},
 		{[]string{"pump", "mode"}, 2, true},
 		{[]string{"valve"}, 0, true},

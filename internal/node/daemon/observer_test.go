@@ -84,6 +84,7 @@ func TestObserverRepeatsNoCommandAfterAWipeOrAsAnActuator(t *testing.T) {
 
 	station.applyNext(station.connectConsumer("logger", client.ConsumerOptions{}), "close", 2)
 	station.requireNoOrder("logger")
+	station.requireMetrics(`consumer_results_total{consumer="logger",result="applied"} 3`)
 	observer = station.connectConsumer("logger", observerOptions)
 	station.requireNoOrder("logger")
 

@@ -165,7 +165,7 @@ func (c *Consumers) openConsumer(name string, options *client.ConsumerOptions) (
 		})
 		if _, presentEpoch, _ := core.Actuators().GetOptions(name); presentEpoch != previousEpoch {
 			c.recordOpening(now, name, previousEpoch == 0)
-			c.openObserver(now, core, name, options, previousEpoch == 0)
+			c.openObserver(now, core, name, options, previousEpoch != 0 && !previous.IsObserver)
 		}
 	})
 	if err != nil {

@@ -76,14 +76,17 @@ func loadObservers(log *Log, journal map[string][]byte) map[string]*observer {
 }
 
 // openObserver follows the opening of any consumer. An actuator that becomes an observer continues at the end of the log.
-func (c *Consumers) openObserver(now time.Duration, core *peer.Peer, name string, options *client.ConsumerOptions, isNew bool) {
+func (c *Consumers) openObserver(now time.Duration, core *peer.Peer, name string, options *client.ConsumerOptions, wasActuator bool) {
+	previous := c.observers[name]
 	if !options.IncludeSuperseded {
-		c.deleteObserver(core, name)
+		if previous != nil { // The counters of a name never fall.
+			c.observers[name] = &observer{ObserverState: ObserverState{Counters: previous.Counters}}
+			core.WriteJournal(nil, EncodeObserver(name, c.observers[name].ObserverState))
+		}
 		return
 	}
-	isCreated := c.observers[name] == nil
 	r := c.findObserver(now, core, name)
-	if isCreated && (options.StartAtEnd || !isNew) {
+	if wasActuator || previous == nil && options.StartAtEnd {
 		for sequence := c.log.reportedSequence.Load(); sequence > 0 && r.position == 0; sequence-- {
 			if entry, _ := c.log.store.GetEntry(sequence); entry.State != store.StateLost {
 				r.position, r.Cursor = sequence, entry.Cursor()
@@ -296,12 +299,17 @@ func (r *observerRequest) applyResponse(index int, entry *store.Entry, k *actuat
 	}
 }
 
+// addCounters adds the totals of the time during which the consumer was an observer.
+func (o *observer) addCounters(counters *actuator.Counters) {
+	counters.AppliedCount += o.Counters.AppliedCount
+	counters.FailedCount += o.Counters.FailedCount
+	counters.SkippedCount += o.Counters.SkippedCount
+	counters.FailedCommandCount += o.Counters.FailedCommandCount
+	counters.SkippedCommandCount += o.Counters.SkippedCommandCount
+}
+
 // addCounts completes the status of the observer's actuator, which has no orders.
 func (r *observerRequest) addCounts(status *actuator.Status, heldCounts map[string]uint64) {
-	status.AppliedCount, status.FailedCount = status.AppliedCount+r.Counters.AppliedCount, status.FailedCount+r.Counters.FailedCount
-	status.SkippedCount += r.Counters.SkippedCount
-	status.FailedCommandCount += r.Counters.FailedCommandCount
-	status.SkippedCommandCount += r.Counters.SkippedCommandCount
 	status.UnreadCount = len(r.Pending) + int(r.log.store.LastSequence()-r.position)
 	for _, pending := range r.Pending {
 		entry, _ := r.log.store.GetEntry(pending.Sequence)

@@ -84,6 +84,9 @@ func (c *Consumers) describeConsumer(now time.Duration, core *peer.Peer, name st
 	if reader := c.findObserver(now, core, name); reader != nil {
 		reader.addCounts(&state, heldCounts)
 	}
+	if former := c.observers[name]; former != nil {
+		former.addCounters(&state.Counters)
+	}
 	var idleDuration time.Duration
 	current := c.getActivity(name)
 	if current.waitingCallCount == 0 {

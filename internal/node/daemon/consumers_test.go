@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/protocol/knowntime"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
@@ -290,22 +291,23 @@ func TestHeadsCoverEveryTargetAndCurrentOmitsATombstone(t *testing.T) {
 }
 
 // The store has an entry before the core knows that, and the core would call its body missing.
-func TestFollowerOfTheLogSeesNoNewOrderAsHeld(t *testing.T) {
+func TestReaderAssessesNoEntryBeforeTheCoreKnowsIt(t *testing.T) {
 	t.Parallel()
-	const orderCount = 100
-	station := startStation(t)
-	go func() {
-		for index := range orderCount {
-			_, _ = station.Publish(t.Context(), newOrder(fmt.Sprint(index), 0, nil).File)
+	p := enrollPeer(t, 1).start()
+	var isReported atomic.Bool
+	log := delivery.NewLog(p.store, func(inspect func(time.Duration, delivery.Core)) {
+		if p.loop.inspectCore(inspect); !isReported.Load() {
+			t.Error("the reader has asked the core before the report of the append")
 		}
-	}()
-	for sequence := uint64(0); sequence < orderCount; {
-		for order := range station.log.ReadOrders(sequence) {
-			if sequence = order.Sequence; order.Held != "" {
-				t.Fatalf("order %d is held for %q", sequence, order.Held)
-			}
-		}
-	}
+	})
+	order := newOrder("intake", 0, nil)
+	p.storeOrders(order)
+	time.AfterFunc(50*time.Millisecond, func() {
+		isReported.Store(true)
+		log.HandleAppendReported()
+	})
+	_, err := log.GetOrder(order.ID.String())
+	requireSuccess(t, err)
 }
 
 func TestRequestsOfTheReleasedAPIAreAccepted(t *testing.T) {
@@ -332,4 +334,24 @@ func TestRequestsOfTheReleasedAPIAreAccepted(t *testing.T) {
 			t.Errorf("options %s: error %v, expected %s", body, err, client.CodeInvalidRequest)
 		}
 	}
+}
+
+func TestConsumerIsDeadOnlyIfOrdersWaitForIt(t *testing.T) {
+	t.Parallel()
+	station := startStation(t)
+	station.connectConsumer("idle", client.ConsumerOptions{Subjects: []string{"pump"}})
+	station.connectConsumer("observer", observerOptions)
+	working := station.connectConsumer("working", client.ConsumerOptions{})
+	station.connectConsumer("reopened", client.ConsumerOptions{})
+	station.waitForEvidence()
+	station.issueOrder(record.Header{Subject: "intake"}, "close")
+	station.requireNext(working, "close", 1)
+	time.Sleep(31 * time.Second)
+	station.connectConsumer("reopened", client.ConsumerOptions{})
+	for _, status := range station.consumers.List() {
+		if expected := status.Name == "observer" || status.Name == "reopened"; status.Dead != expected {
+			t.Errorf("consumer %+v, expected dead %t", status, expected)
+		}
+	}
+	station.requireMetrics(`problem{code="consumer_dead"} 1`)
 }

@@ -81,7 +81,7 @@ func (c *checker) isRightlyOvertaken(commandID, id string, disk *diskHistory) bo
 	waitEnd := min(disk.seenAt[commandID]-overtakingMargin+lowerOrderTimeout, c.expiresAt[commandID]-lowerOrderTimeout-overtakingMargin)
 	isPostdated := c.orders[id].OneShot && c.issuedAt[id] > decidedAt-overtakingMargin
 	startedAt := disk.findLastStart(decidedAt)
-	isCutOff := !disk.isOnline(startedAt+overtakingMargin, decidedAt) || !c.canReachWitnesses(disk.peer, startedAt, decidedAt)
+	isCutOff := !disk.isOnline(startedAt+overtakingMargin, decidedAt) || !c.hasServingMajority(disk.peer, startedAt, decidedAt)
 	return disk.actuatedAt[commandID] >= waitEnd && (isPostdated || isCutOff && c.mayAwaitWitnesses(id, disk, decidedAt))
 }
 

@@ -41,13 +41,17 @@ func (c *checker) isOutsideAssumption(id string, disk *diskHistory, heldDisk int
 	return 2*(totalCount-holderCount) > totalCount || disk.mayBeIntact && c.isOutsideAssumption(id, c.findPreviousDisk(disk), heldDisk)
 }
 
-// canReachWitnesses reports whether a majority of the witnesses is online from start to end.
+// canReachWitnesses reports whether all witnesses are online from start to end, or a majority that is not recovering.
 func (c *checker) canReachWitnesses(askingIndex int, start, end time.Duration) bool {
 	onlineCount, totalCount := c.countWitnesses(askingIndex, func(witness *diskHistory) bool { return witness.isOnline(start, end) })
-	intactCount, _ := c.countWitnesses(askingIndex, func(witness *diskHistory) bool {
+	return onlineCount == totalCount || c.hasServingMajority(askingIndex, start, end)
+}
+
+func (c *checker) hasServingMajority(askingIndex int, start, end time.Duration) bool {
+	servingCount, totalCount := c.countWitnesses(askingIndex, func(witness *diskHistory) bool {
 		return witness.isOnline(start, end) && !witness.isRecovering(start)
 	})
-	return onlineCount == totalCount || 2*intactCount > totalCount
+	return 2*servingCount > totalCount
 }
 
 // isImageUndetectable reports whether disk is an image, and no majority of the witnesses could reveal the work of disk number
@@ -59,7 +63,7 @@ func (c *checker) isImageUndetectable(observed event, disk *diskHistory, heldDis
 	wipedCount, totalCount := c.countWitnesses(disk.peer, func(witness *diskHistory) bool {
 		return witness.disk > 0 && witness.startedAt > disk.imageCreatedAt && witness.startedAt < observed.Time
 	})
-	isCutOff := !disk.isOnline(disk.resumedAt+overtakingMargin, observed.Time) || !c.canReachWitnesses(disk.peer, disk.startedAt, observed.Time)
+	isCutOff := !disk.isOnline(disk.resumedAt+overtakingMargin, observed.Time) || !c.hasServingMajority(disk.peer, disk.startedAt, observed.Time)
 	return 2*wipedCount >= totalCount || isCutOff && !observed.Entry.OneShot
 }
 

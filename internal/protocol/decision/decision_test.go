@@ -104,6 +104,10 @@ var ruleCases = []ruleCase{
 			setCursor(s, 0, decision.ResultFinal, 1)
 			e.Fence.Time, e.StartedAt = 70_000, 70_000
 		}},
+	{name: "an open fence holds only the setpoints from before it", kinds: "s", statuses: []string{"pending"}, rank: 1, attempt: 1,
+		prepare: func(_ *decision.Subject, e *decision.Evidence) {
+			e.Fence.Time, e.StartedAt, e.IsFenceOpen, e.PassedRank = 55_000, 70_000, true, convertRank(2)
+		}},
 	{name: "a first fence keeps a result", kinds: "s", statuses: []string{"at_cursor"},
 		prepare: func(s *decision.Subject, e *decision.Evidence) {
 			setCursor(s, 0, decision.ResultFinal, 1)

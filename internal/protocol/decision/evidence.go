@@ -19,7 +19,7 @@ func (e *evaluation) assessEvidence(index int) Status {
 		return StatusAwaitsTime
 	case e.isNew(order):
 		return StatusPending
-	case order.Kind == KindSetpoint && e.IsFenceOpen && e.PassedRank.IsAbove(order.Rank):
+	case order.Kind == KindSetpoint && e.IsFenceOpen && e.PassedRank.IsAbove(order.Rank) && !e.isIssuedSince(order, e.Fence.Time):
 		return StatusAwaitsFence
 	case order.Kind == KindSetpoint:
 		return StatusPending
@@ -37,6 +37,10 @@ func (e *evaluation) assessEvidence(index int) Status {
 
 // isNew reports whether an order was issued after this start and before now, so that no earlier disk can have held it.
 func (e *evaluation) isNew(order *Order) bool {
-	return e.Time.IsKnown && order.IssuedAt >= max(e.StartedAt, order.Fence.Time, e.Cursor.FenceTime) &&
-		!e.isBefore(e.convertWallTime(order.IssuedAt, e.Time.PassedThrough))
+	return e.isIssuedSince(order, max(e.StartedAt, order.Fence.Time, e.Cursor.FenceTime))
+}
+
+// isIssuedSince reports whether the known time puts the order's issue between wallTime and now.
+func (e *evaluation) isIssuedSince(order *Order, wallTime int64) bool {
+	return e.Time.IsKnown && order.IssuedAt >= wallTime && !e.isBefore(e.convertWallTime(order.IssuedAt, e.Time.PassedThrough))
 }

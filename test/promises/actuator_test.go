@@ -21,7 +21,7 @@ func (c *checker) checkActuation(observed event, peer *peerHistory, disk *diskHi
 	c.checkExpiry(observed, disk)
 	var held []entry
 	for id, seenAt := range disk.seenAt {
-		if seenAt < observed.RequestedAt {
+		if seenAt < observed.RequestedAt && !c.mayBeOmitted(id, observed, disk) {
 			held = append(held, c.orders[id])
 		}
 	}
@@ -34,6 +34,23 @@ func (c *checker) checkActuation(observed event, peer *peerHistory, disk *diskHi
 	c.reportEarlierActuation(ruleReverted, observed, func(earlier entry) bool { return isHigherOfSubject(earlier, order) })
 	c.reportEarlierActuation(ruleRepeated, observed, func(earlier entry) bool { return order.OneShot && earlier.ID == order.ID })
 	peer.actuations = append(peer.actuations, actuation{order, observed.Disk})
+}
+
+// mayBeOmitted reports whether a seal omits an order, which then supersedes nothing, and the peer need not know of its adoption
+// yet. It must know liveDeadline after that, and after any later start at which it can ask the witnesses.
+func (c *checker) mayBeOmitted(id string, observed event, disk *diskHistory) bool {
+	if !c.isUnsealed[id] || c.orders[id].Generation == c.generation {
+		return false
+	}
+	adoptedAt, isRecorded := c.adoptedAt[id]
+	if !isRecorded || adoptedAt == never {
+		return true
+	}
+	startedAt := disk.findLastStart(observed.Time)
+	if startedAt > adoptedAt && disk.isOnline(min(startedAt+overtakingMargin, observed.Time), observed.Time) {
+		return !c.hasServingMajority(disk.peer, startedAt, observed.Time)
+	}
+	return observed.Time < adoptedAt+liveDeadline || !disk.isOnline(observed.Time-liveDeadline, observed.Time)
 }
 
 // findEarliestDecision returns a time before which the peer cannot have decided on the first handout of an order.

@@ -72,6 +72,8 @@ type diskHistory struct {
 	lostRequests []event
 	// starts has the time of each start of the daemon, and of each end of a pause.
 	starts []time.Duration
+	// awaitingTimes has the time of each status that names missing evidence.
+	awaitingTimes []time.Duration
 	// joinedGroupAt is when the device returned from another group, or 0.
 	joinedGroupAt time.Duration
 	// imageCreatedAt is never unless the disk is a restored image.
@@ -356,6 +358,9 @@ func (c *checker) checkStatus(observed event, disk *diskHistory) {
 		c.reportViolation(ruleChain, observed, "generation %d, expected %d to %d", generation, disk.generation, c.generation)
 	}
 	disk.generation = observed.Status.Generation
+	if len(observed.Status.Evidence.Awaited) > 0 {
+		disk.awaitingTimes = append(disk.awaitingTimes, observed.Time)
+	}
 	if !observed.Status.Recovering {
 		disk.recoveredAt = min(disk.recoveredAt, observed.Time)
 	}

@@ -82,7 +82,8 @@ func (c *checker) isRightlyOvertaken(commandID, id string, disk *diskHistory) bo
 	isPostdated := c.orders[id].OneShot && c.issuedAt[id] > decidedAt-overtakingMargin
 	startedAt := disk.findLastStart(decidedAt)
 	isCutOff := !disk.isOnline(startedAt+overtakingMargin, decidedAt) || !c.hasServingMajority(disk.peer, startedAt, decidedAt)
-	return disk.actuatedAt[commandID] >= waitEnd && (isPostdated || isCutOff && c.mayAwaitWitnesses(id, disk, decidedAt))
+	wasAwaiting := slices.ContainsFunc(disk.awaitingTimes, func(at time.Duration) bool { return (at - decidedAt).Abs() <= overtakingMargin })
+	return disk.actuatedAt[commandID] >= waitEnd && (isPostdated || (isCutOff || wasAwaiting) && c.mayAwaitWitnesses(id, disk, decidedAt))
 }
 
 // findInterruption returns the end of the process that left a command without a handout, or never.

@@ -23,6 +23,8 @@ const (
 	SkipSuperseded
 	SkipExpired
 	SkipOvertaken
+	// SkipOvertakenWhileHeld is SkipOvertaken for an order whose previous receipt showed a wait for the witnesses.
+	SkipOvertakenWhileHeld
 	SkipFenced
 	// SkipInterrupted is the unknown result of a command whose cursor was synced.
 	SkipInterrupted
@@ -30,7 +32,7 @@ const (
 
 // String returns the name of r in lower case.
 func (r SkipReason) String() string {
-	names := []string{"unreported", "superseded", "expired", "overtaken", "fenced", "interrupted"}
+	names := []string{"unreported", "superseded", "expired", "overtaken", "overtaken while held", "fenced", "interrupted"}
 	return names[min(int(r), len(names)-1)]
 }
 
@@ -89,6 +91,8 @@ type progress struct {
 	skipReason SkipReason
 	// isSkipWrong means that no rule allows the skip at skippedAt.
 	isSkipWrong bool
+	// isOvertakenWhileHeld means that only the order's wait for the witnesses allows it.
+	isOvertakenWhileHeld bool
 }
 
 // collectProgress fills e.progress for one disk of a peer, counts repeated deliveries, and reports whether every order arrived.

@@ -329,16 +329,35 @@ func TestWaitForWitnessesCoversOnlyOrdersThatNeedThem(t *testing.T) {
 	}
 }
 
+// The station starts at 60 s, has the lower command at 66 s, and a new one at 71 s.
 func TestNewCommandOvertakesOneThatWaitsForWitnessesOnlyAfterItsTimeout(t *testing.T) {
 	for _, test := range []struct {
-		witnessStopSeconds, handoutSeconds float64
-		expected                           Violations
-	}{{55, 81, Violations{}}, {55, 80, Violations{Skipped: 1}}, {200, 81, Violations{Skipped: 1}}} {
+		publishSeconds, handoutSeconds float64
+		reason                         SkipReason
+		expected                       expectation
+	}{
+		{1, 81, SkipOvertakenWhileHeld, expectation{outcomes: Outcomes{OvertakenWhileHeld: 1}}},
+		{1, 80, SkipOvertakenWhileHeld, wrongSkip}, {1, 81, SkipOvertaken, wrongSkip}, {65, 81, SkipOvertakenWhileHeld, wrongSkip},
+	} {
 		f := newSubjectFixture(t, "cc", newStop(0, "station"), newStart(60, "station", scenario.DiskKept),
-			scenario.NewPublishEvent(70, "relay", 1, scenario.NewStream(1, 100)), newStop(test.witnessStopSeconds, "entry"))
-		f.recordSteps(step{61, "log", 0}, step{71, "log", 1}, step{test.handoutSeconds, "handout", 1}, step{82, "overtaken", 0})
-		if actual := f.evaluate().Violations; actual != test.expected {
-			t.Errorf("%+v: %v", test, actual)
+			newPublish(test.publishSeconds, 100), newPublish(70, 100))
+		f.recordSteps(step{66, "log", 0}, step{71, "log", 1}, step{test.handoutSeconds, "handout", 1}, step{82, test.reason.String(), 0})
+		f.requireJudgement(fmt.Sprintf("%+v", test), test.expected)
+	}
+}
+
+// The relay publishes a successor at 2 s that the rotation at 5 s omits.
+func TestOmittedSuccessorMakesNothingStale(t *testing.T) {
+	for handoutSeconds, expected := range map[float64]Violations{4: {Stale: 1}, 6: {}} {
+		rotation := scenario.NewEvent(5, scenario.EventRotate)
+		rotation.From = "entry"
+		f := newFixture(t, nil, newPublish(1, 100), scenario.NewPublishEvent(2, "relay", 1, scenario.NewStream(1, 100)), rotation)
+		f.plan.Orders[1].Subject = f.plan.Orders[0].Subject
+		f.deliver(0, 1, entryPeer, relayPeer)
+		f.deliver(1, 2, relayPeer)
+		f.recordSteps(step{3, "header", 1}, step{handoutSeconds, "delivery", 0})
+		if actual := f.evaluate().Violations; actual != expected {
+			t.Errorf("handout at %g s: %v, expected %v", handoutSeconds, actual, expected)
 		}
 	}
 }

@@ -50,7 +50,7 @@ func (e *evaluator) checkHandout(peerIndex int, disk diskPeriod, got handout, fi
 		found.add(&found.Reverted, "reverted: peer %d got order %d at %v, after the higher order %d", peerIndex, got.orderIndex, got.at, higher)
 	}
 	for _, successor := range e.successors[got.orderIndex] {
-		if e.wasHeaderKnown(peerIndex, disk, int(successor), got.requestedAt) {
+		if e.wasHeaderKnown(peerIndex, disk, int(successor), got.requestedAt) && !e.isOmittedBy(int(successor), got.requestedAt) {
 			found.add(&found.Stale, "stale: peer %d got order %d at %v, after the header of its successor %d",
 				peerIndex, got.orderIndex, got.at, successor)
 			break
@@ -65,6 +65,11 @@ func (e *evaluator) checkHandout(peerIndex int, disk diskPeriod, got handout, fi
 	if _, exists := findEarlier(got.orderIndex); exists {
 		found.add(&found.Repeated, "repeated: peer %d got command %d again at %v", peerIndex, got.orderIndex, got.at)
 	}
+}
+
+// isOmittedBy reports whether a rotation had omitted an order from its seal by a time. The order then supersedes nothing.
+func (e *evaluator) isOmittedBy(orderIndex int, at time.Duration) bool {
+	return e.isRefusable(orderIndex) && e.rotations[e.plan.Orders[orderIndex].Generation-1].at <= at
 }
 
 // wasHeaderKnown reports whether a peer knew the header of an order on one disk before a time.

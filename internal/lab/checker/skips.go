@@ -44,7 +44,7 @@ func (e *evaluator) isSkipRight(peerIndex int, disk diskPeriod, orderIndex int) 
 	switch p := &e.progress[orderIndex]; p.skipReason {
 	case SkipInterrupted:
 		return p.selectedAt != scenario.Forever
-	case SkipFenced, SkipOvertaken:
+	case SkipFenced, SkipOvertaken, SkipOvertakenWhileHeld:
 		return e.isFenceable(peerIndex, disk, orderIndex) || slices.ContainsFunc(e.higherCommands[orderIndex], func(command int32) bool {
 			return e.isFenceable(peerIndex, disk, int(command)) && e.plan.Orders[command].At <= p.skippedAt
 		}) || e.isRightlyOvertaken(peerIndex, disk, orderIndex)
@@ -88,9 +88,13 @@ func (e *evaluator) isRightlyOvertaken(peerIndex int, disk diskPeriod, orderInde
 	if p.loggedAt > waitEnd || p.loggedAt >= command.selectedAt && !e.wasHeaderKnown(peerIndex, disk, orderIndex, command.selectedAt) {
 		return true
 	}
-	// An order that waits for the witnesses is not ready. The command may not miss its own deadline for it.
-	wait, hasWaited := e.findWait(peerIndex, disk, orderIndex, command.selectedAt), command.selectedAt >= waitEnd-syncMargin
-	return wait.blockedAt <= command.selectedAt && command.selectedAt < wait.consumerDeadline && hasWaited
+	// No command waits longer for an order from before the start that lacks its evidence. A receipt is read only after a while.
+	order := &e.plan.Orders[orderIndex]
+	running, _ := e.plan.Peers[peerIndex].Running.Find(command.selectedAt - 1)
+	isBeforeStart := order.IsOneShot && order.At <= running.Start || order.At <= disk.fencedAt
+	wasHeld := p.skipReason == SkipOvertakenWhileHeld || p.loggedAt > waitEnd-syncMargin
+	p.isOvertakenWhileHeld = isBeforeStart && wasHeld && command.selectedAt >= waitEnd-syncMargin
+	return p.isOvertakenWhileHeld
 }
 
 // checkSkip counts an order that the consumer did not get: as a right skip if it was reported, or else as a violation.
@@ -107,7 +111,7 @@ func (e *evaluator) checkSkip(peerIndex int, disk diskPeriod, o *obligation, isR
 		e.found.add(&e.found.Skipped, "skipped: peer %d skipped order %d, published at %v, as %v at %v",
 			peerIndex, o.orderIndex, order.At, o.skipReason, o.skippedAt)
 	case o.arrivedAt != scenario.Forever && o.skippedAt != scenario.Forever:
-		group.countSkip(o.skipReason)
+		group.countSkip(&o.progress)
 	case !verdict.isMissed || disk.End != scenario.Forever:
 	case o.loggedAt == scenario.Forever && (!order.IsOneShot || e.isFenceable(peerIndex, disk, o.orderIndex)):
 		// The consumer is not at fault, and the pair counts as missed.
@@ -120,8 +124,15 @@ func (e *evaluator) checkSkip(peerIndex int, disk diskPeriod, o *obligation, isR
 	}
 }
 
-func (g *GroupResult) countSkip(reason SkipReason) {
-	g.Overtaken += countTrue(reason == SkipOvertaken)
-	g.Fenced += countTrue(reason == SkipFenced)
-	g.Interrupted += countTrue(reason == SkipInterrupted)
+func (g *GroupResult) countSkip(p *progress) {
+	switch {
+	case p.isOvertakenWhileHeld:
+		g.OvertakenWhileHeld++
+	case p.skipReason == SkipOvertaken || p.skipReason == SkipOvertakenWhileHeld:
+		g.Overtaken++
+	case p.skipReason == SkipFenced:
+		g.Fenced++
+	case p.skipReason == SkipInterrupted:
+		g.Interrupted++
+	}
 }

@@ -73,17 +73,19 @@ func (v Violations) String() string {
 // Outcomes counts the (order, peer) pairs that waited or were skipped as the rules allow, and the slow starts.
 // docs/lab.md defines each.
 type Outcomes struct {
-	HeldForWitness int `json:"held_for_witness"`
-	Overtaken      int `json:"overtaken"`
-	Fenced         int `json:"fenced"`
-	Interrupted    int `json:"interrupted"`
-	StartTimeouts  int `json:"start_timeouts"`
+	HeldForWitness     int `json:"held_for_witness"`
+	Overtaken          int `json:"overtaken"`
+	OvertakenWhileHeld int `json:"overtaken_while_held"`
+	Fenced             int `json:"fenced"`
+	Interrupted        int `json:"interrupted"`
+	StartTimeouts      int `json:"start_timeouts"`
 }
 
 // Add adds the counts of other.
 func (o *Outcomes) Add(other Outcomes) {
 	o.HeldForWitness += other.HeldForWitness
 	o.Overtaken += other.Overtaken
+	o.OvertakenWhileHeld += other.OvertakenWhileHeld
 	o.Fenced += other.Fenced
 	o.Interrupted += other.Interrupted
 	o.StartTimeouts += other.StartTimeouts
@@ -91,8 +93,8 @@ func (o *Outcomes) Add(other Outcomes) {
 
 // Describe lists all counts.
 func (o *Outcomes) Describe() string {
-	return fmt.Sprintf("%d held for witnesses, %d overtaken, %d fenced, %d interrupted, %d start timeouts",
-		o.HeldForWitness, o.Overtaken, o.Fenced, o.Interrupted, o.StartTimeouts)
+	return fmt.Sprintf("%d held for witnesses, %d overtaken, %d overtaken while held, %d fenced, %d interrupted, %d start timeouts",
+		o.HeldForWitness, o.Overtaken, o.OvertakenWhileHeld, o.Fenced, o.Interrupted, o.StartTimeouts)
 }
 
 // findings is the violations of one peer, with descriptions of the first ones.

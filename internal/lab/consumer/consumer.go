@@ -9,6 +9,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/checker"
 	"marrowbasin.example/quorumcast/internal/protocol/actuator"
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -53,8 +54,10 @@ type Consumer struct {
 	// handedOut holds the orders that were handed out since the last scan of all.
 	handedOut             map[record.OrderID]bool
 	newScanAt, fullScanAt time.Duration
-	isStartAwaited        bool
-	startTimeoutCount     int
+	// awaitsWitnesses holds the orders whose last receipt showed such a wait.
+	awaitsWitnesses   map[record.OrderID]bool
+	isStartAwaited    bool
+	startTimeoutCount int
 }
 
 // BuildJournal returns the journal of a device that has the consumer. peer.Config.IsInHistory supplies its cursors.
@@ -150,11 +153,13 @@ func (c *Consumer) ScanOrders(now time.Duration) {
 	}
 	c.waitingOrders, c.newOrders, c.newScanAt = append(c.waitingOrders, slices.DeleteFunc(c.newOrders, isSettled)...), nil, wire.Never
 	if len(c.waitingOrders) == 0 {
-		c.waitingOrders, c.handedOut = nil, nil
+		c.waitingOrders, c.handedOut, c.awaitsWitnesses = nil, nil, nil
 	} else if c.fullScanAt == wire.Never {
 		c.fullScanAt = now + min(max(time.Duration(len(c.waitingOrders))*scanTimePerOrder, minScanInterval), maxScanInterval)
 	}
 }
+
+var witnessHolds = []string{decision.StatusAwaitsFence.String(), decision.StatusAwaitsConfirmation.String()}
 
 var skipReasons = map[actuator.Reason]checker.SkipReason{
 	actuator.ReasonSuperseded: checker.SkipSuperseded, actuator.ReasonExpired: checker.SkipExpired,
@@ -167,8 +172,14 @@ func (c *Consumer) reportSkip(now time.Duration, id record.OrderID) bool {
 	case state == survey.StatePending:
 		return false
 	case state == survey.StateHeld:
+		if c.awaitsWitnesses == nil {
+			c.awaitsWitnesses = map[record.OrderID]bool{}
+		}
+		c.awaitsWitnesses[id] = slices.Contains(witnessHolds, reason)
 		c.observer.HandleHold(id, reason)
 		return false
+	case state == survey.StateSkipped && reason == string(actuator.ReasonOvertaken) && c.awaitsWitnesses[id]:
+		c.observer.HandleSkip(id, checker.SkipOvertakenWhileHeld)
 	case state == survey.StateSkipped:
 		c.observer.HandleSkip(id, skipReasons[actuator.Reason(reason)])
 	case state == survey.StateFailed && strings.HasSuffix(reason, string(actuator.ReasonInterrupted)):

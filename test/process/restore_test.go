@@ -108,11 +108,11 @@ func TestNoCommandRunsTwiceAfterARestoreOrALoss(t *testing.T) {
 	t.Parallel()
 	groups := map[string][]string{
 		"loss": {
-			`rm -r store/log`, `rm -r store/state`, `rm -r store`, zeroFunction + `zero store/log/*`, `truncate -s -50 store/log/*`,
+			`rm -r store/log`, `rm -r store/state`, `rm -r store/journal`, `rm -r store`, zeroFunction + `zero store/log/*`, `truncate -s -50 store/log/*`,
 		},
 		"combination": {
-			zeroFunction + `zero store/state/chain.state`, zeroFunction + `zero store/state/consumer*`,
-			`cp "$BACKUP"/store/state/consumer.pump.state store/state`, `cp -a "$BACKUP"/. .; truncate -s 60 store/log/*`,
+			zeroFunction + `zero store/state/chain.state`, zeroFunction + `zero store/journal/*`,
+			`cp "$BACKUP"/store/journal/* store/journal`, `cp -a "$BACKUP"/. .; truncate -s 60 store/log/*`,
 			zeroFunction + `zero store.epoch store/*/*; touch never-run`,
 		},
 	}
@@ -120,7 +120,7 @@ func TestNoCommandRunsTwiceAfterARestoreOrALoss(t *testing.T) {
 		"cp -a": `cp -a "$BACKUP"/PART/. PART`, "cp -r": `cp -r "$BACKUP"/PART/. PART`, "tar": `tar -cC "$BACKUP" PART | tar -x`,
 		"rsync": `rsync -a "$BACKUP"/PART/ PART`, "rsync in place": `rsync -ac --inplace --delete "$BACKUP"/PART/ PART`,
 	} {
-		for _, part := range []string{".", "store", "store/log", "store/state"} {
+		for _, part := range []string{".", "store", "store/log", "store/state", "store/journal"} {
 			groups[name] = append(groups[name], strings.ReplaceAll(command, "PART", part))
 		}
 	}
@@ -143,7 +143,7 @@ func TestHarmlessChangesToFilesStartNoRecovery(t *testing.T) {
 	d := startRestoreDrill(t)
 	for _, script := range []string{
 		`chown -R "$(id -u)" .; chmod -R g-r .; find . -exec touch {} +`,
-		zeroFunction + `zero store.epoch store/log/*.index $(ls store/state/*.state | grep -v -e chain -e consumer)`,
+		zeroFunction + `zero store.epoch store/log/*.index $(ls store/state/*.state | grep -v chain)`,
 		zeroFunction + `zero store/log/*.data`,
 	} {
 		d.checkScript(script, false)

@@ -218,7 +218,7 @@ func (s *Service) acquireStandby(now time.Duration, w *stream) bool {
 	case !s.isDue(now, b.retryAt):
 		return false
 	default:
-		b.awaitedUntil, b.retryAt = now+timeout, now+2*timeout
+		b.awaitedUntil, b.retryAt, b.isRefused = now+timeout, now+2*timeout, false
 		if s.wakeAt(b.awaitedUntil); s.openVisit(now, w) {
 			b.attemptCount = min(b.attemptCount+1, maxAttemptCount)
 			b.retryAt = now + wire.AddJitter(s.config.Random, min(timeout<<b.attemptCount, s.getMaxPause()))

@@ -23,8 +23,9 @@ func TestSlowStationToleratesOnlyOneLateOrderAndOnlyIfItWasOffered(t *testing.T)
 				})
 				hasSearched, hasQueried := make([]bool, 2), make([]bool, 2)
 				for index := range hasSearched {
-					f.station.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-						hasQueried[index] = hasQueried[index] || message.Kind == overlay.KindQuery
+					f.station.filterOutgoing = func(l *link.Link, message *link.Message) bool {
+						// A search asks a neighbor. The overlay also renews its sample at the witnesses, whatever the orders do.
+						hasQueried[index] = hasQueried[index] || message.Kind == overlay.KindQuery && f.station.overlay.IsNeighbor(l)
 						return true
 					}
 					searchCount := f.getStatus().Counters.Searches

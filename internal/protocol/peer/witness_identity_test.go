@@ -75,7 +75,9 @@ func TestAnotherDeviceAtTheAddressOfAWitnessClosesNoFence(t *testing.T) {
 	f.Run(time.Hour)
 	f.requireOpenFence(station, 1)
 	f.revokeAt(relays[1], earlier)
-	f.requireEndOfRecovery(time.Minute, station)
+	if !f.RunUntil(time.Minute, func() bool { return !station.IsRecovering() }) {
+		t.Errorf("evidence %+v a minute after the revocation, expected the end of the recovery", station.GetEvidence(f.Now()))
+	}
 }
 
 func TestAnswerOfARevokedWitnessLeavesTheQuorum(t *testing.T) {

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// A start waits for at least MinWaitTime, and at most MaxWaitTime, from its first link.
+	// MinWaitTime is how long a start waits for missing evidence, from its first link.
 	MinWaitTime = 10 * time.Second
+	// MaxWaitTime replaces it on the slowest links, and while the chain head is in doubt.
 	MaxWaitTime = 20 * time.Second
 	// The former neighbors of a device notice its restart within neighborSettleTime. Until then, one without configured
 	// witnesses needs minNeighborCount answers, and one whose witnesses have all lost their disks copies from the fleet.
@@ -251,7 +252,7 @@ func (t *Tracker) DateFence(now time.Duration, witnesses Witnesses, answerCount 
 	date, isKnown := t.clock.DateStart(t.startedAt)
 	isUndated := t.state.Fence.Time == decision.Undated
 	isFinal := !t.IsStartAwaited() || answerCount >= t.countFenceQuorum(now, witnesses) && !isTimeDisputed
-	if isUndated && !isKnown || !isUndated && !(t.isProvisional && isFinal) {
+	if isUndated && !isKnown || !isUndated && (!t.isProvisional || !isFinal) {
 		return
 	}
 	if t.isProvisional = !isFinal; isKnown && t.fencedAt == t.startedAt {

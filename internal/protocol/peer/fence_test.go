@@ -20,7 +20,7 @@ import (
 func TestWipedStationRepeatsItsSetpointAndNoCommand(t *testing.T) {
 	for name, class := range map[string]record.LinkClass{"cellular": cellularClass, "metered": meteredClass, "UHF": uhfClass} {
 		t.Run(name, func(t *testing.T) {
-			runSiteAs(t, class, func(t *testing.T, s *site) {
+			runSiteAs(t, class, func(_ *testing.T, s *site) {
 				s.publishSetpoint("open")
 				s.publishSetpoint("close")
 				command := s.publish(s.newCommand(0))
@@ -56,7 +56,7 @@ func TestFenceStaysOpenWithoutAMajorityAndThenRepeatsNothing(t *testing.T) {
 
 // The relay supplies only the setpoint, and a newer command has replaced the one that ran as the subject's head.
 func TestCommandOfTheLostDiskWithholdsItsSetpointBehindANewerCommand(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		s.publishSetpoint("open")
 		stale := s.addPeer(wiredClass, s.relay)
 		s.settle()
@@ -105,7 +105,7 @@ func TestCommandThatIsDraftedJustAfterAWipeIsNew(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runSite(t, func(t *testing.T, s *site) {
+			runSite(t, func(_ *testing.T, s *site) {
 				s.wipeStation()
 				disturb(s)
 				s.Run(300 * time.Millisecond)
@@ -120,7 +120,7 @@ func TestCommandThatIsDraftedJustAfterAWipeIsNew(t *testing.T) {
 }
 
 func TestRebootDuringAFenceKeepsItsDate(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		s.publishCommand("dose")
 		s.station.setSynchronized()
 		setOffline(true, s.station)
@@ -163,7 +163,7 @@ func TestCommandFromBeforeTheFenceIsReportedAndNeverRuns(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runSite(t, func(t *testing.T, s *site) {
+			runSite(t, func(_ *testing.T, s *site) {
 				command := prepare(s)
 				s.expectActions(2 * time.Minute)
 				s.requireFencedReport(command)
@@ -173,7 +173,7 @@ func TestCommandFromBeforeTheFenceIsReportedAndNeverRuns(t *testing.T) {
 }
 
 func TestCommandThatNoWitnessHeldIsNotRepeatedAfterAWipe(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		setOffline(true, s.witnesses...)
 		s.publishCommand("dose")
 		setOffline(true, s.relay)
@@ -188,7 +188,7 @@ func TestCommandThatNoWitnessHeldIsNotRepeatedAfterAWipe(t *testing.T) {
 
 // No witness can supply the later setpoint. The station cannot tell that it ever had one.
 func TestSetpointThatNoWitnessSuppliesRunsAgainOnceItArrives(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		s.publishSetpoint("open")
 		setOffline(true, s.witnesses...)
 		s.publishSetpoint("close")
@@ -202,7 +202,7 @@ func TestSetpointThatNoWitnessSuppliesRunsAgainOnceItArrives(t *testing.T) {
 }
 
 func TestCorrectionOfTheClockBetweenTwoBootsRepeatsNoCommand(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		s.publishCommand("dose")
 		s.hideWitnesses(s.witnesses...)
 		s.station.setClock(-10 * time.Minute)
@@ -218,7 +218,7 @@ func TestCorrectionOfTheClockBetweenTwoBootsRepeatsNoCommand(t *testing.T) {
 func TestWitnessesOutvoteATrustedClockInTheDateOfAFence(t *testing.T) {
 	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
 		t.Run(offset.String(), func(t *testing.T) {
-			runSite(t, func(t *testing.T, s *site) {
+			runSite(t, func(_ *testing.T, s *site) {
 				s.publishCommand("dose")
 				s.station.config.IsWallClockTrusted = true
 				s.station.setClock(offset)
@@ -236,7 +236,7 @@ func TestWitnessesOutvoteATrustedClockInTheDateOfAFence(t *testing.T) {
 
 // The station and one witness are slow alike, and the answer that ties them comes only after the start's wait.
 func TestTieOfTheClocksWithdrawsTheDateOfAFence(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		s.publishCommand("dose")
 		s.hideWitnesses(s.witnesses[2])
 		s.setClocks(-time.Hour, -time.Hour)
@@ -251,7 +251,7 @@ func TestTieOfTheClocksWithdrawsTheDateOfAFence(t *testing.T) {
 }
 
 func TestPostdatedCommandWaitsForItsIssueTimeAndRunsOnce(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		s.publishUnchecked(s.newCommand(10 * time.Minute))
 		s.requireHeld(decision.StatusAwaitsIssueTime)
 		s.wipeStation()
@@ -284,7 +284,7 @@ func TestOperatorClosesAFenceWithTheOrdersThatTheStationHas(t *testing.T) {
 }
 
 func TestCommandThatArrivesAfterAClosedFenceIsReported(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		s.publishSetpoint("open")
 		stale := s.addPeer(wiredClass, s.relay)
 		s.settle()
@@ -316,7 +316,7 @@ func TestWitnessThatOmitsOrWithholdsHeadsChangesNothing(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runSite(t, func(t *testing.T, s *site) {
+			runSite(t, func(_ *testing.T, s *site) {
 				s.publishSetpoint("open")
 				s.publishCommand("close")
 				s.publish(s.signOrder("auto", record.Header{Subject: "mode"}))
@@ -329,7 +329,7 @@ func TestWitnessThatOmitsOrWithholdsHeadsChangesNothing(t *testing.T) {
 }
 
 func TestNewStationFencesWithOneWitnessAndStartsAtTheFirstAttempt(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		s.publishSetpoint("open")
 		s.publishSetpoint("close")
 		setOffline(true, s.witnesses[1:]...)
@@ -383,7 +383,7 @@ func TestFenceDoesNotWaitForTheBacklog(t *testing.T) {
 }
 
 func TestWipedStationActsOnNoOrderOfRemovedKeys(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		thief, sealed := s.addPeer(wiredClass), s.publishSetpoint("close")
 		draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(sealed), IssuedAt: credentials.Epoch + s.Now().Milliseconds()}
 		_, rotation := s.keys.Rotate(credentials.RotationOptions{ReplaceCount: 1, Draft: draft})

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
@@ -93,18 +92,6 @@ func (f *testFleet) takeDiskImage(p *testPeer) (restoreImage func(pinned ...*tes
 		config.State, config.Journal, config.Index, config.Pinned = maps.Clone(states), maps.Clone(journal), p.reloadIndex(index), nil
 		f.startCore(p, config, pinned)
 	}
-}
-
-func (f *testFleet) restartWithDeliveryTimes(p *testPeer, witnesses []*testPeer, getDeliveryTime func(*orderset.Entry) int64) {
-	var entries []orderset.Entry
-	for held := range p.reloadIndex(p.orderSet.Index()).Descending(orderset.Range{To: orderset.MaxKey}) {
-		held.ArrivedAt = getDeliveryTime(held)
-		entries = append(entries, *held)
-	}
-	config := p.config
-	config.State, config.Journal, config.Index, config.Pinned = maps.Clone(p.states), maps.Clone(p.journal), orderset.NewIndex(entries), nil
-	f.startCore(p, config, witnesses)
-	f.settle()
 }
 
 func (f *testFleet) publishNewOrder(p *testPeer) credentials.Order {

@@ -40,7 +40,7 @@ func TestIntactStationRunsACommandThatWasIssuedWhileItWasOff(t *testing.T) {
 func TestDiskImageRepeatsNoCommandAndUndoesNone(t *testing.T) {
 	for name, class := range map[string]record.LinkClass{"cellular": cellularClass, "metered": meteredClass, "UHF": uhfClass} {
 		t.Run(name, func(t *testing.T) {
-			runSiteAs(t, class, func(t *testing.T, s *site) {
+			runSiteAs(t, class, func(_ *testing.T, s *site) {
 				s.station.actuator.isPaused = true
 				s.publishSetpoint("open")
 				restoreImage := s.takeDiskImage(s.station)
@@ -110,7 +110,7 @@ func TestDiskImageHoldsItsCommandsUntilAMajorityAnswers(t *testing.T) {
 
 // The image equals the disk of a station that was off when the command was issued.
 func TestImageOfWorkThatNoWitnessKnowsRepeatsItsCommand(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		restoreImage := s.takeDiskImage(s.station)
 		s.hideWitnesses(s.witnesses...)
 		s.publishCommand("dose")
@@ -121,7 +121,7 @@ func TestImageOfWorkThatNoWitnessKnowsRepeatsItsCommand(t *testing.T) {
 }
 
 func TestSpareThatWasTestedRepeatsNoCommandOfItsPredecessor(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		predecessor, spare := s.station, s.addStation(cellularClass)
 		device := s.keys.Enroll(record.Certificate{Serial: predecessor.getSerial(), Name: "spare", Link: cellularClass})
 		spare.config.Certificate, spare.config.DeviceKey = device.Certificate, device.Key
@@ -147,7 +147,7 @@ func TestSpareThatWasTestedRepeatsNoCommandOfItsPredecessor(t *testing.T) {
 
 // Another core continues from the disk of the frozen one, as the machine did after its snapshot.
 func TestResumedSnapshotOfARunningMachineRepeatsNoCommand(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		s.station.setSynchronized()
 		s.restartStation()
 		s.settle()

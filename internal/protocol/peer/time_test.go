@@ -73,7 +73,7 @@ func TestExpiryFollowsTheKnownTime(t *testing.T) {
 }
 
 func TestOrderThatCanExpireWaitsForTheTimeHoweverLong(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		s.publishWhileOff(s.signExpiringOrder("expired", 20*time.Second))
 		s.publishWhileOff(s.signExpiringOrder("valid", 3*time.Hour))
 		s.publishWhileOff(s.signOrder("lasting", record.Header{}))
@@ -87,7 +87,7 @@ func TestOrderThatCanExpireWaitsForTheTimeHoweverLong(t *testing.T) {
 }
 
 func TestKernelSynchronizationEndsTheWaitForTheTime(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		isSynchronized := false
 		s.station.config.IsWallClockSynchronized = func() bool { return isSynchronized }
 		s.hideWitnesses(s.witnesses...)
@@ -103,7 +103,7 @@ func TestKernelSynchronizationEndsTheWaitForTheTime(t *testing.T) {
 func TestCorrectedClocksEndAFalseExpiry(t *testing.T) {
 	for _, isOwnCorrected := range []bool{false, true} {
 		t.Run(map[bool]string{false: "witnesses", true: "own"}[isOwnCorrected], func(t *testing.T) {
-			runSite(t, func(t *testing.T, s *site) {
+			runSite(t, func(_ *testing.T, s *site) {
 				s.publishWhileOff(s.signExpiringOrder("valid", 3*time.Hour))
 				setOffline(true, s.station)
 				if isOwnCorrected {
@@ -131,7 +131,7 @@ func TestCorrectedClocksEndAFalseExpiry(t *testing.T) {
 
 // The monotonic clock omits a suspension, so the witnesses' times from before it are too low.
 func TestOrderThatExpiredDuringASuspensionIsSkipped(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		clock := new(steppingClock)
 		for _, p := range s.peers {
 			clock.install(p)
@@ -208,7 +208,7 @@ func TestPublishRefusesAnIssueTimeAheadOfTheKnownTime(t *testing.T) {
 func TestVersionRanksACorrectionAboveAPostdatedOrder(t *testing.T) {
 	for name, isCommand := range map[string]bool{"setpoint": false, "command": true} {
 		t.Run(name, func(t *testing.T) {
-			runSite(t, func(t *testing.T, s *site) {
+			runSite(t, func(_ *testing.T, s *site) {
 				s.publishSetpoint("before")
 				postdated := s.publishUnchecked(s.signOrder("postdated", record.Header{IssuedAt: (20 * time.Minute).Milliseconds(), OneShot: isCommand}))
 				s.publish(s.signOrder("correction", record.Header{Version: postdated.Verified.Header().IssuedAt + 1}))

@@ -29,7 +29,7 @@ func (s *site) requireServing(witnesses ...*testPeer) {
 func TestWitnessesThatAreWipedInTurnKeepTheTokensAndHeads(t *testing.T) {
 	for name, isReplaced := range map[string]bool{"wiped": false, "never run": true} {
 		t.Run(name, func(t *testing.T) {
-			runSite(t, func(t *testing.T, s *site) {
+			runSite(t, func(_ *testing.T, s *site) {
 				s.publish(s.signOrder("auto", record.Header{Subject: "mode", IssuedAt: -year.Milliseconds(), TargetGroups: []string{record.FormatDeviceTarget(s.station.config.Certificate.Name)}}))
 				restoreImage := s.takeDiskImage(s.station)
 				command := s.publishCommand("dose")
@@ -79,7 +79,7 @@ func TestWipedWitnessAnswersNothingBeforeItHasCopied(t *testing.T) {
 }
 
 func TestLossOfEveryWitnessDiskRepeatsNoCommandAndLosesNoHead(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		s.publish(s.signOrder("auto", record.Header{Subject: "mode", IssuedAt: -year.Milliseconds()}))
 		s.publishSetpoint("open")
 		s.publishCommand("close")
@@ -109,8 +109,26 @@ func TestStationRegistersAgainAfterItsWitnessesHaveLostItsToken(t *testing.T) {
 	})
 }
 
-func TestWitnessesThatCrashRepeatedlyRecoverFromEachOther(t *testing.T) {
+// Regression: the frequent questions of the start's wait raised the backoff that applied after it to many minutes.
+func TestPeersAreConfirmedSoonAfterTheirWitnessesHaveRecovered(t *testing.T) {
 	runSite(t, func(t *testing.T, s *site) {
+		s.publishSetpoint("open")
+		for _, w := range s.witnesses {
+			s.restore(w, nil)
+		}
+		s.restartStation()
+		s.requireServing(s.witnesses...)
+		s.Run(90 * time.Second)
+		for _, p := range s.peers {
+			if !p.GetEvidence(s.Now()).IsConfirmed {
+				t.Errorf("peer %d is not confirmed", p.getSerial())
+			}
+		}
+	})
+}
+
+func TestWitnessesThatCrashRepeatedlyRecoverFromEachOther(t *testing.T) {
+	runSite(t, func(_ *testing.T, s *site) {
 		s.publishSetpoint("open")
 		for _, w := range s.witnesses {
 			s.restore(w, nil)
@@ -149,7 +167,7 @@ func TestCycleOfWipedWitnessesRecovers(t *testing.T) {
 }
 
 func TestIntactStationIsSynchronizedWhenAllWitnessesAreWipedAndOneNeverReturns(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		s.publishSetpoint("open")
 		setOffline(true, s.witnesses[0])
 		for _, w := range s.witnesses[1:] {
@@ -219,7 +237,7 @@ func TestCappedWitnessAnswersNoRegistrationAndBothEndsReportIt(t *testing.T) {
 }
 
 func TestOperatorClosesTheFenceOfAGatewayWhoseWitnessesAreAllCapped(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) {
+	runSite(t, func(_ *testing.T, s *site) {
 		s.publishSetpoint("open")
 		for _, w := range s.witnesses {
 			w.config.HasDiskCap = true

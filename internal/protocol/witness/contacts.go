@@ -44,24 +44,26 @@ func newContact() *contact {
 	return &contact{keptUntil: wire.Past, exchange: newExchange()}
 }
 
-// backoff spaces the attempts to get an answer.
+// backoff spaces the attempts to get an answer. The zero value allows one at once.
 type backoff struct {
-	failedAt time.Duration
-	count    int
-	// jitter is from 0.5 to 1.5, or 0 before the first failure.
+	failedAt, delay time.Duration
+	count           int
+	// jitter is from 0.5 to 1.5.
 	jitter float64
 }
 
-func (b *backoff) addFailure(now time.Duration, random *rand.Rand) {
+// addFailure multiplies the delay by factor. It stays within the present maxDelay, so that it grows from there once that rises.
+func (b *backoff) addFailure(now time.Duration, random *rand.Rand, factor int, maxDelay time.Duration) {
+	b.delay = min(max(b.delay, minRetryDelay/2)*time.Duration(factor), maxDelay)
 	b.failedAt, b.count, b.jitter = now, b.count+1, 0.5+random.Float64()
 }
 
 // getRetryTime applies the present maxDelay, which is lower while an order waits.
 func (b *backoff) getRetryTime(maxDelay time.Duration) time.Duration {
-	if b.jitter == 0 {
+	if b.delay == 0 {
 		return wire.Past
 	}
-	return b.failedAt + time.Duration(b.jitter*float64(min(minRetryDelay<<min(max(b.count-1, 0), 20), maxDelay)))
+	return b.failedAt + time.Duration(b.jitter*float64(min(b.delay, maxDelay)))
 }
 
 // request is the retry state of a question.
@@ -163,7 +165,8 @@ func (s *Service) refreshContacts() {
 			if w.key != certificate.LinkKey {
 				w.exchange = newExchange()
 			}
-			w.certificate, w.key, w.name, w.visits.count = certificate, certificate.LinkKey, certificate.Name, 0
+			w.certificate, w.key, w.name = certificate, certificate.LinkKey, certificate.Name
+			w.visits.count, w.visits.delay = 0, min(w.visits.delay, minRetryDelay)
 			w.exchange.resetRequests()
 		}
 		w.Contact, w.isNeeded = update, false
@@ -228,7 +231,7 @@ func (s *Service) acquireWitnesses(now time.Duration, d demand) (ready []*contac
 			s.wakeAt(w.visits.getRetryTime(d.maxRetryDelay))
 		default:
 			s.config.Overlay.VisitContact(now, w.Address)
-			w.visits.addFailure(now, s.config.Random)
+			w.visits.addFailure(now, s.config.Random, 2, d.maxRetryDelay)
 			w.IsConnecting, w.exchange.contactedAt = true, now
 			s.wakeAt(now + minEscalationDelay)
 		}

@@ -18,9 +18,9 @@ const (
 	maxStartRetryDelay  = time.Second
 	maxUrgentRetryDelay = 20 * time.Second
 	maxIdleRetryDelay   = 12 * time.Hour
-	// maxSendCount unanswered copies of a question count as silenceWeight refusals.
+	// After maxSendCount unanswered copies of a question, the backoff grows by silenceFactor.
 	maxSendCount  = 16
-	silenceWeight = 6
+	silenceFactor = 64
 )
 
 // exchange is the state of a start's questions to one witness.
@@ -69,31 +69,31 @@ func (s *Service) askWitnesses(now time.Duration, witnesses fence.Witnesses, dis
 	roundAt, needsTime := st.clock.GetRound()
 	tokenCount, visitAt := st.registrar.CountMissing(fence.CountMajority(witnesses.Count))
 	headCount := st.tracker.CountRequired(now, witnesses)
-	maxDelay := s.getMaxRetryDelay(headCount > 0)
+	st.maxRetryDelay = s.getMaxRetryDelay(headCount > 0)
 	st.isActive = needsTime || tokenCount > 0 || headCount > 0 || st.tracker.IsRecovering() || st.isComparing
 	for _, w := range distinct {
 		if w.exchange.answer.IsDone && headCount > 1 {
 			headCount--
 		}
 		if w.Link != nil {
-			s.askWitness(now, w, maxDelay)
+			s.askWitness(now, w)
 		}
 	}
 	visit := func(count int, progressAt time.Duration, hasQuestion func(*contact) bool) {
-		s.acquireWitnesses(now, demand{count, progressAt, maxDelay, hasQuestion})
+		s.acquireWitnesses(now, demand{count, progressAt, st.maxRetryDelay, hasQuestion})
 	}
 	if needsTime {
 		visit(1, roundAt, func(w *contact) bool {
-			return st.clock.NeedsSample(w.key) && s.isDue(now, &w.exchange.timeRefusals, maxDelay)
+			return st.clock.NeedsSample(w.key) && s.isDue(now, &w.exchange.timeRefusals)
 		})
 	}
 	if tokenCount > 0 && now >= visitAt {
-		if maxDelay == maxIdleRetryDelay && s.config.Endpoint.GetAccessEstimate().IsSlow() {
+		if st.maxRetryDelay == maxIdleRetryDelay && s.config.Endpoint.GetAccessEstimate().IsSlow() {
 			tokenCount = 1 // Concurrent handshakes would overflow the downlink's queue, which then drops live orders.
 		}
 		visit(tokenCount, max(visitAt, st.tokenProgressAt), func(w *contact) bool {
 			_, isNeeded := st.registrar.BuildRequest(w.key)
-			return isNeeded && s.isDue(now, &w.exchange.refusals, maxDelay)
+			return isNeeded && s.isDue(now, &w.exchange.refusals)
 		})
 	}
 	if headCount == 0 && tokenCount == 0 && !st.isComparing {
@@ -101,26 +101,26 @@ func (s *Service) askWitnesses(now time.Duration, witnesses fence.Witnesses, dis
 	}
 	if headCount > 0 {
 		visit(headCount, st.headsProgressAt, func(w *contact) bool {
-			return !w.exchange.answer.IsDone && s.isDue(now, &w.exchange.refusals, maxDelay)
+			return !w.exchange.answer.IsDone && s.isDue(now, &w.exchange.refusals)
 		})
 	}
 }
 
 // isDue reports whether the backoff after a refusal has ended, and otherwise sets the timer.
-func (s *Service) isDue(now time.Duration, refusals *backoff, maxDelay time.Duration) bool {
-	retryAt := refusals.getRetryTime(maxDelay)
+func (s *Service) isDue(now time.Duration, refusals *backoff) bool {
+	retryAt := refusals.getRetryTime(s.start.maxRetryDelay)
 	if now < retryAt {
 		s.wakeAt(retryAt)
 	}
 	return now >= retryAt
 }
 
-func (s *Service) askWitness(now time.Duration, w *contact, maxDelay time.Duration) {
+func (s *Service) askWitness(now time.Duration, w *contact) {
 	st, e := &s.start, &w.exchange
-	if st.clock.NeedsSample(w.key) && s.isDue(now, &e.timeRefusals, maxDelay) && s.takeLimitedTurn(now, w, &e.timeRequest, &e.timeRefusals) {
+	if st.clock.NeedsSample(w.key) && s.isDue(now, &e.timeRefusals) && s.takeLimitedTurn(now, w, &e.timeRequest, &e.timeRefusals) {
 		s.send(w.Link, link.Message{Kind: KindTimeRequest, Body: binary.BigEndian.AppendUint64(nil, uint64(now)), Unreliable: true})
 	}
-	if request, isNeeded := st.registrar.BuildRequest(w.key); isNeeded && s.isDue(now, &w.exchange.refusals, maxDelay) && s.takeTokenTurn(now, w) {
+	if request, isNeeded := st.registrar.BuildRequest(w.key); isNeeded && s.isDue(now, &e.refusals) && s.takeTokenTurn(now, w) {
 		request.IsNamed = !s.contacts.usesNeighbors()
 		s.send(w.Link, link.Message{Kind: registration.KindRequest, Body: request.Encode(), Unacknowledged: true})
 	}
@@ -147,8 +147,7 @@ func (s *Service) takeLimitedTurn(now time.Duration, w *contact, r *request, ref
 }
 
 func (s *Service) recordSilence(now time.Duration, refusals *backoff) {
-	refusals.count += silenceWeight - 1
-	refusals.addFailure(now, s.config.Random)
+	refusals.addFailure(now, s.config.Random, silenceFactor, s.start.maxRetryDelay)
 	s.wakeAt(now)
 }
 
@@ -181,7 +180,7 @@ func (s *Service) handleTokenAnswer(now time.Duration, l *link.Link, body []byte
 	e := &w.exchange
 	e.status, e.tokenRequest, e.contactedAt = answer.Status, request{}, now
 	if answer.Status.IsRefusal() {
-		e.refusals.addFailure(now, s.config.Random)
+		e.refusals.addFailure(now, s.config.Random, 2, s.start.maxRetryDelay)
 	} else {
 		e.refusals, s.start.tokenProgressAt = backoff{}, now
 	}

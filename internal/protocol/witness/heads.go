@@ -14,6 +14,8 @@ const (
 	pageTime = time.Second
 	// pageTimeout is the time after which a page is requested again. The witness ignores a request while it is busy.
 	pageTimeout = 5 * time.Second
+	// minHeadVisitDelay is doubled after each visit that leaves a comparison due.
+	minHeadVisitDelay = 8 * time.Minute
 	// fleetTimeout without progress ends the copy from the neighbors, which may be unable to answer.
 	fleetTimeout = 5 * time.Second
 )
@@ -68,14 +70,15 @@ func (s *Service) visitForHeads(now time.Duration) {
 	if !s.config.AreHeadsDue(now) {
 		*visits = backoff{}
 		return
-	} else if !s.isDue(now, visits, maxIdleRetryDelay) {
+	} else if retryAt := visits.getRetryTime(maxIdleRetryDelay); now < retryAt {
+		s.wakeAt(retryAt)
 		return
 	}
 	isServing := func(w *contact) bool { return !w.exchange.status.IsRefusal() || w.exchange.refusals.count == 0 }
 	progressAt := max(visits.getRetryTime(maxIdleRetryDelay), s.start.tokenProgressAt)
 	for _, w := range s.acquireWitnesses(now, demand{1, progressAt, maxIdleRetryDelay, isServing}) {
-		w.exchange.keptUntil, visits.count = now+linkRetention, max(visits.count, 2*silenceWeight)
-		visits.addFailure(now, s.config.Random)
+		w.exchange.keptUntil, visits.delay = now+linkRetention, max(visits.delay, minHeadVisitDelay)
+		visits.addFailure(now, s.config.Random, 2, maxIdleRetryDelay)
 		s.config.OnContact(now)
 		s.wakeAt(now)
 		return

@@ -49,7 +49,10 @@ type start struct {
 	headVisits backoff
 	// The latest answers to the registration and to the requests for heads came at these times.
 	tokenProgressAt, headsProgressAt time.Duration
-	// isActive means that a question is open, and isChainAwaited that the start's wait may end with that of the chain.
+	// maxRetryDelay is the latest result of getMaxRetryDelay.
+	maxRetryDelay time.Duration
+	// isActive means that a question is open, isComparing that a comparison of heads is,
+	// and isChainAwaited that the start's wait may end with that of the chain.
 	isActive, isComparing, isChainAwaited bool
 }
 

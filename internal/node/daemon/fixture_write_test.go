@@ -43,7 +43,7 @@ func TestWriteFixture(t *testing.T) {
 	other := enrollPeer(t, 2)
 	content := publishFixtureRecords(p, keys, seed, other)
 	p.stop()
-	p.Config.Bootstrap = []string{seed.listenAddress}
+	p.Config.Bootstrap, p.Config.Clock.Trusted = []string{seed.listenAddress}, true
 	other.Config.Bootstrap = []string{p.start().listenAddress} // That adds a registry to the address book of p.
 	other.start()
 	p.waitForStatus("both neighbors", func(status client.Status) bool {
@@ -104,6 +104,7 @@ func publishFixtureRecords(p *testPeer, keys *credentials.Network, neighbors ...
 	largePayload := make([]byte, record.MaxPayloadSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(largePayload) // It never fails.
 	sealed := []credentials.Order{
+		keys.NewOrder("intake/13", credentials.Epoch-(80*24*time.Hour).Milliseconds(), []byte("close")), // lets its predecessor be pruned
 		keys.NewOrder("intake/14", credentials.Epoch, []byte("open")), keys.NewOrder("pumps/schedule", credentials.Epoch+1000, largePayload),
 		keys.SignOrder(record.Header{Subject: "siren", IssuedAt: credentials.Epoch + 2000, OneShot: true}, nil),
 		keys.SignOrder(record.Header{Subject: "valve", IssuedAt: credentials.Epoch, ExpiresAt: credentials.Epoch + 1000, TargetGroups: []string{"south"}}, []byte("40")),

@@ -44,6 +44,7 @@ type epochEvidence struct {
 	hasEpochFile      bool
 	savedEpoch        []byte // nil if the epoch file is missing or damaged
 	savedOwner        []byte // nil if that state is missing or damaged
+	hasGuardFile      bool   // intact or not
 	hasNeverRunFile   bool
 	hasLostSuccessors bool
 	hasDamagedInode   bool // in the state directory
@@ -69,6 +70,7 @@ func (s *Store) readEpochEvidence() (evidence epochEvidence, err error) {
 	if evidence.states, err = s.inspectCriticalStates(); err != nil {
 		return evidence, err
 	}
+	evidence.hasGuardFile = !errors.Is(s.readGuard(), fs.ErrNotExist)
 	if evidence.hasDamagedInode, err = s.hasDamagedStateInode(); err != nil {
 		return evidence, err
 	}
@@ -139,7 +141,7 @@ func (s *Store) selectEpoch(evidence *epochEvidence) error {
 	loss := s.findLoss(evidence)
 	switch {
 	case loss != "":
-		hasPast := len(s.segments) > 0 || len(evidence.states) > 0 || !evidence.isEmpty()
+		hasPast := len(s.segments) > 0 || len(evidence.states) > 0 || !evidence.isEmpty() || evidence.hasGuardFile
 		s.marker = marker{
 			epoch: 1 + rand.Uint64N(math.MaxUint64), isNeverRun: evidence.hasNeverRunFile && !hasPast, inheritedCount: s.table.count,
 		}
@@ -244,7 +246,7 @@ func (s *Store) planEpochWrites(evidence *epochEvidence, isEpochNew bool) (write
 	if string(evidence.savedOwner) != s.config.Owner {
 		writes = append(writes, writeOwner(s.config.Owner))
 	}
-	if !evidence.hasDamagedInode && !s.hasGuard() {
+	if !evidence.hasDamagedInode && !errors.Is(s.readGuard(), ErrUnsupportedVersion) {
 		writes = append(writes, func() error { return s.writeGuard(s.buildStatePath(guardStateName)) })
 	}
 	return writes

@@ -1,7 +1,5 @@
 package store
 
-import "errors"
-
 const (
 	// guardStateName is a state of guardVersion. Every release that predates the journal takes it for a consumer, and refuses
 	// the directory. Such a release would find no consumer's position, and hand out every command again.
@@ -9,9 +7,10 @@ const (
 	guardVersion   = 2
 )
 
-func (s *Store) hasGuard() bool {
+// readGuard returns ErrUnsupportedVersion for an intact guard.
+func (s *Store) readGuard() error {
 	_, _, err := readStateFile(s.config.FileSystem, s.buildStatePath(guardStateName))
-	return errors.Is(err, ErrUnsupportedVersion)
+	return err
 }
 
 func (s *Store) writeGuard(path string) error {

@@ -22,6 +22,14 @@ const (
 	falseClockOffset = 366 * 24 * time.Hour
 )
 
+// The modes of a lying witness. A victim whose token is refused asks for no heads.
+const (
+	modeRefusal = iota
+	modeNoHeads
+	modeInventedHeads
+	witnessModeCount
+)
+
 // answerAsWitness answers a question of package witness at once, and reports whether kind is one. It confirms the
 // storage of every record. If the victim takes it for a witness, it also states a time at which every command has
 // expired, and that it has no token.
@@ -49,7 +57,7 @@ func (e *lie) answerAsWitness(now time.Duration, l *link.Link, kind wire.Kind, b
 func (e *lie) answerTokenRequest(l *link.Link, body []byte) registration.Answer {
 	request, _ := registration.DecodeRequest(body)
 	answer := registration.Answer{Nonce: request.Nonce, Status: registration.StatusRead}
-	if e.selectMode(e.links.Get(l), 3) == 0 {
+	if e.selectMode(e.links.Get(l), witnessModeCount) == modeRefusal {
 		answer.Status = registration.StatusUnavailable
 	} else if request.Signature != nil {
 		answer.Status = registration.StatusStored
@@ -57,9 +65,9 @@ func (e *lie) answerTokenRequest(l *link.Link, body []byte) registration.Answer 
 	return answer
 }
 
-// answerHeadsRequest tells half of the victims that they have every head. The others get invented heads without end.
+// answerHeadsRequest tells a victim that it has every head, or lists invented heads without end.
 func (e *lie) answerHeadsRequest(now time.Duration, l *link.Link, body []byte) {
-	if e.selectMode(e.links.Get(l), 2) == 0 {
+	if e.selectMode(e.links.Get(l), witnessModeCount) <= modeNoHeads {
 		e.confirmHeads(l, body)
 	} else if request, err := heads.DecodeRequest(body); err == nil {
 		page := heads.Page{Salt: request.Salt, Outcome: heads.OutcomeTruncated, Heads: e.inventHeads(now, request.Bound, request.Limit)}

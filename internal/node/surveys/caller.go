@@ -1,0 +1,107 @@
+package surveys
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// caller is one request. It sees only its own orders and stations, and ends by its own goals and duration.
+type caller struct {
+	survey.Request
+	// started is closed once run or err is set.
+	started chan struct{}
+	run     *run
+	err     error
+
+	orders projection
+	// hasReachedGoal is indexed like Stations, and openCount stations are short of their goals.
+	hasReachedGoal []bool
+	openCount      int
+}
+
+// projection selects some orders of a survey. Its element i is the number of selected orders among the first i.
+type projection []int
+
+func newProjection(surveyed, selected []record.OrderID) projection {
+	p := make(projection, len(surveyed)+1)
+	for index, id := range surveyed {
+		if p[index+1] = p[index]; p[index] < len(selected) && selected[p[index]] == id {
+			p[index+1]++
+		}
+	}
+	return p
+}
+
+func (p projection) selectResults(results survey.Results) (selected survey.Results) {
+	start := 0
+	for _, result := range results {
+		end := start + result.Count
+		if result.Count, start = p[end]-p[start], end; result.Count > 0 {
+			selected = append(selected, result)
+		}
+	}
+	return selected
+}
+
+func (c *caller) reportUpdates(ctx context.Context, report func(client.SurveyUpdate) bool) {
+	c.orders, c.hasReachedGoal = newProjection(c.run.request.OrderIDs, c.OrderIDs), make([]bool, len(c.Stations))
+	update := client.SurveyUpdate{RevokedSerials: slices.DeleteFunc(slices.Clone(c.run.collection.ListRevokedSerials()), func(serial uint32) bool {
+		_, isFound := findStation(c.Stations, serial)
+		return !isFound
+	})}
+	if c.openCount = len(c.Stations) - len(update.RevokedSerials); len(c.run.request.OrderIDs) > len(c.OrderIDs) {
+		update.SignedOrderIDs = formatOrderIDs(c.run.request.OrderIDs)
+	}
+	for offset := 0; ; update = (client.SurveyUpdate{}) {
+		current := c.run.getProgress()
+		serials := current.changedSerials[offset:min(offset+maxUpdateReceiptCount, len(current.changedSerials))]
+		offset += len(serials)
+		c.addReceipts(&update, serials)
+		if current.saveError != nil {
+			update.SaveError = current.saveError.Error()
+		}
+		isCurrent := offset == len(current.changedSerials)
+		update.Finished = isCurrent && (current.isFinished || c.openCount == 0 || time.Since(c.run.startedAt) >= c.Duration)
+		if !report(update) || update.Finished {
+			return
+		}
+		if isCurrent {
+			select {
+			case <-ctx.Done():
+				return
+			case <-current.replaced:
+			}
+		}
+	}
+}
+
+func (c *caller) addReceipts(update *client.SurveyUpdate, serials []uint32) {
+	update.Nonce, update.Receipts = fmt.Sprintf("%016x", c.run.collection.Nonce()), []client.Receipt{}
+	c.run.scheduler.Call(func(_ time.Duration, core *peer.Peer) {
+		for _, serial := range serials {
+			index, isFound := findStation(c.Stations, serial)
+			if !isFound {
+				continue
+			}
+			receipt := c.run.collection.FindReceipt(serial)
+			results := c.orders.selectResults(receipt.Results)
+			update.Receipts = append(update.Receipts, describeReceipt(serial, receipt, results, core.Chain()))
+			if c.hasReachedGoal[index] {
+				c.openCount++
+			}
+			if c.hasReachedGoal[index] = c.Stations[index].Goal.IsReachedBy(results); c.hasReachedGoal[index] {
+				c.openCount--
+			}
+		}
+		if earlier, isHeld := survey.SummarizeEarlier(core.OrderSet(), c.run.request.OrderIDs); isHeld {
+			update.Earlier = new(client.EarlierOrders(earlier))
+		}
+	})
+}

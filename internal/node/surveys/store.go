@@ -1,0 +1,208 @@
+package surveys
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// MaxStoreSize holds about 1,000 surveys of 60,000 stations. The oldest file is deleted first.
+	MaxStoreSize = 1 << 30
+	// minChargedSize and chargedOrderSize also limit the number of files, and the memory of their index.
+	minChargedSize   = 32 << 10
+	chargedOrderSize = 512
+	// The high bits of a sequence number count the processes that have written a file.
+	processShift  = 32
+	directoryMode = 0o750
+	fileMode      = 0o640
+)
+
+// Store keeps the latest verified result of each station and order. It reads Directory at its first use.
+// It is safe for concurrent use, and must not be copied.
+type Store struct {
+	Directory string
+	// MaxSize is in bytes.
+	MaxSize int64
+
+	// mutex guards the fields below, and every file.
+	mutex sync.Mutex
+	files []*file // oldest first
+	// lastSequence is 0 until the directory has been read.
+	lastSequence uint64
+}
+
+// file is the index entry of one survey. Its name is a sequence number.
+type file struct {
+	path string
+	// prefixes holds the prefixes of the order IDs, in ascending order.
+	prefixes []uint64
+	size     int64
+	isOpen   bool
+}
+
+func listPrefixes(ids []record.OrderID) []uint64 {
+	prefixes := make([]uint64, len(ids))
+	for index, id := range ids {
+		prefixes[index] = id.Prefix()
+	}
+	slices.Sort(prefixes)
+	return prefixes
+}
+
+func (f *file) countOrders(prefixes []uint64) (count int) {
+	for _, prefix := range f.prefixes {
+		if _, isFound := slices.BinarySearch(prefixes, prefix); isFound {
+			count++
+		}
+	}
+	return count
+}
+
+// readChunks takes a file that an administrator has deleted as empty.
+func (f *file) readChunks() (orderIDs []record.OrderID, chunks []chunk, err error) {
+	content, err := os.ReadFile(f.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
+	}
+	orderIDs, chunks = decodeFile(content)
+	return orderIDs, chunks, nil
+}
+
+// loadIndex requires s.mutex.
+func (s *Store) loadIndex() error {
+	if s.lastSequence != 0 {
+		return nil
+	}
+	entries, err := os.ReadDir(s.Directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var files []*file
+	var highest uint64
+	for _, entry := range entries {
+		if sequence, err := strconv.ParseUint(entry.Name(), 16, 64); err == nil {
+			indexed, err := indexFile(filepath.Join(s.Directory, entry.Name()))
+			if err != nil {
+				return err
+			}
+			files, highest = append(files, indexed), max(highest, sequence)
+		}
+	}
+	s.files, s.lastSequence = files, (highest>>processShift+1)<<processShift
+	return nil
+}
+
+func indexFile(path string) (*file, error) {
+	input, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = input.Close() }()
+	information, err := input.Stat()
+	if err != nil {
+		return nil, err
+	}
+	line, _ := bufio.NewReader(input).ReadBytes('\n') // The checksum reveals an incomplete line.
+	return &file{path: path, prefixes: listPrefixes(decodeHeader(line)), size: information.Size()}, nil
+}
+
+// sourcedChunk has, for each order of its file, the index among the requested orders, or -1.
+type sourcedChunk struct {
+	chunk
+	requestIndexes []int
+}
+
+// ListResults returns the latest result of each station for orderIDs, which must be in ascending order.
+func (s *Store) ListResults(orderIDs []record.OrderID) ([]client.SavedResults, error) {
+	chunks, err := s.listChunks(orderIDs)
+	if err != nil {
+		return nil, fmt.Errorf("read the saved results: %w", err)
+	}
+	slices.SortFunc(chunks, func(a, b sourcedChunk) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	// Stations with the same history share their results, so each is computed once.
+	latest := map[stationID]*client.SavedResults{}
+	for _, current := range chunks {
+		for _, signed := range current.Groups {
+			successors := map[*client.SavedResults]*client.SavedResults{}
+			for id := range slices.Chunk(signed.Stations, stationIDSize) {
+				previous := latest[stationID(id)]
+				if successors[previous] == nil {
+					successors[previous] = current.overwriteResults(previous, signed.Results, len(orderIDs))
+				}
+				latest[stationID(id)] = successors[previous]
+			}
+		}
+	}
+	var distinct []*client.SavedResults
+	for id, saved := range latest {
+		if saved.Stations = append(saved.Stations, id.describe()); len(saved.Stations) == 1 {
+			distinct = append(distinct, saved)
+		}
+	}
+	listed := make([]client.SavedResults, len(distinct))
+	for index, saved := range distinct {
+		listed[index] = *saved
+	}
+	return listed, nil
+}
+
+func (s *Store) listChunks(orderIDs []record.OrderID) (listed []sourcedChunk, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.loadIndex(); err != nil {
+		return nil, err
+	}
+	prefixes := listPrefixes(orderIDs)
+	for _, f := range s.files {
+		if f.countOrders(prefixes) == 0 {
+			continue
+		}
+		fileIDs, chunks, err := f.readChunks()
+		if err != nil {
+			return nil, err
+		}
+		requestIndexes := make([]int, len(fileIDs))
+		for index, id := range fileIDs {
+			requestIndexes[index] = slices.Index(orderIDs, id)
+		}
+		for _, decoded := range chunks {
+			listed = append(listed, sourcedChunk{decoded, requestIndexes})
+		}
+	}
+	return listed, nil
+}
+
+// overwriteResults returns previous, which may be nil, with the requested orders among results.
+func (c *sourcedChunk) overwriteResults(previous *client.SavedResults, results []client.OrderResult, orderCount int) *client.SavedResults {
+	byOrder := make([]client.OrderResult, orderCount)
+	if previous != nil {
+		byOrder = client.ExpandResults(previous.Results)
+	}
+	for index, result := range client.ExpandResults(results) {
+		if requestIndex := c.requestIndexes[index]; requestIndex >= 0 {
+			result.ReceivedAt = client.Timestamp{Time: c.ReceivedAt.Truncate(time.Second)}
+			byOrder[requestIndex] = result
+		}
+	}
+	merged := new(client.SavedResults)
+	for index, result := range byOrder {
+		if index == 0 || result != byOrder[index-1] {
+			result.Count = 0
+			merged.Results = append(merged.Results, result)
+		}
+		merged.Results[len(merged.Results)-1].Count++
+	}
+	return merged
+}

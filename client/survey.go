@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"iter"
 	"net/http"
+	"slices"
+	"strconv"
 )
 
 // SurveyRequest asks the fleet for receipts. Only a peer with an operator
@@ -39,6 +41,10 @@ type SurveyUpdate struct {
 	Finished bool   `json:"finished"`
 	// RevokedSerials lists, in the first update, the stations that are not asked because their keys are revoked.
 	RevokedSerials []uint32 `json:"revoked_serials,omitempty"`
+	// SignedOrderIDs lists, in the first update, the orders that Receipt.Signed covers, if the peer has merged other requests with this one.
+	SignedOrderIDs []string `json:"signed_order_ids,omitempty"`
+	// SaveError is not empty if the peer cannot save the results for ListSavedResults.
+	SaveError string `json:"save_error,omitempty"`
 	// Earlier is this peer's own value, or nil if it lacks one of the orders.
 	Earlier *EarlierOrders `json:"earlier,omitempty"`
 	// Receipts are verified. Each replaces any earlier one of its station.
@@ -77,6 +83,50 @@ type OrderResult struct {
 	State ReceiptState `json:"state"`
 	// Reason explains the states stored, failed, skipped, held and pending, as far as the receipt has room.
 	Reason string `json:"reason,omitempty"`
+	// ReceivedAt is the time at which the receipt arrived, in whole seconds. Only SavedResults has it.
+	ReceivedAt Timestamp `json:"received_at,omitzero"`
+}
+
+// ExpandResults returns one element for each order, with a Count of 1.
+func ExpandResults(results []OrderResult) (expanded []OrderResult) {
+	for _, result := range results {
+		count := result.Count
+		result.Count = 1
+		expanded = append(expanded, slices.Repeat([]OrderResult{result}, count)...)
+	}
+	return expanded
+}
+
+// FormatResultsKey returns a map key that is equal for results with equal counts, states and reasons.
+func FormatResultsKey(results []OrderResult) string {
+	var key []byte
+	for _, result := range results {
+		key = strconv.AppendQuote(append(strconv.AppendInt(key, int64(result.Count), 10), result.State...), result.Reason)
+	}
+	return string(key)
+}
+
+// KeyPrefixSize is the number of bytes in SavedStation.KeyPrefix.
+const KeyPrefixSize = 8
+
+// SavedStation identifies the device that has signed a receipt.
+type SavedStation struct {
+	Serial uint32 `json:"serial"`
+	// KeyPrefix is the start of the device key, in hexadecimal.
+	KeyPrefix string `json:"key_prefix"`
+}
+
+// SavedResults holds what some stations signed last about each order, in any earlier survey.
+type SavedResults struct {
+	// Results covers every requested order. The State of one without a receipt is empty.
+	Results  []OrderResult  `json:"results"`
+	Stations []SavedStation `json:"stations"`
+}
+
+// ListSavedResults returns the results of this peer's earlier surveys for 1 to 1,000 orders. It asks no station.
+func (c *Client) ListSavedResults(ctx context.Context, orderIDs []string) (saved []SavedResults, err error) {
+	err = c.Call(ctx, http.MethodPost, "/v1/results", SurveyRequest{OrderIDs: orderIDs}, &saved)
+	return saved, err
 }
 
 // Receipt is a device's signed statement in one survey.
@@ -107,12 +157,16 @@ type Receipt struct {
 	// NotCurrentAlarm is true if the device has no recent checkpoint of a witness.
 	NotCurrentAlarm bool          `json:"not_current_alarm,omitempty"`
 	Earlier         EarlierOrders `json:"earlier"`
+	// EarlierUnknown is true if Earlier is void, because the device lacks one of the orders that Signed covers.
+	EarlierUnknown bool `json:"earlier_unknown,omitempty"`
+	// LacksRanks is true if the device's release compares orders by issue time, and refuses tombstones.
+	LacksRanks bool `json:"lacks_ranks,omitempty"`
 	// Signed is the receipt as the device encoded and signed it.
 	Signed []byte `json:"signed"`
 }
 
 // Survey starts a survey and iterates over its updates, the last of which is
-// Finished. The survey stops when the iteration does, or when ctx ends.
+// Finished. The first can wait for other surveys. The survey stops when the iteration does, or when ctx ends.
 func (c *Client) Survey(ctx context.Context, request SurveyRequest) iter.Seq2[SurveyUpdate, error] {
 	return iterateScan(func(handle func(SurveyUpdate) bool) error { return c.scanUpdates(ctx, request, handle) })
 }
@@ -140,11 +194,8 @@ func (c *Client) scanUpdates(ctx context.Context, request SurveyRequest, handle 
 
 // The values of OrderResult.Reason that have a fixed meaning.
 const (
-	// ReasonReversed follows the consumer's name in the reason of a failed order that an earlier one may have undone.
-	ReasonReversed = "it was handed out, but an earlier order of its subject arrived late and followed it"
-	// ReasonPossiblyRepeated and ReasonPossiblyExpired are like ReasonReversed, for an order with OutcomeSuspect.
-	ReasonPossiblyRepeated = "it was handed out from an old disk image, so it may have run twice"
-	ReasonPossiblyExpired  = "it was handed out, although it had expired by some of the clocks"
+	// ReasonCancellation accompanies ReceiptSkipped for a tombstone that is in force.
+	ReasonCancellation = "cancellation in force"
 	// ReasonNoConsumer accompanies ReceiptStored at a station that has no consumer at all.
 	ReasonNoConsumer = "no consumer"
 	// ReasonSuperseded accompanies ReceiptSkipped if the station knows a later order of the subject.

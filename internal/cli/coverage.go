@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -20,6 +21,24 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
+// The exit statuses of coverage. Only exitGoalMissed says anything against a station.
+const (
+	exitGoalMissed      = 1
+	exitNoSurvey        = 2
+	exitEarlierReceipts = 3
+)
+
+// queueNoticeDelay is the time after which a survey that has not started is reported as waiting.
+const queueNoticeDelay = 3 * time.Second
+
+// markNoSurvey returns nil for nil.
+func markNoSurvey(err error) error {
+	if err == nil {
+		return nil
+	}
+	return exitStatusError{err, exitNoSurvey}
+}
+
 type coverageFlags struct {
 	coverage.Options
 	dataDirectory, rosterPath, archivePath string
@@ -36,20 +55,41 @@ func newCoverageCommand() *cobra.Command {
 ORDER_ID has 8 to 64 hexadecimal digits. An order's file or a batch file may be given instead.
 One survey covers them all. DIR must be a running peer with an operator certificate. The survey
 ends when every station has confirmed, or after --timeout. An interrupt prints what is known.
-"Unconfirmed" means that the station lacks the order, or that no receipt arrived.
+"Unconfirmed" means that the station lacks the order, or that no receipt has ever arrived.
+A silent station keeps the state of its last receipt, with that receipt's time.
 
 --wait and --applied also fail if the roster lacks a target, if a station that is targeted by
 name or group has no consumer, or if a targeted station has a clone. They pass a revoked station,
-and an order that a station skipped for a later one of the same survey.`,
+and an order that a station skipped for a higher one of the same survey. --applied passes
+neither a tombstone, nor an order that one cancelled, nor a superseded command.
+
+Exit status 1: a station falls short of --wait or --applied. 2: the survey could not be made, or
+broke off. 3: no station falls short, but some confirmed earlier and do not answer now.`,
 		Example: "  quorumcast coverage --data DIR --roster roster.csv ORDER_ID\n  quorumcast coverage --data DIR --roster roster.csv --wait --applied --targeted flood.qc",
-		Args:    cobra.MinimumNArgs(1),
+		Args: func(command *cobra.Command, arguments []string) error {
+			return markNoSurvey(cmp.Or(cobra.MinimumNArgs(1)(command, arguments), command.ValidateRequiredFlags(), command.ValidateFlagGroups()))
+		},
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			if flags.OrderIDs, err = listOrderIDs(arguments); err != nil {
-				return err
+				return markNoSurvey(err)
 			}
-			return flags.reportCoverage(command)
+			report, err := flags.reportCoverage(command)
+			if report == nil || !flags.AwaitsConsumers && !flags.AwaitsResults {
+				return markNoSurvey(err)
+			}
+			switch shortfall := report.CheckGoal(flags.AwaitsResults); {
+			case err != nil || shortfall == nil:
+				return markNoSurvey(errors.Join(err, shortfall))
+			case errors.Is(shortfall, coverage.ErrEarlierReceipts):
+				return exitStatusError{shortfall, exitEarlierReceipts}
+			default:
+				return exitStatusError{shortfall, exitGoalMissed}
+			}
 		},
 	}
+	command.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return markNoSurvey(command.Root().FlagErrorFunc()(command, err))
+	})
 	addDataFlag(command, &flags.dataDirectory)
 	addRosterFlag(command, &flags.rosterPath)
 	set := command.Flags()
@@ -93,49 +133,52 @@ func addRosterFlag(command *cobra.Command, path *string) {
 	requireFlags(command, "roster")
 }
 
-func (f *coverageFlags) reportCoverage(command *cobra.Command) error {
+// reportCoverage returns no report unless the survey has started.
+func (f *coverageFlags) reportCoverage(command *cobra.Command) (*coverage.Report, error) {
 	if f.Timeout < time.Second || f.Timeout > survey.MaxDuration {
-		return fmt.Errorf("--timeout is %v, expected 1s to %v", f.Timeout, survey.MaxDuration)
+		return nil, fmt.Errorf("--timeout is %v, expected 1s to %v", f.Timeout, survey.MaxDuration)
 	}
 	fleet, err := roster.Load(f.rosterPath)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	peer := client.New(f.dataDirectory)
 	ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	run, err := coverage.NewSurvey(ctx, peer, fleet, f.Options)
 	if client.HasCode(err, client.CodeNotFound) {
-		return fmt.Errorf("%w; check the ID with 'quorumcast log', or give all 64 digits and --unknown-order", err)
+		return nil, fmt.Errorf("%w; check the ID with 'quorumcast log', or give all 64 digits and --unknown-order", err)
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	showProgress := func(string) {}
 	if file, isFile := command.ErrOrStderr().(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
 		showProgress = func(text string) { fmt.Fprint(file, "\r\x1b[K", text) }
 	}
+	notice := time.AfterFunc(queueNoticeDelay, func() {
+		fmt.Fprintln(command.ErrOrStderr(), "The survey waits for its turn, since the network limits how many run and how often they start.")
+	})
 	failure := run.Run(ctx, func(answerCount, stationCount int) {
+		notice.Stop()
 		showProgress(fmt.Sprintf("%d of %d stations have answered; Ctrl-C prints the report", answerCount, stationCount))
 	})
+	notice.Stop()
 	showProgress("")
 	report := run.BuildReport()
 	if report.Nonce == "" {
-		return failure
-	} else if ctx.Err() != nil {
+		return nil, failure
+	} else if ctx.Err() != nil && !report.Finished {
 		failure = errors.New("the survey was interrupted, so stations may be unconfirmed that would have answered")
-	}
-	if f.AwaitsConsumers || f.AwaitsResults {
-		failure = errors.Join(failure, report.CheckGoal(f.AwaitsResults))
 	}
 	if f.archivePath != "" {
 		failure = errors.Join(failure, audit.ExportReceipts(f.archivePath, report, fleet))
 	}
 	switch output := command.OutOrStdout(); {
 	case f.isJSON:
-		return errors.Join(failure, writeJSON(output, report))
+		return report, errors.Join(failure, writeJSON(output, report))
 	case f.isCSV:
-		return errors.Join(failure, report.WriteCSV(output))
+		return report, errors.Join(failure, report.WriteCSV(output))
 	default:
-		return errors.Join(failure, report.WriteTable(output, f.listsAll))
+		return report, errors.Join(failure, report.WriteTable(output, f.listsAll))
 	}
 }

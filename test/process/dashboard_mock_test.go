@@ -61,6 +61,7 @@ func startMockPeer(t *testing.T, stationCount int, namePrefix string) *mockPeer 
 		})
 	})
 	mux.HandleFunc("GET /v1/events", m.serveEvents)
+	mux.HandleFunc("POST /v1/results", func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write([]byte("[]")) })
 	mux.HandleFunc("POST /v1/surveys", m.serveSurvey)
 	listener, err := unixsocket.Listen(filepath.Join(m.directory, "api.sock"))
 	requireSuccess(t, err)

@@ -57,9 +57,9 @@ type SurveyReport struct {
 
 // ExportReceipts adds the receipts of a survey of fleet to the directory archive.
 func ExportReceipts(archive string, report *coverage.Report, fleet *roster.Roster) error {
-	file := receiptFile{Nonce: report.Nonce, OrderIDs: make([]record.OrderID, len(report.Orders))}
-	for index, order := range report.Orders {
-		if err := file.OrderIDs[index].UnmarshalText([]byte(order.ID)); err != nil {
+	file := receiptFile{Nonce: report.Nonce, OrderIDs: make([]record.OrderID, len(report.SignedOrderIDs))}
+	for index, id := range report.SignedOrderIDs {
+		if err := file.OrderIDs[index].UnmarshalText([]byte(id)); err != nil {
 			return err
 		}
 	}

@@ -12,7 +12,15 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// maxQueueDuration exceeds the time for which other surveys can delay one.
+	maxQueueDuration = survey.MaxDuration + 2*survey.StartInterval
+	// retryDelay follows a request for which the peer had no memory.
+	retryDelay = 2 * time.Second
 )
 
 // Options describes a survey.
@@ -43,17 +51,21 @@ type Survey struct {
 	sortedIDs []string
 	// resultIndexes has the index in sortedIDs of each of orders.
 	resultIndexes []int
-	startedAt     time.Time
-	// initialGeneration is that of the operator's peer at startedAt.
+	// initialGeneration is that of the operator's peer before the start.
 	initialGeneration uint32
 
 	// mutex guards the fields below.
-	mutex     sync.Mutex
-	status    client.Status
-	latest    client.SurveyUpdate
-	updatedAt time.Time
-	receipts  map[uint32]*receipt
-	isRevoked map[uint32]bool
+	mutex  sync.Mutex
+	status client.Status
+	latest client.SurveyUpdate
+	// startedAt and updatedAt are the times of the first and the latest update.
+	startedAt, updatedAt time.Time
+	signedIDs            []string
+	// saved holds the results of earlier surveys. savedError says why it may be incomplete.
+	saved      map[uint32][]savedResults
+	savedError error
+	receipts   map[uint32]*receipt
+	isRevoked  map[uint32]bool
 	// isOwnEarlier holds the Earlier of every update.
 	isOwnEarlier map[client.EarlierOrders]bool
 	// distinctResults lets the stations that state the same results share them, and their evaluation.
@@ -66,7 +78,7 @@ type receipt struct {
 	sharedResults *[]client.OrderResult
 }
 
-// NewSurvey looks up the orders. Run starts the survey.
+// NewSurvey looks up the orders, and the results of earlier surveys. Run starts the survey.
 func NewSurvey(ctx context.Context, peer *client.Client, fleet *roster.Roster, options Options) (*Survey, error) {
 	if err := CheckRoster(fleet); err != nil {
 		return nil, err
@@ -85,14 +97,15 @@ func NewSurvey(ctx context.Context, peer *client.Client, fleet *roster.Roster, o
 	}
 	status, err := peer.GetStatus(ctx)
 	s := newSurvey(fleet, orders, status, options)
-	s.peer = peer
+	if s.peer = peer; err == nil {
+		s.loadSavedResults(ctx)
+	}
 	return s, err
 }
 
 func newSurvey(fleet *roster.Roster, orders []client.Order, status client.Status, options Options) *Survey {
-	now := time.Now()
 	s := &Survey{
-		fleet: fleet, devices: fleet.Devices(), options: options, orders: orders, status: status, startedAt: now, updatedAt: now,
+		fleet: fleet, devices: fleet.Devices(), options: options, orders: orders, status: status,
 		receipts: map[uint32]*receipt{}, isRevoked: map[uint32]bool{}, distinctResults: map[string]*[]client.OrderResult{},
 		initialGeneration: status.Generation, isOwnEarlier: map[client.EarlierOrders]bool{},
 	}
@@ -100,6 +113,7 @@ func newSurvey(fleet *roster.Roster, orders []client.Order, status client.Status
 		s.sortedIDs = append(s.sortedIDs, order.ID)
 	}
 	slices.Sort(s.sortedIDs)
+	s.signedIDs = s.sortedIDs
 	for _, order := range orders {
 		s.resultIndexes = append(s.resultIndexes, slices.Index(s.sortedIDs, order.ID))
 	}
@@ -133,9 +147,28 @@ func (s *Survey) Run(ctx context.Context, onUpdate func(answerCount, stationCoun
 			})
 		}
 	}
+	queueDeadline := time.Now().Add(maxQueueDuration)
+	err := s.readUpdates(ctx, request, onUpdate)
+	for client.HasCode(err, client.CodeRateLimited) && time.Now().Before(queueDeadline) {
+		select {
+		case <-ctx.Done():
+		case <-time.After(retryDelay):
+		}
+		err = s.readUpdates(ctx, request, onUpdate)
+	}
+	if err != nil {
+		return fmt.Errorf("run the survey: %w", err)
+	}
+	if len(s.receipts) < len(request.Stations) { // A concurrent survey may have reached a station that this one has not.
+		s.loadSavedResults(ctx)
+	}
+	return s.refreshStatus(ctx)
+}
+
+func (s *Survey) readUpdates(ctx context.Context, request client.SurveyRequest, onUpdate func(answerCount, stationCount int)) error {
 	for update, err := range s.peer.Survey(ctx, request) {
 		if err != nil {
-			return fmt.Errorf("run the survey: %w", err)
+			return err
 		}
 		// Only this goroutine writes s.status.
 		if slices.ContainsFunc(update.Receipts, func(received client.Receipt) bool { return received.Generation > s.status.Generation }) {
@@ -143,7 +176,7 @@ func (s *Survey) Run(ctx context.Context, onUpdate func(answerCount, stationCoun
 		}
 		onUpdate(s.applyUpdate(update))
 	}
-	return s.refreshStatus(ctx)
+	return nil
 }
 
 func (s *Survey) refreshStatus(ctx context.Context) error {
@@ -163,7 +196,7 @@ func (s *Survey) applyUpdate(update client.SurveyUpdate) (answerCount, stationCo
 		s.isRevoked[serial] = true
 	}
 	for _, received := range update.Receipts {
-		key := fmt.Sprintf("%#v", received.Results)
+		key := client.FormatResultsKey(received.Results)
 		if s.distinctResults[key] == nil {
 			s.distinctResults[key] = new(received.Results)
 		}
@@ -173,6 +206,11 @@ func (s *Survey) applyUpdate(update client.SurveyUpdate) (answerCount, stationCo
 	if update.Earlier != nil {
 		s.isOwnEarlier[*update.Earlier] = true
 	}
-	s.latest, s.updatedAt = update, time.Now()
+	if update.SignedOrderIDs != nil {
+		s.signedIDs = update.SignedOrderIDs
+	}
+	if s.latest, s.updatedAt = update, time.Now(); s.startedAt.IsZero() {
+		s.startedAt = s.updatedAt
+	}
 	return len(s.receipts), len(s.devices) - len(s.isRevoked)
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/sheet"
 	"marrowbasin.example/quorumcast/internal/display"
 )
@@ -35,17 +36,30 @@ func (s *Station) formatGeneration() string {
 func (r *Report) WriteCSV(output io.Writer) error {
 	writer := csv.NewWriter(output)
 	formatCell := func(text string) string { return sheet.ProtectCell(display.Escape(text)) }
-	_ = writer.Write([]string{"name", "serial", "region", "targeted", "state", "detail", "generation", "fork_alarm", "alarms", "version", "orders"}) // See writer.Error.
+	_ = writer.Write([]string{ // See writer.Error.
+		"name", "serial", "region", "targeted", "state", "detail", "generation", "fork_alarm", "alarms", "version", "orders",
+		"lacks_ranks", "silent", "earlier_receipt_at", "survey_started_at", "survey_finished",
+	})
+	startedAt, allOrders := formatTimestamp(r.StartedAt), r.describeAllOrders()
 	for _, station := range r.Stations {
 		results := station.Results
 		if results == nil {
-			results = []Result{{State: station.State, Detail: station.Detail}}
+			results = []Result{{State: station.State, Detail: station.Detail, EarlierReceiptAt: station.EarlierReceiptAt}}
+		}
+		lacksRanks := ""
+		if station.Version != "" {
+			lacksRanks = strconv.FormatBool(station.LacksRanks)
 		}
 		for _, result := range results {
+			orders := allOrders
+			if len(result.Orders) > 0 && len(result.Orders) < len(r.Orders) {
+				orders = strings.Join(r.listOrderNames(result.Orders), "; ")
+			}
 			_ = writer.Write([]string{
 				sheet.ProtectCell(station.Name), fmt.Sprint(station.Serial), sheet.ProtectCell(station.Region), strconv.FormatBool(station.Targeted),
 				string(result.State), formatCell(result.Detail), station.formatGeneration(),
-				strconv.FormatBool(station.ForkAlarm), strings.Join(station.Alarms, " "), formatCell(station.Version), formatCell(r.formatOrders(result.Orders)),
+				strconv.FormatBool(station.ForkAlarm), strings.Join(station.Alarms, " "), formatCell(station.Version), formatCell(orders),
+				lacksRanks, strconv.FormatBool(station.Silent), formatTimestamp(result.EarlierReceiptAt), startedAt, strconv.FormatBool(r.Finished),
 			})
 		}
 	}
@@ -53,15 +67,30 @@ func (r *Report) WriteCSV(output io.Writer) error {
 	return writer.Error()
 }
 
-func (r *Report) formatOrders(indexes []int) string {
-	if len(indexes) == len(r.Orders) {
-		return "all"
+func formatTimestamp(timestamp client.Timestamp) string {
+	if timestamp.IsZero() {
+		return ""
 	}
-	names := make([]string, len(indexes))
-	for nameIndex, index := range indexes {
-		names[nameIndex] = r.Orders[index].formatShortID() + " " + r.Orders[index].Subject
+	return timestamp.String()
+}
+
+func (r *Report) listOrderNames(indexes []int) (names []string) {
+	for _, index := range indexes {
+		names = append(names, r.Orders[index].formatShortID()+" "+r.Orders[index].Subject)
 	}
-	return strings.Join(names, "; ")
+	return names
+}
+
+// describeAllOrders names only the first orders, since every row can repeat it.
+func (r *Report) describeAllOrders() string {
+	indexes := make([]int, len(r.Orders))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	if len(indexes) == 1 {
+		return r.listOrderNames(indexes)[0]
+	}
+	return "all: " + joinFirst(r.listOrderNames(indexes), "; ")
 }
 
 // WriteTable ends with the summary, which a long list would otherwise push off the screen.
@@ -81,6 +110,15 @@ func (r *Report) WriteTable(output io.Writer, listsAll bool) error {
 		})
 	}
 	fmt.Fprintf(table, "Versions: %s\n", r.formatVersions())
+	if r.UnrankedCount > 0 {
+		fmt.Fprintf(table, "With a release that compares issue times and refuses tombstones: %d of the stations that answered\n", r.UnrankedCount)
+	}
+	for _, explanation := range r.Explanations {
+		fmt.Fprintf(table, "NOTE %s\n", explanation)
+	}
+	if fmt.Fprintf(table, "Survey of %s\n", formatTime(r.StartedAt.Time)); !r.Finished {
+		fmt.Fprintln(table, "INCOMPLETE: the survey broke off, so stations may be silent that would have answered")
+	}
 	for _, alarm := range r.Alarms {
 		fmt.Fprintf(table, "ALARM %s\n", display.Escape(alarm))
 	}
@@ -161,6 +199,9 @@ func (r *Report) formatNotes(station *Station) string {
 	}
 	if station.Detail != "" {
 		notes = append(notes, display.Escape(station.Detail))
+	}
+	if station.LacksRanks && !slices.Contains(station.Alarms, "lacks_ranks") {
+		notes = append(notes, "release without ranks")
 	}
 	if len(r.Versions) > 1 && station.Version != "" {
 		notes = append(notes, "version "+display.Escape(station.Version))

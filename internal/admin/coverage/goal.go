@@ -7,6 +7,9 @@ import (
 
 const noTargetDescription = "no station of the roster is among its targets, or only revoked ones"
 
+// ErrEarlierReceipts follows a number of stations.
+var ErrEarlierReceipts = errors.New("confirmed in an earlier survey, and do not answer now; do not repeat a command for them")
+
 // describeRosterGap says why the roster cannot confirm the order, or returns "".
 func (o *Order) describeRosterGap() string {
 	switch {
@@ -31,7 +34,7 @@ func (o *Order) describeGap() string {
 	return ""
 }
 
-// NeedsAttention reports whether the order makes Report.CheckGoal fail even without requiresApplied.
+// NeedsAttention reports whether the order makes Report.CheckGoal fail even without requiresApplied, other than by ErrEarlierReceipts.
 func (o *Order) NeedsAttention() bool { return o.Counts.CountExceptions() > 0 || o.describeGap() != "" }
 
 // listGaps returns one line for each distinct nonempty result of describe, with the orders that have it.
@@ -52,18 +55,28 @@ func (r *Report) listGaps(describe func(*Order) string) (lines []string) {
 	return lines
 }
 
-// CheckGoal returns an error if an order needs attention or, if requiresApplied is set, is only stored at a station that it targets.
-// Revoked stations do not count, but every order needs another.
+// CheckGoal returns an error if an order needs attention or, if requiresApplied is set, has no result at a station that it targets.
+// Only a setpoint may leave that to its successor. Revoked stations do not count, but every order needs another.
+// The error wraps ErrEarlierReceipts if the goal is met, but not by the receipts of this survey alone.
 func (r *Report) CheckGoal(requiresApplied bool) (err error) {
-	if gaps := r.listGaps((*Order).describeGap); gaps != nil {
+	gaps := r.listGaps(func(o *Order) string {
+		if gap := o.describeGap(); gap != "" || !requiresApplied || !o.isCommand || o.Counts.Superseded == 0 {
+			return gap
+		}
+		return "a targeted station has skipped the command for a higher order, so it has no result there"
+	})
+	if gaps != nil {
 		err = errors.New(joinFirst(gaps, "\n"))
 	}
 	shortCount, expected := r.Targeted.CountExceptions(), "stored or applied"
 	if requiresApplied {
-		shortCount, expected = shortCount+r.Targeted.Stored, "applied"
+		shortCount, expected = shortCount+r.Targeted.Stored+r.Targeted.Cancelled, "applied"
 	}
 	if shortCount > 0 {
 		return errors.Join(err, fmt.Errorf("of %d targeted stations, %d are not in the state %s: %s", r.Targeted.Total, shortCount, expected, r.Targeted.formatStates()))
+	}
+	if err == nil && r.Targeted.Earlier > 0 {
+		return fmt.Errorf("of %d targeted stations, %d %w", r.Targeted.Total, r.Targeted.Earlier, ErrEarlierReceipts)
 	}
 	return err
 }

@@ -18,12 +18,14 @@ type Report struct {
 	TargetGroups []string `json:"target_groups,omitempty"`
 	// MissedSeal is true if any order has.
 	MissedSeal bool `json:"missed_seal"`
-	// Generation is that of the operator's peer.
+	// Generation is that of the operator's peer. Nonce and StartedAt are empty until the survey has started.
 	Generation     uint32           `json:"generation"`
 	Nonce          string           `json:"nonce"`
-	StartedAt      client.Timestamp `json:"started_at"`
+	StartedAt      client.Timestamp `json:"started_at,omitzero"`
 	ElapsedSeconds float64          `json:"elapsed_s"`
 	Finished       bool             `json:"finished"`
+	// SignedOrderIDs lists the orders that Station.Signed covers, which may be more than Orders.
+	SignedOrderIDs []string `json:"-"`
 	// Counts covers every station, and Targeted those that an order targets.
 	Counts   Counts  `json:"counts"`
 	Targeted Counts  `json:"targeted_counts"`
@@ -32,6 +34,10 @@ type Report struct {
 	NoConsumerCount int `json:"no_consumer_count"`
 	// Versions is the number of receipts that state each version of the program.
 	Versions map[string]int `json:"versions"`
+	// UnrankedCount is the number of stations with LacksRanks.
+	UnrankedCount int `json:"lacks_ranks_count"`
+	// Explanations has one line for each reason of a fixed meaning that a targeted station states.
+	Explanations []string `json:"explanations,omitempty"`
 	// Regions is sorted by name, and Stations is in the roster's order.
 	Regions  []Region  `json:"regions"`
 	Alarms   []string  `json:"alarms"`
@@ -48,7 +54,8 @@ type Order struct {
 	// Counts covers the stations that the order targets.
 	Counts Counts `json:"counts"`
 	// isKnown is true if the operator's peer holds the order.
-	isKnown bool
+	isKnown   bool
+	isCommand bool
 	// surveyIndex is the order's index in Survey.orders.
 	surveyIndex int
 	// unknownTargets names the targets that no station of the roster has.
@@ -70,7 +77,7 @@ type Region struct {
 	Counts
 }
 
-// Station is one row of the roster. Without a receipt, nothing is assumed: Generation is 0, Version is empty and no alarm is set.
+// Station is one row of the roster. Without a receipt in this survey, Generation is 0, Version is empty and no alarm is set.
 type Station struct {
 	Name     string `json:"name"`
 	Serial   uint32 `json:"serial"`
@@ -78,8 +85,14 @@ type Station struct {
 	Targeted bool   `json:"targeted"`
 	// State is the worst among the orders that target the station or, if none does, among all.
 	State State `json:"state"`
-	// Detail explains the states that need attention.
+	// Detail explains the states that need attention, and dates those from earlier receipts.
 	Detail string `json:"detail,omitempty"`
+	// Silent is true if the station was asked, and has not answered.
+	Silent bool `json:"silent,omitempty"`
+	// EarlierReceiptAt is set if the results are from earlier surveys. It is the time of the oldest receipt.
+	EarlierReceiptAt client.Timestamp `json:"earlier_receipt_at,omitzero"`
+	// LacksRanks is true if the station's release compares orders by issue time, and refuses tombstones.
+	LacksRanks bool `json:"lacks_ranks,omitempty"`
 	// Results covers the orders that target the station, worst first. It is nil in a report of one order, and must not be modified.
 	Results    []Result `json:"results,omitempty"`
 	Generation uint32   `json:"generation,omitempty"`
@@ -92,35 +105,38 @@ type Station struct {
 	Signed []byte `json:"-"`
 }
 
-// NeedsAttention reports whether the station's state does, or it has an alarm.
-func (s *Station) NeedsAttention() bool { return s.State.NeedsAttention() || len(s.Alarms) > 0 }
+// NeedsAttention reports whether the station's state does, or it is silent or has an alarm.
+func (s *Station) NeedsAttention() bool {
+	return s.State.NeedsAttention() || s.Silent || len(s.Alarms) > 0
+}
 
 // BuildReport returns what is known so far.
 func (s *Survey) BuildReport() *Report {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.buildReport(s.sortedIDs, s.fleet, s.devices, s.status)
+	return s.buildReport(s.sortedIDs, s.fleet, s.devices, s.status, Attendance{})
 }
 
 // BuildPartialReport returns what is known so far about those of orderIDs that are surveyed.
 // fleet, and the status of the operator's peer, may be newer than the survey.
-func (s *Survey) BuildPartialReport(orderIDs []string, fleet *roster.Roster, status client.Status) *Report {
+// Until the survey has started, latest says which stations are silent or revoked.
+func (s *Survey) BuildPartialReport(orderIDs []string, fleet *roster.Roster, status client.Status, latest Attendance) *Report {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.buildReport(orderIDs, fleet, fleet.Devices(), status)
+	return s.buildReport(orderIDs, fleet, fleet.Devices(), status, latest)
 }
 
 // buildReport requires s.mutex.
-func (s *Survey) buildReport(orderIDs []string, fleet *roster.Roster, devices []*roster.Device, status client.Status) *Report {
+func (s *Survey) buildReport(orderIDs []string, fleet *roster.Roster, devices []*roster.Device, status client.Status, latest Attendance) *Report {
 	report := &Report{
 		Generation: s.status.Generation, Nonce: s.latest.Nonce, StartedAt: client.Timestamp{Time: s.startedAt},
 		ElapsedSeconds: s.updatedAt.Sub(s.startedAt).Round(100 * time.Millisecond).Seconds(), Finished: s.latest.Finished,
-		Stations: make([]Station, len(devices)), Versions: map[string]int{},
+		Stations: make([]Station, len(devices)), Versions: map[string]int{}, SignedOrderIDs: s.signedIDs,
 	}
 	for index, order := range s.orders {
 		if slices.Contains(orderIDs, order.ID) {
 			missedSeal := slices.Contains(status.UnsealedOrders, order.ID)
-			report.Orders = append(report.Orders, Order{ID: order.ID, Subject: order.Subject, TargetGroups: order.TargetGroups, MissedSeal: missedSeal, isKnown: order.Sequence != 0, surveyIndex: index})
+			report.Orders = append(report.Orders, Order{ID: order.ID, Subject: order.Subject, TargetGroups: order.TargetGroups, MissedSeal: missedSeal, isKnown: order.Sequence != 0, isCommand: order.OneShot, surveyIndex: index})
 			report.MissedSeal = report.MissedSeal || missedSeal
 		}
 	}
@@ -128,24 +144,30 @@ func (s *Survey) buildReport(orderIDs []string, fleet *roster.Roster, devices []
 	if len(orders) == 1 {
 		report.OrderID, report.Subject, report.TargetGroups = orders[0].ID, orders[0].Subject, orders[0].TargetGroups
 	}
+	if s.hasStarted() {
+		latest = Attendance{isRevoked: s.isRevoked}
+	}
 	matcher, evaluations := newTargetMatcher(s.orders), map[evidence]*evaluation{}
 	for index, device := range devices {
-		known, signed := s.findEvidence(device)
+		known, signed := s.findEvidence(device, &latest)
 		known.targeting = matcher.matchDevice(device)
 		evaluated := evaluations[known]
 		if evaluated == nil {
-			evaluated = s.evaluateEvidence(known, orders)
+			evaluated = s.evaluateEvidence(known, orders, status.UnsealedOrders)
 			evaluations[known] = evaluated
 		}
 		evaluated.stationCount++
 		station := Station{Name: device.Name, Serial: device.Serial, Region: fleet.GetRegionName(device.Region), Targeted: len(evaluated.results) > 0, State: evaluated.state, Detail: evaluated.detail}
-		if len(orders) > 1 {
+		if station.Silent, station.EarlierReceiptAt = known.isSilent, evaluated.earlierAt; len(orders) > 1 {
 			station.Results = evaluated.results
 		}
 		if signed != nil {
 			station.Generation, station.Version, station.Signed = signed.Generation, signed.Version, signed.Signed
 			station.ForkAlarm, station.Alarms = signed.ForkAlarm || signed.OtherBranch, s.listStationAlarms(&evaluatedReceipt{signed, evaluated})
 			report.Versions[signed.Version]++
+			if station.LacksRanks = signed.LacksRanks; signed.LacksRanks {
+				report.UnrankedCount++
+			}
 			evaluated.hasClone = evaluated.hasClone || signed.ClonedAlarm
 		}
 		report.Stations[index] = station
@@ -157,37 +179,55 @@ func (s *Survey) buildReport(orderIDs []string, fleet *roster.Roster, devices []
 		orders[index].unknownTargets = matcher.describeUnmatched(orders[index].TargetGroups)
 	}
 	report.Regions, report.Alarms = report.CountRegions(func(*Station) bool { return true }), report.listAlarms(status.Problems)
+	if s.savedError != nil {
+		report.Alarms = append(report.Alarms, "the results of earlier surveys are unavailable, so an unconfirmed station may have confirmed before: "+s.savedError.Error())
+	}
+	if s.latest.SaveError != "" {
+		report.Alarms = append(report.Alarms, "this peer cannot save these results for later surveys: "+s.latest.SaveError)
+	}
+	slices.Sort(report.Explanations)
 	return report
 }
 
-// findEvidence leaves targeting unset. The receipt is nil if there is none.
-func (s *Survey) findEvidence(device *roster.Device) (evidence, *receipt) {
+func (s *Survey) hasStarted() bool { return !s.startedAt.IsZero() }
+
+// findEvidence leaves targeting unset. The receipt is nil if this survey has none.
+func (s *Survey) findEvidence(device *roster.Device, latest *Attendance) (evidence, *receipt) {
+	absent := evidence{state: StateUnconfirmed, isSilent: true, detail: "no receipt", absence: "no answer yet"}
 	switch surveyed, signed := s.fleet.FindBySerial(device.Serial), s.receipts[device.Serial]; {
 	case !device.HasDeviceKey():
 		return evidence{state: StateUnconfirmed, detail: "no key in the roster"}, nil
-	case surveyed == nil || surveyed.DeviceKey != device.DeviceKey:
+	case s.hasStarted() && (surveyed == nil || surveyed.DeviceKey != device.DeviceKey):
 		return evidence{state: StateUnconfirmed, detail: "enrolled after the survey started"}, nil
-	case s.isRevoked[device.Serial]:
+	case latest.isRevoked[device.Serial]:
 		return evidence{state: StateRevoked, detail: "enroll a replacement, or remove its row"}, nil
-	case signed == nil:
-		return evidence{state: StateUnconfirmed, detail: "no receipt"}, nil
-	default:
-		return evidence{results: signed.sharedResults}, signed
+	case signed != nil:
+		return evidence{results: signed.sharedResults, lacksRanks: signed.LacksRanks}, signed
+	case s.latest.Finished:
+		absent.absence = "not answering now"
+	case latest.isSilent[device.Serial]:
+		absent.absence = "no answer to the survey of " + formatTime(latest.startedAt)
+		absent.detail = "not asked yet; " + absent.absence
+	case !s.hasStarted():
+		absent.isSilent, absent.detail, absent.absence = false, "not asked yet", "not asked since"
 	}
+	absent.results = s.findSavedResults(device)
+	return absent, nil
 }
 
 func (r *Report) addCounts(evaluated *evaluation) {
-	r.Counts.addStations(evaluated.state, evaluated.stationCount)
+	r.Counts.addStations(evaluated.state, !evaluated.earlierAt.IsZero(), evaluated.stationCount)
 	if len(evaluated.results) > 0 {
-		r.Targeted.addStations(evaluated.state, evaluated.stationCount)
+		r.Targeted.addStations(evaluated.state, !evaluated.earlierAt.IsZero(), evaluated.stationCount)
 	}
 	if evaluated.hasNoConsumer {
 		r.NoConsumerCount += evaluated.stationCount
 	}
 	for _, result := range evaluated.results {
+		r.addExplanation(result.Detail)
 		for _, index := range result.Orders {
 			order := &r.Orders[index]
-			order.Counts.addStations(result.State, evaluated.stationCount)
+			order.Counts.addStations(result.State, !result.EarlierReceiptAt.IsZero(), evaluated.stationCount)
 			order.lacksConsumer = order.lacksConsumer || isWithoutConsumer(result.State, result.Detail) && order.expectsConsumer()
 			order.targetsClone = order.targetsClone || evaluated.hasClone
 		}
@@ -202,7 +242,7 @@ func (r *Report) CountRegions(isIncluded func(*Station) bool) []Region {
 			if counts[station.Region] == nil {
 				counts[station.Region] = new(Counts)
 			}
-			counts[station.Region].addStations(station.State, 1)
+			counts[station.Region].addStations(station.State, !station.EarlierReceiptAt.IsZero(), 1)
 		}
 	}
 	regions := make([]Region, 0, len(counts))

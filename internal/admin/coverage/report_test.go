@@ -78,13 +78,13 @@ func TestBatchReportAssignsEachResultToItsOrder(t *testing.T) {
 		"station-1 1 failed unknown gate/c failed (cause); version 1.0", "station-3 3 unconfirmed unknown not targeted; no receipt",
 		"c gate/c 1 0 0 0 1 a gate/a 2 0 0 2 0 b gate/b 1 0 0 1 0", "Versions: 1.0 (1), =2 (1), unknown (1)",
 		"Targeted: 2 of those, 0 unconfirmed, 0 stored, 1 applied, 1 failed",
-		"station-1,1,,true,failed,cause,,false,,1.0,c gate/c station-1,1,,true,applied,,,false,,1.0,a gate/a", ",'=2,a gate/a; b gate/b",
+		"station-1,1,,true,failed,cause,,false,,1.0,c gate/c,", "station-1,1,,true,applied,,,false,,1.0,a gate/a", ",'=2,a gate/a; b gate/b",
 	} {
 		if !strings.Contains(strings.Join(strings.Fields(output.String()), " "), expected) {
 			t.Errorf("the output lacks %q:\n%s", expected, &output)
 		}
 	}
-	if report := s.BuildPartialReport([]string{"b"}, s.fleet, client.Status{}); report.Targeted != (Counts{Total: 1, Applied: 1}) {
+	if report := s.BuildPartialReport([]string{"b"}, s.fleet, client.Status{}, Attendance{}); report.Targeted != (Counts{Total: 1, Applied: 1}) {
 		t.Errorf("the counts of order b alone are %+v, expected one applied", report.Targeted)
 	}
 }
@@ -141,7 +141,7 @@ func TestReceiptDoesNotConfirmTheSpareThatReplacedItsDevice(t *testing.T) {
 	s.addReceipt(1, "1.0", client.ReceiptApplied)
 	later := newTestRoster(t, 2)
 	later.FindBySerial(1).DeviceKey[0]++
-	if counts := s.BuildPartialReport([]string{"a"}, later, client.Status{}).Counts; counts != (Counts{Total: 2, Unconfirmed: 2}) {
+	if counts := s.BuildPartialReport([]string{"a"}, later, client.Status{}, Attendance{}).Counts; counts != (Counts{Total: 2, Unconfirmed: 2}) {
 		t.Errorf("counts are %+v, expected two unconfirmed stations", counts)
 	}
 }

@@ -16,6 +16,8 @@ const maxListedCount = 3
 type Result struct {
 	State  State  `json:"state"`
 	Detail string `json:"detail,omitempty"`
+	// EarlierReceiptAt is set if the result is from an earlier survey.
+	EarlierReceiptAt client.Timestamp `json:"earlier_receipt_at,omitzero"`
 	// Orders holds indexes of Report.Orders.
 	Orders []int `json:"orders"`
 }
@@ -23,16 +25,21 @@ type Result struct {
 // evidence is all that the states of a station depend on. Most stations of a large fleet have the same.
 type evidence struct {
 	targeting *[]targeting
-	// If results is nil, every order has state and detail.
+	// An order without a state in results, which may be nil, has state and detail.
 	results *[]client.OrderResult
 	state   State
 	detail  string
+	// absence follows the time of an earlier receipt.
+	absence              string
+	isSilent, lacksRanks bool
 }
 
 // evaluation is what follows from an evidence, for stationCount stations.
 type evaluation struct {
 	state  State
 	detail string
+	// earlierAt is the oldest EarlierReceiptAt of results or, without any, that of state.
+	earlierAt client.Timestamp
 	// results covers the orders that target the station, worst first.
 	results      []Result
 	stationCount int
@@ -40,6 +47,8 @@ type evaluation struct {
 	hasNoConsumer, isConsumerExpected bool
 	// hasClone means that one of the stations shares its key with another device.
 	hasClone bool
+	// needsRanks means that the station is targeted by a tombstone, or by an order whose version is not its issue time.
+	needsRanks bool
 }
 
 // orderState is the state of one order at one station.
@@ -47,6 +56,7 @@ type orderState struct {
 	state      State
 	detail     string
 	isTargeted bool
+	earlierAt  client.Timestamp
 }
 
 func isWithoutConsumer(state State, detail string) bool {
@@ -54,106 +64,149 @@ func isWithoutConsumer(state State, detail string) bool {
 }
 
 // listOrderStates returns the state of each of s.orders.
-func (s *Survey) listOrderStates(known evidence) []orderState {
-	var stated []*client.OrderResult
+func (s *Survey) listOrderStates(known evidence, unsealedIDs []string) []orderState {
+	var stated []client.OrderResult
 	if known.results != nil {
-		for _, result := range *known.results {
-			stated = append(stated, slices.Repeat([]*client.OrderResult{&result}, result.Count)...)
-		}
+		stated = client.ExpandResults(*known.results)
 	}
 	states := make([]orderState, len(s.orders))
 	for index, inRoster := range *known.targeting {
-		if states[index] = (orderState{known.state, known.detail, inRoster != targetingNone}); stated != nil {
-			states[index] = interpretResult(stated[s.resultIndexes[index]], inRoster, s.orders[index].Sequence != 0)
+		current, order, resultIndex := &states[index], &s.orders[index], s.resultIndexes[index]
+		if resultIndex >= len(stated) || stated[resultIndex].State == "" {
+			*current = orderState{state: known.state, detail: known.detail, isTargeted: inRoster != targetingNone}
+			continue
+		}
+		result := &stated[resultIndex]
+		current.state, current.detail, current.isTargeted = interpretResult(result, inRoster, order.Sequence != 0)
+		if current.earlierAt = result.ReceivedAt; known.lacksRanks && order.Tombstone && result.State == client.ReceiptMissing {
+			current.detail = "answers, but its release refuses tombstones"
 		}
 	}
-	for index, current := range states {
-		if current.state == StateSkipped && current.detail == client.ReasonSuperseded && s.hasSuccessor(index, states) {
-			states[index].state, states[index].detail = StateSuperseded, ""
+	for index := range states {
+		if current := &states[index]; current.state == StateSkipped && current.detail == client.ReasonSuperseded {
+			switch successor := s.findSuccessor(index, states, unsealedIDs); {
+			case successor == nil:
+			case successor.Tombstone:
+				current.state, current.detail = StateCancelled, ""
+			default:
+				current.state, current.detail = StateSuperseded, ""
+			}
 		}
 	}
 	return states
 }
 
 // evaluateEvidence covers orders, which may be a part of the surveyed ones. Their states do not depend on the part.
-func (s *Survey) evaluateEvidence(known evidence, orders []Order) *evaluation {
-	e, states := &evaluation{state: StateRevoked}, s.listOrderStates(known)
+func (s *Survey) evaluateEvidence(known evidence, orders []Order, unsealedIDs []string) *evaluation {
+	e, states, worst := new(evaluation), s.listOrderStates(known, unsealedIDs), Result{State: StateRevoked}
 	for index := range orders {
-		current := states[orders[index].surveyIndex]
+		current, order := states[orders[index].surveyIndex], &s.orders[orders[index].surveyIndex]
 		if isWithoutConsumer(current.state, current.detail) {
 			e.hasNoConsumer, e.isConsumerExpected = true, e.isConsumerExpected || orders[index].expectsConsumer()
 		}
+		result := Result{State: current.state, Detail: current.detail, EarlierReceiptAt: current.earlierAt}
 		if current.isTargeted {
-			e.addOrder(index, current.state, current.detail)
-		} else if current.state.Rank() <= e.state.Rank() {
-			e.state, e.detail = current.state, current.detail
+			e.addOrder(index, result)
+			e.needsRanks = e.needsRanks || order.Tombstone || order.Version > order.IssuedAt.UnixMilli() && !order.IssuedAt.IsZero()
+		} else if current.state.Rank() <= worst.State.Rank() {
+			worst = result
 		}
 	}
 	slices.SortStableFunc(e.results, func(a, b Result) int { return cmp.Compare(a.State.Rank(), b.State.Rank()) })
 	if len(e.results) > 0 {
-		if e.state, e.detail = e.results[0].State, e.results[0].Detail; len(orders) > 1 && known.results != nil && e.state.NeedsAttention() {
-			e.detail = describeExceptions(e.results, orders)
+		worst = e.results[0]
+	}
+	e.state, e.detail, e.earlierAt = worst.State, worst.Detail, worst.EarlierReceiptAt
+	for _, result := range e.results {
+		if at := result.EarlierReceiptAt; !at.IsZero() && (e.earlierAt.IsZero() || at.Before(e.earlierAt.Time)) {
+			e.earlierAt = at
 		}
+	}
+	switch {
+	case !e.earlierAt.IsZero() && len(e.results) > 1:
+		e.detail = describeResults(e.results, orders, true) + "; " + known.absence
+	case !e.earlierAt.IsZero():
+		e.detail = worst.describe() + ", " + known.absence
+	case len(e.results) > 0 && len(orders) > 1 && known.results != nil && e.state.NeedsAttention():
+		e.detail = describeResults(e.results, orders, false)
 	}
 	return e
 }
 
-// hasSuccessor reports whether a surveyed order that targets the station with states supersedes s.orders[index].
-func (s *Survey) hasSuccessor(index int, states []orderState) bool {
+// findSuccessor returns the highest surveyed order that supersedes s.orders[index] at the station with states, or nil.
+func (s *Survey) findSuccessor(index int, states []orderState, unsealedIDs []string) (highest *client.Order) {
 	for otherIndex := range states {
-		if states[otherIndex].isTargeted && isSuccessor(&s.orders[otherIndex], &s.orders[index]) {
-			return true
+		other := &s.orders[otherIndex]
+		if states[otherIndex].isTargeted && isSuccessor(other, &s.orders[index]) && !slices.Contains(unsealedIDs, other.ID) &&
+			(highest == nil || other.Rank > highest.Rank) {
+			highest = other
 		}
 	}
-	return false
+	return highest
 }
 
 // isSuccessor reports whether later supersedes earlier at a station that both target.
 func isSuccessor(later, earlier *client.Order) bool {
-	return later.Subject == earlier.Subject && later.Subject != "" && !later.OneShot && later.Rank > earlier.Rank
+	return later.Subject == earlier.Subject && later.Subject != "" && !later.OneShot && !later.Abandoned && later.Rank > earlier.Rank
 }
 
 // interpretResult counts a station as targeted if either the roster or the station says so. Only the station can rule out targetingPossible.
-func interpretResult(result *client.OrderResult, inRoster targeting, isOrderKnown bool) orderState {
-	switch result.State {
-	case client.ReceiptMissing:
-		return orderState{StateUnconfirmed, "answers, but lacks the order", inRoster != targetingNone}
-	case client.ReceiptUntargeted:
-		if inRoster == targetingExpected && isOrderKnown {
-			return orderState{StateSkipped, "its certificate lacks a group that the roster gives it; install the current certificate", true}
-		}
-		return orderState{StateStored, "", false}
-	case client.ReceiptStored:
-		return orderState{StateStored, result.Reason, true}
-	case client.ReceiptApplied:
-		return orderState{StateApplied, "", true}
-	case client.ReceiptPending:
-		return orderState{StatePending, strings.TrimSpace("waits for consumer " + result.Reason), true}
+func interpretResult(result *client.OrderResult, inRoster targeting, isOrderKnown bool) (state State, detail string, isTargeted bool) {
+	switch {
+	case result.State == client.ReceiptMissing && !result.ReceivedAt.IsZero():
+		return StateUnconfirmed, "lacked the order", inRoster != targetingNone
+	case result.State == client.ReceiptMissing:
+		return StateUnconfirmed, "answers, but lacks the order", inRoster != targetingNone
+	case result.State == client.ReceiptUntargeted && inRoster == targetingExpected && isOrderKnown:
+		return StateSkipped, "its certificate lacks a group that the roster gives it; install the current certificate", true
+	case result.State == client.ReceiptUntargeted:
+		return StateStored, "", false
+	case result.State == client.ReceiptStored:
+		return StateStored, cmp.Or(result.Reason, "acknowledged without a result"), true
+	case result.State == client.ReceiptApplied:
+		return StateApplied, "", true
+	case result.State == client.ReceiptPending:
+		return StatePending, strings.TrimSpace("waits for consumer " + result.Reason), true
+	case result.State == client.ReceiptSkipped && result.Reason == client.ReasonCancellation:
+		return StateCancelled, result.Reason, true
 	default:
-		return orderState{State(result.State), cmp.Or(result.Reason, "survey this order alone for the reason"), true}
+		return State(result.State), cmp.Or(result.Reason, "survey this order alone for the reason"), true
 	}
 }
 
-func (e *evaluation) addOrder(orderIndex int, state State, detail string) {
-	index := slices.IndexFunc(e.results, func(result Result) bool { return result.State == state && result.Detail == detail })
+func (e *evaluation) addOrder(orderIndex int, added Result) {
+	index := slices.IndexFunc(e.results, func(result Result) bool {
+		return result.State == added.State && result.Detail == added.Detail && result.EarlierReceiptAt.Equal(added.EarlierReceiptAt.Time)
+	})
 	if index < 0 {
-		index, e.results = len(e.results), append(e.results, Result{State: state, Detail: detail})
+		index, e.results = len(e.results), append(e.results, added)
 	}
 	e.results[index].Orders = append(e.results[index].Orders, orderIndex)
 }
 
-// describeExceptions names the orders that need attention by their subjects.
-func describeExceptions(results []Result, orders []Order) string {
+func (r *Result) describe() string {
+	text := string(r.State)
+	if r.Detail != "" {
+		text += " (" + r.Detail + ")"
+	}
+	if !r.EarlierReceiptAt.IsZero() {
+		text += " at " + formatTime(r.EarlierReceiptAt.Time)
+	}
+	return text
+}
+
+// describeResults names orders by their subjects: all of them, or those that need attention.
+func describeResults(results []Result, orders []Order, includesAll bool) string {
 	var parts []string
 	for _, result := range results {
-		if !result.State.NeedsAttention() {
+		if !includesAll && !result.State.NeedsAttention() {
 			break
 		}
 		var subjects []string
 		for _, index := range result.Orders {
 			subjects = append(subjects, cmp.Or(orders[index].Subject, orders[index].formatShortID()))
 		}
-		parts = append(parts, fmt.Sprintf("%s %s (%s)", joinFirst(subjects, ", "), result.State, result.Detail))
+		parts = append(parts, joinFirst(subjects, ", ")+" "+result.describe())
 	}
 	return joinFirst(parts, "; ")
 }

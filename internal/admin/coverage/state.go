@@ -18,6 +18,8 @@ const (
 	StateSkipped     State = "skipped"
 	StateHeld        State = "held"
 	StatePending     State = "pending"
+	// StateCancelled is that of a tombstone in force, and of an order that the station skipped for a tombstone of the same report.
+	StateCancelled State = "cancelled"
 	// StateSuperseded is that of an order that the station skipped for a later order of the same report, by which it is judged.
 	StateSuperseded State = "superseded"
 	// StateRevoked is that of a station whose key the administrators have revoked. It is not asked.
@@ -25,7 +27,7 @@ const (
 )
 
 // statesBySeverity starts with the worst state.
-var statesBySeverity = []State{StateFailed, StateSkipped, StateUnconfirmed, StateHeld, StatePending, StateStored, StateApplied, StateSuperseded, StateRevoked}
+var statesBySeverity = []State{StateFailed, StateSkipped, StateUnconfirmed, StateHeld, StatePending, StateStored, StateCancelled, StateApplied, StateSuperseded, StateRevoked}
 
 // Rank is lower for a worse state.
 func (s State) Rank() int { return slices.Index(statesBySeverity, s) }
@@ -43,8 +45,11 @@ type Counts struct {
 	Skipped     int `json:"skipped"`
 	Held        int `json:"held"`
 	Pending     int `json:"pending"`
+	Cancelled   int `json:"cancelled"`
 	Superseded  int `json:"superseded"`
 	Revoked     int `json:"revoked"`
+	// Earlier of all these stations have a state from the receipt of an earlier survey.
+	Earlier int `json:"earlier"`
 }
 
 // getCounter takes a state that this program does not know as unconfirmed.
@@ -62,6 +67,8 @@ func (c *Counts) getCounter(state State) *int {
 		return &c.Held
 	case StatePending:
 		return &c.Pending
+	case StateCancelled:
+		return &c.Cancelled
 	case StateSuperseded:
 		return &c.Superseded
 	case StateRevoked:
@@ -71,20 +78,23 @@ func (c *Counts) getCounter(state State) *int {
 	}
 }
 
-func (c *Counts) addStations(state State, count int) {
+func (c *Counts) addStations(state State, isEarlier bool, count int) {
+	if isEarlier {
+		c.Earlier += count
+	}
 	c.Total += count
 	*c.getCounter(state) += count
 }
 
 // CountExceptions returns the number of stations whose states need attention.
 func (c *Counts) CountExceptions() int {
-	return c.Total - c.Stored - c.Applied - c.Superseded - c.Revoked
+	return c.Total - c.Stored - c.Applied - c.Cancelled - c.Superseded - c.Revoked
 }
 
 // listShownStates returns the four usual states, and the others as far as they occur.
 func listShownStates(counts ...Counts) []State {
 	states := []State{StateUnconfirmed, StateStored, StateApplied, StateFailed}
-	for _, state := range []State{StateSkipped, StateHeld, StatePending, StateSuperseded, StateRevoked} {
+	for _, state := range []State{StateSkipped, StateHeld, StatePending, StateCancelled, StateSuperseded, StateRevoked} {
 		if slices.ContainsFunc(counts, func(c Counts) bool { return *c.getCounter(state) > 0 }) {
 			states = append(states, state)
 		}
@@ -96,6 +106,9 @@ func (c *Counts) formatStates() string {
 	var parts []string
 	for _, state := range listShownStates(*c) {
 		parts = append(parts, fmt.Sprintf("%d %s", *c.getCounter(state), state))
+	}
+	if c.Earlier > 0 {
+		return fmt.Sprintf("%s; %d of these by earlier receipts, without an answer now", strings.Join(parts, ", "), c.Earlier)
 	}
 	return strings.Join(parts, ", ")
 }

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/admin/coverage"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 )
 
@@ -186,5 +187,5 @@ func (s *server) serveCSV(writer http.ResponseWriter, request *http.Request) {
 	}
 	fleet, _ := s.roster.getRoster() // The view reports the error.
 	writer.Header().Set("Content-Type", "text/csv; charset=utf-8")
-	_ = run.survey.BuildPartialReport(ids, fleet, client.Status{}).WriteCSV(writer) // The browser may have gone.
+	_ = run.survey.BuildPartialReport(ids, fleet, client.Status{}, coverage.Attendance{}).WriteCSV(writer) // The browser may have gone.
 }

@@ -158,7 +158,7 @@ func (s *scheduler) reviewRun(index int, isRosterNew bool) {
 		return slices.ContainsFunc(s.runs[index+1:], func(later *surveyRun) bool { return later.survey.ContainsOrder(id) })
 	})
 	fleet, _ := s.roster.getRoster() // The view reports the error.
-	report := run.survey.BuildPartialReport(ids, fleet, client.Status{})
+	report := run.survey.BuildPartialReport(ids, fleet, client.Status{}, coverage.Attendance{})
 	s.orders.updateOrders(ids, func(order *orderView, index int) {
 		if surveyed := &report.Orders[index]; !report.StartedAt.Before(order.surveyedAt) { // A later survey may have left s.runs.
 			order.Counts, order.needsAttention, order.surveyedAt = new(surveyed.Counts), surveyed.NeedsAttention(), report.StartedAt.Time

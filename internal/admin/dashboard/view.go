@@ -151,7 +151,7 @@ func (s *server) buildView(ctx context.Context, query url.Values) *view {
 		v.IsIncomplete = true
 		v.addAlarm("the survey is incomplete: " + err.Error())
 	}
-	v.addReport(run.survey.BuildPartialReport(listIDs(selected), fleet, status))
+	v.addReport(run.survey.BuildPartialReport(listIDs(selected), fleet, status, coverage.Attendance{}))
 	v.selectStations(query)
 	return v
 }

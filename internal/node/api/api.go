@@ -14,8 +14,8 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/node/surveys"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
-	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -49,14 +49,13 @@ type Peer interface {
 	GetChain() *record.Chain
 	// PinChain returns once the pinned chain is on disk.
 	PinChain(context.Context, *record.Chain) error
-	// RunSurvey reports updates until report returns false. It returns an error only before the first.
-	RunSurvey(ctx context.Context, request survey.Request, report func(client.SurveyUpdate) bool) error
 }
 
 type server struct {
 	peer      Peer
 	log       *delivery.Log
 	consumers *delivery.Consumers
+	surveys   *surveys.Scheduler
 
 	streamedOrders *connectionPool
 	largeRecords   *connectionPool
@@ -66,9 +65,9 @@ type server struct {
 type endpoint func(http.ResponseWriter, *http.Request) error
 
 // NewHandler returns the handler of every endpoint.
-func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) http.Handler {
+func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers, scheduler *surveys.Scheduler) http.Handler {
 	s := &server{
-		peer: peer, log: log, consumers: consumers,
+		peer: peer, log: log, consumers: consumers, surveys: scheduler,
 		streamedOrders: newConnectionPool(maxStreamedOrderCount), largeRecords: newConnectionPool(1),
 	}
 	mux := http.NewServeMux()
@@ -93,6 +92,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) htt
 	add("GET /v1/orders/{id}/record", s.serveOrderRecord)
 	addStream("GET /v1/events", s.serveEvents, "after")
 	newRequestClass(slotTimeout)("POST /v1/surveys", s.newSurveyEndpoint())
+	add("POST /v1/results", s.newResultsEndpoint())
 	addLogRead("GET /v1/current", s.serveCurrentOrders, "subject")
 	addLogRead("GET /v1/heads", s.serveHeads, "subject", "incomplete")
 	add("GET /v1/consumers", s.serveConsumerList)

@@ -24,8 +24,8 @@ const (
 	maxSurveyRequestSize = 64 << 20
 	// maxSurveyValueSize bounds each station, and each other field. It holds survey.MaxOrderCount IDs.
 	maxSurveyValueSize = 128 << 10
-	// maxSurveyRequestCount leaves room for requests whose surveys have just been stopped.
-	maxSurveyRequestCount = survey.MaxCollectionCount + 1
+	// MaxSurveyRequestCount bounds the requests that are queued or running.
+	MaxSurveyRequestCount = 32
 	// maxSurveyStationCount bounds the stations of all open requests together. Each takes about 200 bytes once it has answered.
 	maxSurveyStationCount = 200_000
 )
@@ -35,14 +35,14 @@ var errTooManyStations = fmt.Errorf("the open surveys would have more than %d st
 // newSurveyEndpoint refuses a surplus request or station before it has cost any memory.
 // A stalled request loses its slot to a new one.
 func (s *server) newSurveyEndpoint() endpoint {
-	requestSlots, stationSlots := newConnectionPool(maxSurveyRequestCount), semaphore.NewWeighted(maxSurveyStationCount)
+	requestSlots, stationSlots := newConnectionPool(MaxSurveyRequestCount), semaphore.NewWeighted(maxSurveyStationCount)
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		// A client that is still sending would see a broken connection instead of the refusal.
 		defer func() { _, _ = io.CopyN(io.Discard, request.Body, maxSurveyRequestSize) }()
 		ctx, cancel := context.WithTimeout(request.Context(), slotTimeout)
 		defer cancel()
 		if !requestSlots.acquire(ctx, getConnection(request)) {
-			return client.NewError(client.CodeRateLimited, "%v: %d requests are open, which is the limit; wait for one to end", survey.ErrRateLimited, maxSurveyRequestCount)
+			return client.NewError(client.CodeRateLimited, "%v: %d requests are open, which is the limit; wait for one to end", survey.ErrRateLimited, MaxSurveyRequestCount)
 		}
 		defer requestSlots.release(getConnection(request))
 		decoder := newSurveyDecoder(request.Body, stationSlots)
@@ -59,9 +59,32 @@ func (s *server) newSurveyEndpoint() endpoint {
 func (s *server) serveSurvey(writer http.ResponseWriter, request *http.Request, parsed survey.Request) error {
 	writer.Header().Set("Content-Type", "application/x-ndjson")
 	controller, encoder := http.NewResponseController(writer), json.NewEncoder(writer)
-	return s.peer.RunSurvey(request.Context(), parsed, func(update client.SurveyUpdate) bool {
+	return s.surveys.RunSurvey(request.Context(), parsed, func(update client.SurveyUpdate) bool {
 		return encoder.Encode(update) == nil && controller.Flush() == nil
 	})
+}
+
+// newResultsEndpoint takes the body of a survey without stations. It reads the store for one request at a time, which bounds the memory.
+func (s *server) newResultsEndpoint() endpoint {
+	slots := newConnectionPool(1)
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		if !slots.acquire(request.Context(), getConnection(request)) {
+			return request.Context().Err()
+		}
+		defer slots.release(getConnection(request))
+		decoder := newSurveyDecoder(io.LimitReader(request.Body, maxSurveyValueSize), semaphore.NewWeighted(maxSurveyStationCount))
+		parsed, err := decoder.decodeRequest(s.log.ResolveOrderID)
+		if err != nil {
+			return err
+		}
+		saved, err := s.surveys.Store.ListResults(parsed.OrderIDs)
+		if err != nil {
+			return err
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(saved) // The client may have gone.
+		return nil
+	}
 }
 
 func newSurveyDecoder(body io.Reader, stationSlots *semaphore.Weighted) *surveyDecoder {

@@ -43,7 +43,7 @@ func (d *Daemon) startServers() error {
 	}
 	path := d.options.Directory.SocketPath()
 	err := d.startServer(path, func() (net.Listener, error) { return unixsocket.Listen(path) }, func(listener net.Listener) {
-		d.serveHTTP(listener, api.NewHandler(d, d.log, d.consumers))
+		d.serveHTTP(listener, api.NewHandler(d, d.log, d.consumers, d.newSurveyScheduler()))
 		_ = os.Remove(path) // The next start replaces a socket that remains.
 	})
 	if err != nil && !store.IsDiskFault(err) {

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"marrowbasin.example/quorumcast/internal/node/api"
 	"marrowbasin.example/quorumcast/internal/osutil/unixsocket"
-	"marrowbasin.example/quorumcast/internal/protocol/survey"
 )
 
 // The server sends status 100 when it starts to read a body, which shows that the request has a slot.
@@ -23,7 +23,7 @@ func TestStalledSurveyRequestsDoNotBlockTheNext(t *testing.T) {
 			t.Fatalf("status line %q, error %v, expected %q", line, err, expected)
 		}
 	}
-	for range survey.MaxCollectionCount + 1 {
+	for range api.MaxSurveyRequestCount {
 		requireStatus("Expect: 100-continue\r\n\r\n{", "100 Continue")
 	}
 	requireStatus("\r\n{}", "400 Bad Request") // It was decoded, and names no order.

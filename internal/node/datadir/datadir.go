@@ -29,6 +29,9 @@ func (d Directory) NeverRunPath() string { return d.join("never-run") }
 // StorePath is the directory of the order log, protocol state and consumer positions.
 func (d Directory) StorePath() string { return d.join("store") }
 
+// ReceiptsPath is the directory in which an operator's peer saves the results of surveys.
+func (d Directory) ReceiptsPath() string { return d.join("receipts") }
+
 // SocketPath is the Unix socket of the local API.
 func (d Directory) SocketPath() string { return d.join("api.sock") }
 

@@ -33,7 +33,8 @@ const (
 	GoalResult
 )
 
-func (g Goal) isReachedBy(results Results) bool {
+// IsReachedBy reports whether a station with results has reached g.
+func (g Goal) IsReachedBy(results Results) bool {
 	if g == GoalStored {
 		return !results.Contains(StateMissing)
 	}
@@ -173,7 +174,7 @@ func (c *Collection) addReceipt(serial uint32, key record.DeviceKey, receipt *Re
 		return
 	}
 	station := &c.stations[index]
-	hasReachedGoal := station.Goal.isReachedBy(receipt.Results)
+	hasReachedGoal := station.Goal.IsReachedBy(receipt.Results)
 	isFinal := hasReachedGoal && receipt.Results.isSettled() && !receipt.Results.Contains(StateFailed) && receipt.Alarms&AlarmRecovering == 0
 	if !isFinal && !receipt.revision.supersedes(station.replaced) {
 		return

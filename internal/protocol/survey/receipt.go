@@ -49,6 +49,12 @@ const (
 	AlarmNotCurrent
 )
 
+// Features is a set of capabilities of a device's program. Its version does not reveal them, since any build can name itself.
+type Features uint32
+
+// FeatureRanks means that the device compares orders by record.Rank instead of by issue time, and accepts tombstones.
+const FeatureRanks Features = 1
+
 // Earlier summarizes the orders on a device's disk that were issued in the EarlierPeriod before the newest surveyed one.
 type Earlier struct {
 	Count    uint32
@@ -84,7 +90,8 @@ type Receipt struct {
 	// Earlier is zero if an order is missing.
 	Earlier Earlier
 	// Version is that of the device's program.
-	Version string
+	Version  string
+	Features Features
 	// Encoded is the statement and its signature.
 	Encoded []byte
 }
@@ -102,7 +109,8 @@ func (r *Receipt) encodeStatement() []byte {
 	statement = binary.AppendUvarint(binary.AppendUvarint(statement, uint64(r.Alarms)), uint64(r.Generation))
 	statement = binary.AppendUvarint(append(statement, r.HeadPrefix[:]...), uint64(r.Earlier.Count))
 	statement = binary.BigEndian.AppendUint32(statement, r.Earlier.Checksum)
-	return r.Results.append(wire.AppendLengthPrefixed(statement, []byte(truncateText(r.Version, maxVersionSize))))
+	statement = r.Results.append(wire.AppendLengthPrefixed(statement, []byte(truncateText(r.Version, maxVersionSize))))
+	return binary.AppendUvarint(statement, uint64(r.Features))
 }
 
 // decodeReceipt retains encoded, and checks no signature.
@@ -116,7 +124,9 @@ func decodeReceipt(encoded []byte, orderCount int) (*Receipt, error) {
 	copy(receipt.HeadPrefix[:], reader.Bytes(len(receipt.HeadPrefix)))
 	receipt.Earlier = Earlier{Count: uint32(reader.Count(math.MaxInt32)), Checksum: reader.Uint32()}
 	receipt.Version = string(reader.Bytes(reader.Count(maxVersionSize)))
-	receipt.Results = readResults(reader, orderCount)
+	if receipt.Results = readResults(reader, orderCount); reader.Len() > 0 {
+		receipt.Features = Features(reader.Uvarint())
+	}
 	return receipt, reader.Err()
 }
 

@@ -49,7 +49,7 @@ func (s *Surveyor) buildStatement(now time.Duration, prefixes prefixList) (recei
 		chain = s.config.GetSavedChain()
 	}
 	head := chain.HeadHash()
-	receipt = &Receipt{Generation: chain.Generation(), HeadPrefix: [8]byte(head[:]), Version: s.config.Version}
+	receipt = &Receipt{Generation: chain.Generation(), HeadPrefix: [8]byte(head[:]), Version: s.config.Version, Features: FeatureRanks}
 	listAbandoned := sync.OnceValue(s.indexAbandonedOrders)
 	for _, prefix := range prefixes {
 		id, isFound := orders.Index().FindByPrefix(prefix)

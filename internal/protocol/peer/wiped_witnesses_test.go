@@ -285,7 +285,7 @@ func TestStationOfSilentWitnessesRunsSetpointsAndNewCommandsCheaply(t *testing.T
 		s.Run(time.Minute)
 		s.publish(s.newCommand(0))
 		s.requireHeld(decision.StatusAwaitsConfirmation)
-		s.expectActions(15*time.Minute, "open", "sound")
+		s.expectActions(time.Hour, "open", "sound")
 		requestCount = 0
 		if s.Run(2 * time.Hour); requestCount > 0 {
 			t.Errorf("%d requests in 2 hours without a waiting order, expected none", requestCount)

@@ -65,6 +65,8 @@ func FuzzAlteredMessages(fuzzer *testing.F) {
 		f.requirePublication(witnesses[1], order.File, nil)
 		f.requireDelivery(order, liveDeadline, station)
 		f.Run(5 * time.Second)
-		requireStored(t, f.runSurvey(operator, order), station)
+		if receipt := f.runSurvey(operator, order)[station.getSerial()-1]; receipt == nil || !receipt.Results.Contains(survey.StateApplied) {
+			t.Errorf("receipt %+v, expected the state applied", receipt)
+		}
 	})
 }

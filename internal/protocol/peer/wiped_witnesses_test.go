@@ -251,6 +251,19 @@ func TestOperatorClosesTheFenceOfAGatewayWhoseWitnessesAreAllCapped(t *testing.T
 	})
 }
 
+func TestSlowGatewayServesItsSiteWithoutTheTokensOfTheFleet(t *testing.T) {
+	runSiteAs(t, uhfClass, func(t *testing.T, s *site) {
+		gateway := s.station
+		s.publishSetpoint("open")
+		s.station = s.addStation(wiredClass)
+		s.enrollAnew(s.station, gateway)
+		s.expectActions(2*time.Minute, "open")
+		if token := gateway.journal[fmt.Sprint(registration.TableKeyPrefix, s.relay.getSerial())]; token != nil || !s.getEvidence().IsConfirmed {
+			t.Errorf("the gateway has the relay's token %x, and its station the evidence %+v", token, s.getEvidence())
+		}
+	})
+}
+
 func TestCappedNeighborNeitherCountsNorReports(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t, 1)

@@ -52,7 +52,9 @@ func (s *Service) requestHeads(now time.Duration, w *contact) {
 		s.config.CompareHeads(now, w.Link, st.scope)
 		s.wakeAt(now)
 	}
-	if !st.scope.IsFleet || e.hasTokens {
+	if !st.scope.IsFleet {
+		return
+	} else if e.hasTokens = e.hasTokens || s.isCostlyGateway(now); e.hasTokens {
 		return
 	}
 	if r := &e.pageRequest; r.sentCount == 0 || now >= r.retryAt {
@@ -62,6 +64,13 @@ func (s *Service) requestHeads(now time.Duration, w *contact) {
 		r.sentCount, r.retryAt = r.sentCount+1, now+pageTimeout+2*w.Link.GetEstimate().Timeout
 	}
 	s.wakeAt(e.pageRequest.retryAt)
+}
+
+// isCostlyGateway reports whether this peer is enrolled as slow or metered, and is not among its own bootstrap peers.
+// Its stations do not share its witnesses, so it does not spend hours on the tokens of the fleet.
+func (s *Service) isCostlyGateway(now time.Duration) bool {
+	access := link.ConvertClass(s.config.Certificate.Link)
+	return (access.IsSlow() || access.IsMetered) && !s.GetWitnessContact(now).IsListed
 }
 
 // visitForHeads opens a link to one witness if a comparison is due apart from a start.

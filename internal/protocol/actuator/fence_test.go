@@ -42,6 +42,29 @@ func TestLostDiskRepeatsSetpointsAndReportsEachFencedSubjectOnce(t *testing.T) {
 	d.requireReports("a")
 }
 
+func TestWithheldSetpointOfAnyAgeStaysFencedAfterANewCommand(t *testing.T) {
+	for _, age := range []time.Duration{time.Minute, 2 * reportPeriod} {
+		d := newOpenDevice(t, Options{})
+		setpoint := d.publish("pump", "run")
+		d.requireActions("a", "run")
+		d.publish("pump", "dose", asCommand)
+		d.requireActions("a", "dose")
+		d.advance(age)
+		d.restore(nil)
+		d.open("a", Options{})
+		d.requireReports("a", "dose: fenced")
+		d.advance(time.Second)
+		d.publish("pump", "dose again", asCommand)
+		d.requireActions("a", "dose again")
+		d.restart()
+		d.requireReceipt(setpoint, survey.StateSkipped, ReasonFenced)
+		d.requireReports("a", "dose: fenced")
+		if count := d.getStatus("a").OvertakenCount; count != 0 {
+			t.Fatalf("age %v: OvertakenCount %d, expected 0", age, count)
+		}
+	}
+}
+
 func TestDismissedFenceIsReportedAgainOnlyByALaterFence(t *testing.T) {
 	d := newOpenDevice(t, Options{})
 	command := d.publish("gate", "flush", asCommand)

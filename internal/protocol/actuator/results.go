@@ -171,7 +171,9 @@ func (s *Set) countFailure(a *actuator, subject string, order *decision.Order) {
 func (s *Set) recordSkip(a *actuator, e *evaluation, order *decision.Order, reason Reason) {
 	isCommand, isCovered := order.Kind == decision.KindCommand, order.IssuedAt < e.getFenceTime(order)
 	// An order that has ended before a fence may have run, so nothing is known to be skipped.
-	if isCovered && (reason == ReasonSuperseded || reason == ReasonUnverified || !s.isRecent(order) && reason != ReasonOvertaken) {
+	// A withheld setpoint needs its record at any age, since the next command would make it look overtaken.
+	isAgeIgnored := reason == ReasonOvertaken || reason == ReasonFenced && !isCommand
+	if isCovered && (reason == ReasonSuperseded || reason == ReasonUnverified || !s.isRecent(order) && !isAgeIgnored) {
 		return
 	}
 	result, counters := s.modifyResult(a, order.Rank.ID, e.subject), s.modifyCounters(a)

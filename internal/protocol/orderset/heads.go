@@ -106,10 +106,6 @@ func (s *headSearch) finish() []*Entry {
 	return slices.Compact(s.entries)
 }
 
-func (x *Index) newSubjectView(subject Subject, scope Scope) seriesView {
-	return x.newSeriesView(func(entry *Entry) bool { return entry.Subject == subject && scope.Includes(entry) })
-}
-
 // ListHeads returns by ascending rank the heads among the orders in scope that were issued before issuedBefore: for each subject
 // and target, the highest order and the highest setpoint or tombstone. The result is valid until x changes.
 func (x *Index) ListHeads(scope Scope, issuedBefore int64, getValidity ValidityTest) []*Entry {
@@ -137,7 +133,7 @@ func (x *Index) IsHead(entry *Entry, scope Scope, issuedBefore int64, getValidit
 // a target of entry in scope at which none does.
 func (x *Index) FindDisplacing(entry *Entry, scope Scope, issuedBefore int64, getValidity ValidityTest) (displacing *Entry) {
 	targets := slices.DeleteFunc(entry.Targets.List(), func(target string) bool { return !scope.IsAll && !slices.Contains(scope.Targets, target) })
-	view := x.newSubjectView(entry.Subject, Scope{Targets: targets})
+	view := x.newSubjectView()
 	findAt := func(target string) *Entry {
 		for higher := range view.iterateAbove(target, entry) {
 			if higher.IssuedAt < issuedBefore && getValidity.apply(higher) == Valid {
@@ -173,8 +169,8 @@ func (v *seriesView) iterateAbove(target string, lower *Entry) iter.Seq[*Entry] 
 	}
 }
 
-func (x *Index) newSubjectSearch(subject Subject, targets []string, getValidity ValidityTest) headSearch {
-	view := x.newSubjectView(subject, Scope{Targets: targets})
+func (x *Index) newSubjectSearch(getValidity ValidityTest) headSearch {
+	view := x.newSubjectView()
 	return headSearch{view: view, getValidity: getValidity, issuedBefore: AnyTime, ceiling: record.MaxRank}
 }
 
@@ -182,7 +178,7 @@ func (x *Index) newSubjectSearch(subject Subject, targets []string, getValidity 
 // of some subset of targets. The commands of each target end with the first that is not above floor, or that is pruned and
 // from before the window. The result is valid until x changes.
 func (x *Index) ListCurrent(subject Subject, targets []string, floor record.Rank, getValidity ValidityTest) []*Entry {
-	search := x.newSubjectSearch(subject, targets, getValidity)
+	search := x.newSubjectSearch(getValidity)
 	search.needsLower = func(command *Entry) bool {
 		return command.Rank().IsAbove(floor) && (!command.Pruned || command.IssuedAt >= x.FindWindowStart())
 	}
@@ -191,14 +187,14 @@ func (x *Index) ListCurrent(subject Subject, targets []string, floor record.Rank
 
 // ListLower is ListCurrent for the orders below command, with about commandCount commands at most.
 func (x *Index) ListLower(command *Entry, targets []string, commandCount int, getValidity ValidityTest) []*Entry {
-	search := x.newSubjectSearch(command.Subject, targets, getValidity)
+	search := x.newSubjectSearch(getValidity)
 	search.ceiling, search.needsLower = command.Rank(), func(*Entry) bool { return len(search.entries) < commandCount }
 	return search.searchSubject(command.Subject, targets)
 }
 
 // ListSuccessors returns by ascending rank, for each of targets, the highest setpoint or tombstone that supersedes lower.
 func (x *Index) ListSuccessors(lower *Entry, targets []string, getValidity ValidityTest) []*Entry {
-	search, key := x.newSubjectSearch(lower.Subject, targets, getValidity), seriesKey{subject: lower.Subject}
+	search, key := x.newSubjectSearch(getValidity), seriesKey{subject: lower.Subject}
 	floor := search.searchSeries(universalTarget, key, lower.Rank())
 	for _, target := range targets {
 		search.searchSeries(target, key, floor)
@@ -208,7 +204,7 @@ func (x *Index) ListSuccessors(lower *Entry, targets []string, getValidity Valid
 
 // ListHigher returns by descending rank the orders of any targets that outrank lower and have its subject, valid or not.
 func (x *Index) ListHigher(lower *Entry) []*Entry {
-	view, command := x.newSubjectView(lower.Subject, AllTargets), *lower
+	view, command := x.newSubjectView(), *lower
 	command.OneShot = true
 	return slices.SortedFunc(view.iterateAbove(anyTarget, &command), func(a, b *Entry) int { return CompareRanks(b, a) })
 }

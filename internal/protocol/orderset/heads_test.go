@@ -103,6 +103,12 @@ func TestHeadsAndCurrentOrdersMatchTheirDefinitions(t *testing.T) {
 			if index.Insert(entries[len(entries)-1]); len(entries) == 30 && seed%2 == 1 {
 				index = NewIndex(entries)
 			}
+			if len(entries) == 40 {
+				removed := random.IntN(len(entries))
+				index.Remove(entries[removed].ID)
+				entries[removed] = drawEntry(random)
+				index.Insert(entries[removed])
+			}
 			if len(entries)%stride == 0 || len(entries) == count {
 				checkHeads(t, random, index, entries)
 			}

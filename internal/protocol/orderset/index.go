@@ -121,7 +121,7 @@ func (x *Index) setCondition(ids []record.OrderID, isPruned, isDamaged bool) {
 		entry := x.recent.find(&ids[i])
 		if entry == nil {
 			if !isBaseCopied {
-				x.base = &frozenRun{run{slices.Clone(x.base.entries), x.base.byID}, x.base.checkpoints, x.base.series}
+				x.base = &frozenRun{run{entries: slices.Clone(x.base.entries), byID: x.base.byID}, x.base.checkpoints, x.base.series}
 				isBaseCopied = true
 			}
 			entry = x.base.find(&ids[i])

@@ -17,6 +17,8 @@ const checkpointInterval = 16
 type run struct {
 	entries []Entry // ascending by key
 	byID    []slot  // ascending by ID
+	// bySeries holds the indexes of entries, sorted by compareInSeries. Only a run that insert has built has it.
+	bySeries []uint32
 }
 
 // slot refers to an entry. It repeats the first bytes of the ID, so that a search rarely reads an entry.
@@ -74,11 +76,18 @@ func (r *run) insert(entry Entry) {
 			r.byID[i].index++
 		}
 	}
+	for i, other := range r.bySeries {
+		if other >= uint32(index) {
+			r.bySeries[i]++
+		}
+	}
 	if count := len(r.entries); count == cap(r.entries) && count > maxRecentEntries/2 { // Slices would grow beyond the limit.
 		r.entries = append(make([]Entry, 0, min(count*5/4, maxRecentEntries)), r.entries...)
 	}
 	r.entries = slices.Insert(r.entries, index, entry)
 	r.byID = slices.Insert(r.byID, position, newSlot(&entry.ID, index))
+	position = sort.Search(len(r.bySeries), func(i int) bool { return compareInSeries(&r.entries[r.bySeries[i]], &r.entries[index]) > 0 })
+	r.bySeries = slices.Insert(r.bySeries, position, uint32(index))
 }
 
 // remove deletes the entry of id, which must be in r.
@@ -92,9 +101,17 @@ func (r *run) remove(id *record.OrderID) {
 			r.byID[i].index--
 		}
 	}
+	r.bySeries = slices.DeleteFunc(r.bySeries, func(other uint32) bool { return other == index })
+	for i, other := range r.bySeries {
+		if other > index {
+			r.bySeries[i]--
+		}
+	}
 }
 
-func (r *run) clone() run { return run{slices.Clone(r.entries), slices.Clone(r.byID)} }
+func (r *run) clone() run {
+	return run{slices.Clone(r.entries), slices.Clone(r.byID), slices.Clone(r.bySeries)}
+}
 
 // newRun sorts entries in place and retains them.
 func newRun(entries []Entry) run {
@@ -106,13 +123,13 @@ func newRun(entries []Entry) run {
 	sort.Slice(byID, func(a, b int) bool {
 		return bytes.Compare(entries[byID[a].index].ID[:], entries[byID[b].index].ID[:]) < 0
 	})
-	return run{entries, byID}
+	return run{entries: entries, byID: byID}
 }
 
 // mergeRuns returns the union of two disjoint runs, in linear time.
 func mergeRuns(large *frozenRun, small *run) *frozenRun {
 	count := len(large.entries) + len(small.entries)
-	merged := run{make([]Entry, 0, count), make([]slot, 0, count)}
+	merged := run{entries: make([]Entry, 0, count), byID: make([]slot, 0, count)}
 	largeIndexes, smallIndexes := make([]uint32, len(large.entries)), make([]uint32, len(small.entries))
 	for i, j := 0, 0; i+j < count; {
 		if j == len(small.entries) || i < len(large.entries) && compareEntryKeys(large.entries[i], small.entries[j]) <= 0 {

@@ -1,7 +1,6 @@
 package orderset
 
 import (
-	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -44,7 +43,10 @@ func (e *Entry) compareSeries(key seriesKey) int {
 
 // compareInSeries sorts by series, and then by descending rank.
 func compareInSeries(a, b *Entry) int {
-	return cmp.Or(a.compareSeries(seriesKey{b.Subject, b.OneShot}), CompareRanks(b, a))
+	if position := a.compareSeries(seriesKey{b.Subject, b.OneShot}); position != 0 {
+		return position
+	}
+	return CompareRanks(b, a)
 }
 
 // buildSeriesTable groups the entries by series first. Within one, their keys have nearly the sequence of their ranks.
@@ -117,42 +119,70 @@ func mergeSeriesTables(merged []Entry, large, small seriesTable, largeIndexes, s
 }
 
 // seriesView has the tables of both runs of an Index. The second may omit the entries that its user does not need.
-type seriesView [2]struct {
+type seriesView [2]seriesRun
+
+type seriesRun struct {
 	entries []Entry
 	table   seriesTable
+	// unfiltered, unless it is nil, replaces table. It is sorted like a table's element, and has the entries of all targets.
+	unfiltered []uint32
+}
+
+// seekSeries returns the indexes from the first entry of a series that is below ceiling.
+func (r *seriesRun) seekSeries(target string, key seriesKey, ceiling record.Rank) []uint32 {
+	indexes := r.unfiltered
+	if indexes == nil {
+		indexes = r.table[target]
+	}
+	return indexes[sort.Search(len(indexes), func(i int) bool {
+		entry := &r.entries[indexes[i]]
+		position := entry.compareSeries(key)
+		return position > 0 || position == 0 && ceiling.IsAbove(entry.Rank())
+	}):]
+}
+
+// findNext returns the first entry of a series among indexes, and the indexes from it on, or nil.
+func (r *seriesRun) findNext(indexes []uint32, target string, key seriesKey) (*Entry, []uint32) {
+	for ; len(indexes) > 0; indexes = indexes[1:] {
+		entry := &r.entries[indexes[0]]
+		if entry.Subject != key.subject || entry.OneShot != key.isCommand {
+			break
+		}
+		if r.unfiltered == nil || target == anyTarget || entry.Targets.isUniversal() == (target == universalTarget) && entry.Targets.Matches([]string{target}) {
+			return entry, indexes
+		}
+	}
+	return nil, nil
+}
+
+// newSubjectView serves iterateSeries without building a table.
+func (x *Index) newSubjectView() seriesView {
+	return seriesView{{entries: x.base.entries, table: x.base.getSeriesTable()}, {entries: x.recent.entries, unfiltered: x.recent.bySeries}}
 }
 
 func (x *Index) newSeriesView(isNeeded func(*Entry) bool) seriesView {
-	return seriesView{{x.base.entries, x.base.getSeriesTable()}, {x.recent.entries, buildSeriesTable(x.recent.entries, isNeeded)}}
+	return seriesView{
+		{entries: x.base.entries, table: x.base.getSeriesTable()}, {entries: x.recent.entries, table: buildSeriesTable(x.recent.entries, isNeeded)},
+	}
 }
 
 // iterateSeries yields the part of one series below ceiling, by descending rank.
 func (v *seriesView) iterateSeries(target string, key seriesKey, ceiling record.Rank) iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
+		var next [len(v)]*Entry
 		var remaining [len(v)][]uint32
 		for run := range v {
-			entries, indexes := v[run].entries, v[run].table[target]
-			remaining[run] = indexes[sort.Search(len(indexes), func(i int) bool {
-				entry := &entries[indexes[i]]
-				position := entry.compareSeries(key)
-				return position > 0 || position == 0 && ceiling.IsAbove(entry.Rank())
-			}):]
+			next[run], remaining[run] = v[run].findNext(v[run].seekSeries(target, key, ceiling), target, key)
 		}
-		for {
-			var highest *Entry
-			highestRun := 0
-			for run, indexes := range remaining {
-				if len(indexes) == 0 {
-					continue
-				}
-				if entry := &v[run].entries[indexes[0]]; entry.compareSeries(key) == 0 && (highest == nil || CompareRanks(entry, highest) > 0) {
-					highest, highestRun = entry, run
-				}
+		for next[0] != nil || next[1] != nil {
+			run := 0
+			if next[0] == nil || next[1] != nil && CompareRanks(next[1], next[0]) > 0 {
+				run = 1
 			}
-			if highest == nil || !yield(highest) {
+			if !yield(next[run]) {
 				return
 			}
-			remaining[highestRun] = remaining[highestRun][1:]
+			next[run], remaining[run] = v[run].findNext(remaining[run][1:], target, key)
 		}
 	}
 }

@@ -151,3 +151,21 @@ func TestFastClockOfAnExporterFailsNoGenuineOrder(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "M22", violation)
 }
+
+func TestFastClockOfAnExporterFailsNoOldHead(t *testing.T) {
+	genesis := credentials.New(1)
+	rotatedAt := time.UnixMilli(credentials.Epoch)
+	head, recent := genesis.NewOrder("old", rotatedAt.AddDate(0, 0, -40).UnixMilli(), nil), genesis.NewOrder("new", credentials.Epoch, nil)
+	directory, archive := enrollPeer(t, genesis), t.TempDir()
+	log, err := store.Open(store.Config{Directory: directory.StorePath(), NeverRunPath: directory.NeverRunPath(), Network: genesis.Chain.NetworkID()})
+	requireNoError(t, err)
+	_, err = log.Append(rotatedAt.Add(time.Hour), []store.Order{{Order: head.Verified}, {Order: recent.Verified}})
+	requireNoError(t, errors.Join(err, log.Close()))
+	draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(head, recent), IssuedAt: credentials.Epoch}
+	second, _ := genesis.Rotate(credentials.RotationOptions{Draft: draft})
+	requireNoError(t, safefile.Replace(directory.ChainPath(), second.Chain.Armor(), fileMode))
+	requireNoError(t, exportPeer(directory, archive))
+	if report, err := VerifyArchive(archive, genesis.Chain.NetworkID()); err != nil || len(report.Failures) > 0 {
+		t.Errorf("report %+v with error %v, expected no failure", report, err)
+	}
+}

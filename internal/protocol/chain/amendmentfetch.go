@@ -187,3 +187,9 @@ func (s *Synchronizer) handleFetchedAmendment(l *link.Link, state *linkState, bo
 	}
 	return err
 }
+
+// HasOtherAmendments reports whether the head of l claims other revocations or supplements than this peer holds.
+func (s *Synchronizer) HasOtherAmendments(l *link.Link) bool {
+	state := s.links.Get(l)
+	return state != nil && s.hasOtherAmendments(state)
+}

@@ -183,19 +183,22 @@ func (c *Comparer) isRefused(head *Head) bool {
 		return false
 	}
 	// The header of an old order is verified before its seal is examined.
-	entry := orderset.Entry{ID: head.Rank.ID, Generation: head.Rank.Generation, IssuedAt: head.IssuedAt}
-	return head.IssuedAt < c.config.OrderSet.WindowStart() || c.config.OrderSet.GetValidity(&entry) != orderset.SealAwaited
+	return head.IssuedAt < c.config.OrderSet.WindowStart() || c.config.OrderSet.GetValidity(head.toEntry()) != orderset.SealAwaited
 }
 
-func (c *Comparer) lacksHeader(head Head) bool {
+// lacksHeader also reports a head that no seal lists while the witness on l may hold the supplement that adopts it.
+func (c *Comparer) lacksHeader(l *link.Link, head *Head) bool {
+	if c.config.Chain.HasOtherAmendments(l) && c.config.Chain.IsUnlisted(head.toEntry()) {
+		return true
+	}
 	prefix := head.Rank.ID.Prefix()
-	return !c.config.Successors.IsHeaderDurable(prefix) && (c.config.Successors.IsHeaderKnown(prefix) || !c.isRefused(&head))
+	return !c.config.Successors.IsHeaderDurable(prefix) && (c.config.Successors.IsHeaderKnown(prefix) || !c.isRefused(head))
 }
 
 func (c *Comparer) advanceComparison(now time.Duration, l *link.Link, comparison *comparison) {
 	previousCount := len(comparison.missing)
 	comparison.missing = slices.DeleteFunc(comparison.missing, func(head Head) bool {
-		return !c.lacksHeader(head) && (c.config.OrderSet.Contains(head.Rank.ID) || c.isRefused(&head))
+		return !c.lacksHeader(l, &head) && (c.config.OrderSet.Contains(head.Rank.ID) || c.isRefused(&head))
 	})
 	if len(comparison.missing) < previousCount {
 		comparison.recordProgress(now, l)
@@ -233,7 +236,7 @@ func (comparison *comparison) extendRetryInterval(l *link.Link) time.Duration {
 func (c *Comparer) passHeads(now time.Duration, l *link.Link, comparison *comparison) {
 	page, passedRank, wasDone := comparison.page, comparison.passedRank, comparison.isDone
 	passed := page.Heads
-	if index := slices.IndexFunc(comparison.missing, c.lacksHeader); index >= 0 {
+	if index := slices.IndexFunc(comparison.missing, func(head Head) bool { return c.lacksHeader(l, &head) }); index >= 0 {
 		passed = passed[:max(len(passed)-len(selectBelow(passed, comparison.missing[index].Rank))-1, 0)]
 	}
 	if len(passed) > 0 && passedRank.IsAbove(passed[len(passed)-1].Rank) {

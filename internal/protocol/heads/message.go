@@ -31,6 +31,11 @@ type Head struct {
 	PayloadSize int
 }
 
+// toEntry returns what the seals need to know.
+func (h *Head) toEntry() *orderset.Entry {
+	return &orderset.Entry{ID: h.Rank.ID, Generation: h.Rank.Generation, IssuedAt: h.IssuedAt}
+}
+
 // Request asks for the heads below Bound.
 type Request struct {
 	Salt uint32 // also identifies the request

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
@@ -433,4 +434,41 @@ func TestReturningStationFetchesTheSealPageOfItsOldHead(t *testing.T) {
 	station.actuator.isPaused = false
 	f.settle()
 	f.requireActions(station, "open")
+}
+
+// The disk has an order that its seal omits, or lacks it, and predates the supplement that adopts it.
+func TestStartWaitsForTheSupplementThatAdoptsAHead(t *testing.T) {
+	t.Parallel()
+	for _, isWiped := range []bool{false, true} {
+		f := newTestFleet(t, 1)
+		witness, station := f.addOldSite(cellularClass)
+		station.actuator.isPaused = true
+		open, closing := f.newAction("open", 0), f.newAction("close", 0)
+		f.requirePublications(witness, open)
+		f.settle()
+		setOffline(true, station)
+		f.requirePublications(station, closing)
+		f.rotateAt(witness, open)
+		setOffline(false, station)
+		f.settle()
+		setOffline(true, station)
+		f.requirePublication(witness, f.keys.Adopt(closing.ID), nil)
+		f.requirePublications(witness, closing)
+		f.settle()
+		expected := "close"
+		if f.restart(station, witness); isWiped {
+			f.restore(station, nil, witness)
+			expected = "close again"
+		}
+		witness.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+			if message.Kind == chain.KindAmendment {
+				message.Delay = 4 * time.Second
+			}
+			return true
+		}
+		setOffline(false, station)
+		station.actuator.isPaused = false
+		f.settle()
+		f.requireActions(station, expected)
+	}
 }

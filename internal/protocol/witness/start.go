@@ -243,8 +243,9 @@ func (s *Service) advanceFence(now time.Duration, witnesses fence.Witnesses, dis
 	st.tracker.DateFence(now, witnesses, st.registrar.CountAnswers(), isTimeDisputed)
 	s.applyScope(now)
 	inputs := fence.Inputs{
-		Witnesses: witnesses, IsConfirmed: s.isConfirmed(), IsTimeDisputed: isTimeDisputed, IsChainAwaited: s.config.Chain.IsDeliveryHeld(),
-		WaitTime: fence.MinWaitTime + s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(startWaitBytes),
+		Witnesses: witnesses, IsConfirmed: s.isConfirmed(), IsTimeDisputed: isTimeDisputed,
+		IsChainAwaited: s.config.Chain.IsDeliveryHeld() || s.config.Chain.IsAwaitingAmendments(now) && s.config.Chain.HasUnsealedOrders(),
+		WaitTime:       fence.MinWaitTime + s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(startWaitBytes),
 	}
 	for _, w := range distinct {
 		if answer, hasAnswered := s.updateAnswer(now, w); hasAnswered {
@@ -258,7 +259,7 @@ func (s *Service) advanceFence(now time.Duration, witnesses fence.Witnesses, dis
 	}
 	s.wakeAt(st.tracker.Advance(now, inputs))
 	s.applyScope(now)
-	st.isChainAwaited = inputs.IsChainAwaited && st.tracker.IsStartAwaited()
+	st.isChainAwaited = s.config.Chain.IsDeliveryHeld() && st.tracker.IsStartAwaited()
 	if st.tracker.IsRecovering() || st.tracker.IsCopying() {
 		s.wakeAt(now + min(max((now-st.headsProgressAt)/20, minRecoveryPollInterval), maxRecoveryPollInterval))
 	} else if wasRecovering {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
@@ -18,12 +19,16 @@ const recoveringFixture = "testdata/version1-recovering"
 
 func TestUpgradeDuringARecoveryRepeatsNoCommand(t *testing.T) {
 	t.Parallel()
+	// The upgrade lies between the last command in the logs and the next one.
+	nextCommandIssuedAt := time.Date(2027, time.January, 8, 19, 41, 16, 47e6, time.UTC)
+	clockOffset := time.Until(nextCommandIssuedAt.Add(-4 * time.Second))
 	startCopy := func(name string, bootstrap ...string) *testPeer {
 		directory := filepath.Join(t.TempDir(), name)
 		requireSuccess(t, os.CopyFS(directory, os.DirFS(filepath.Join(recoveringFixture, name))))
 		p := &testPeer{t: t, client: client.New(directory)}
 		p.Options = Options{Directory: datadir.Directory(directory), Config: datadir.DefaultConfig(), FileSystem: inPlaceFileSystem{}}
 		p.Config.Listen, p.Config.Bootstrap = selectListenAddress(t), bootstrap
+		p.Now = func() time.Time { return time.Now().Add(clockOffset) }
 		t.Cleanup(p.stop)
 		return p.start()
 	}
@@ -41,14 +46,19 @@ func TestUpgradeDuringARecoveryRepeatsNoCommand(t *testing.T) {
 			t.Errorf("%s got %q, expected %q", name, applied, expected)
 		}
 	}
-	// Its issue time, like that of every command in the log, precedes the fence.
 	command, err := os.ReadFile(filepath.Join(recoveringFixture, "next-command"))
 	requireSuccess(t, err)
 	_, err = witness.client.Publish(t.Context(), command)
 	requireSuccess(t, err)
 	station.waitForStatus("the command", func(status client.Status) bool { return status.OrderCount == 6 })
-	if applied := station.drainConsumer("actuator"); applied != "" {
-		t.Errorf("got %q, expected no command from before the fence", applied)
+	expected := "dose-4:1"
+	if station.GetStatus().Evidence.FenceTime.After(nextCommandIssuedAt) { // The host has stalled the start for 4 s.
+		expected = ""
+	}
+	for _, name := range []string{"actuator", "dosing"} {
+		if applied := station.drainConsumer(name); applied != expected {
+			t.Errorf("%s got %q, expected %q", name, applied, expected)
+		}
 	}
 }
 

@@ -2,16 +2,18 @@ package daemon
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -31,11 +33,6 @@ type fixtureContent struct {
 	PublishedSequences []uint64 `json:"published_sequences"`
 	// Epoch is that of the store, or 0 for the first release.
 	Epoch uint64 `json:"epoch"`
-	// FailedOrder and OutstandingOrder are those of the consumer "gate". The defaults are "pumps/schedule" and the next entry.
-	FailedOrder      string `json:"failed_order"`
-	OutstandingOrder string `json:"outstanding_order"`
-	// NextAttempt is the attempt with which the consumer "gate" gets its outstanding order. The default is 3.
-	NextAttempt uint32 `json:"next_attempt"`
 	// AbandonedOrders were delivered on a branch that a pin has left.
 	AbandonedOrders []string `json:"abandoned_orders"`
 	// NextOrder is valid and unpublished. RemovedKeysOrder is signed by the previous generation and not sealed.
@@ -97,6 +94,16 @@ func (w warningWriter) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+// upgradedHandouts has everything that the consumers of each fixture get after an upgrade, as "SEQUENCE:ATTEMPT".
+// The observer "gate" continues with its unread entries, except an outstanding command. The actuator "pumps" has read nothing,
+// or has started at the end of the log.
+var upgradedHandouts = map[string]map[string]string{
+	"version1":        {"gate": "5:1 6:1 7:1", "pumps": ""},
+	"version1.1":      {"gate": "7:1 8:1 9:1 10:1 11:1", "pumps": "4:1 9:1"},
+	"version2":        {"gate": "4:1 5:1 7:1 9:3", "pumps": "4:1 9:1"},
+	"version3-pinned": {"gate": "2:1 4:1 5:1 7:1 8:3", "pumps": "4:1 9:1"},
+}
+
 // TestReleasedDataDirectoriesOpen starts a daemon on each directory that a released version wrote: as after an
 // upgrade, and as after the restore of a backup.
 func TestReleasedDataDirectoriesOpen(t *testing.T) {
@@ -114,7 +121,7 @@ func TestReleasedDataDirectoriesOpen(t *testing.T) {
 			}
 			p.Logger = slog.New(slog.NewTextHandler(warningWriter{t}, &slog.HandlerOptions{Level: slog.LevelWarn}))
 			checkFixtureRecovery(p.start(), expected)
-			checkFixture(p, expected)
+			checkFixture(p, expected, upgradedHandouts[filepath.Base(fixture)])
 		})
 		t.Run(filepath.Base(fixture)+"/restored", func(t *testing.T) {
 			t.Parallel()
@@ -125,7 +132,7 @@ func TestReleasedDataDirectoriesOpen(t *testing.T) {
 				orders = append(orders, order)
 			}
 			compareFixtureOrders(t, orders, expected)
-			checkFixture(p.start(), expected)
+			checkFixture(p.start(), expected, nil)
 		})
 	}
 }
@@ -149,9 +156,10 @@ func copyFixture(t *testing.T, fixture string) (p *testPeer, expected fixtureCon
 	return p, expected
 }
 
-func checkFixture(p *testPeer, expected fixtureContent) {
+// checkFixture takes nil for the handouts of a restored copy.
+func checkFixture(p *testPeer, expected fixtureContent, handouts map[string]string) {
 	checkFixtureLog(p, expected)
-	checkFixtureConsumers(p, expected)
+	checkFixtureConsumers(p, expected, handouts)
 	checkFixtureAuthority(p, expected)
 	for _, neighbor := range expected.Status.Neighbors {
 		p.waitForStatus("a packet to the saved address "+neighbor.Address, func(client.Status) bool {
@@ -165,6 +173,11 @@ func checkFixture(p *testPeer, expected fixtureContent) {
 func checkFixtureRecovery(p *testPeer, expected fixtureContent) {
 	if epoch := p.store.GetEpoch(); epoch != expected.Epoch || p.IsRecovering() {
 		p.t.Errorf("epoch %x, recovering %t, expected epoch %x and a finished recovery", epoch, p.IsRecovering(), expected.Epoch)
+	}
+	for _, order := range p.readLog() {
+		if order.Recovered == order.Abandoned {
+			p.t.Errorf("entry %d: recovered %t, expected the upgrade's fence to cover the valid orders", order.Sequence, order.Recovered)
+		}
 	}
 }
 
@@ -229,33 +242,46 @@ func selectSavedFields(statuses []client.ConsumerStatus) (selected []client.Cons
 	return selected
 }
 
-func checkFixtureConsumers(p *testPeer, expected fixtureContent) {
-	if consumers := selectSavedFields(p.consumers.List()); !reflect.DeepEqual(consumers, selectSavedFields(expected.Consumers)) {
-		p.t.Errorf("consumers %+v, expected %+v", consumers, expected.Consumers)
+func checkFixtureConsumers(p *testPeer, expected fixtureContent, handouts map[string]string) {
+	consumers := p.consumers.List()
+	if selected := selectSavedFields(consumers); !reflect.DeepEqual(selected, selectSavedFields(expected.Consumers)) {
+		p.t.Fatalf("consumers %+v, expected %+v", selected, expected.Consumers)
 	}
-	if p.GetStatus().Recovering { // No witness has answered the restored copy.
-		if delivery, isFound, err := p.takeNext("gate"); isFound || err != nil {
-			p.t.Errorf("delivery of entry %d, error %v, expected none during the recovery", delivery.Sequence, err)
+	if isRecovering := p.GetStatus().Recovering; isRecovering != (handouts == nil) {
+		p.t.Fatalf("recovering %t with the expected handouts %v", isRecovering, handouts)
+	}
+	for index, consumer := range consumers {
+		if count := expected.Consumers[index].UnreadCount; consumer.Options.IncludeSuperseded && consumer.UnreadCount != count {
+			p.t.Errorf("observer %s: unread count %d, expected %d", consumer.Name, consumer.UnreadCount, count)
 		}
-		return
+		if actual := p.takeFixtureHandouts(consumer.Name); actual != handouts[consumer.Name] {
+			p.t.Errorf("consumer %s: handouts %q, expected %q", consumer.Name, actual, handouts[consumer.Name])
+		}
 	}
-	attempts := map[string]uint32{}
-	p.waitForStatus("the last order of the observer", func(status client.Status) bool {
-		delivery, isFound, err := p.takeNext("gate")
+}
+
+// takeFixtureHandouts acknowledges orders until the start's wait has ended and none is due. During a recovery it omits
+// abandoned orders, which an observer gets at once.
+func (p *testPeer) takeFixtureHandouts(name string) string {
+	attempts := map[uint64]uint32{}
+	p.waitForStatus("the last order of "+name, func(status client.Status) bool {
+		delivery, isFound, err := p.takeNext(name)
 		if requireSuccess(p.t, err); isFound {
-			attempts[delivery.ID] = delivery.Attempt
-			requireSuccess(p.t, p.consumers.Acknowledge("gate", 0, client.Acknowledgement{ID: delivery.ID}))
+			if attempts[delivery.Sequence] != 0 {
+				p.t.Errorf("consumer %s got entry %d again", name, delivery.Sequence)
+			}
+			if !status.Recovering || !delivery.Abandoned {
+				attempts[delivery.Sequence] = delivery.Attempt
+			}
+			requireSuccess(p.t, p.consumers.Acknowledge(name, 0, client.Acknowledgement{ID: delivery.ID}))
 		}
 		return !isFound && !slices.Contains(status.Evidence.Awaited, client.HeldStart)
 	})
-	failedIndex := slices.IndexFunc(expected.Orders, func(order client.Order) bool { return order.Subject == "pumps/schedule" })
-	outstandingID, attempt := cmp.Or(expected.OutstandingOrder, expected.Orders[failedIndex+1].ID), cmp.Or(expected.NextAttempt, 3)
-	if slices.ContainsFunc(expected.Orders, func(order client.Order) bool { return order.ID == outstandingID && order.OneShot }) {
-		attempt = 0 // A command is not handed out again.
+	var handouts []string
+	for _, sequence := range slices.Sorted(maps.Keys(attempts)) {
+		handouts = append(handouts, fmt.Sprintf("%d:%d", sequence, attempts[sequence]))
 	}
-	if attempts[outstandingID] != attempt || attempts[cmp.Or(expected.FailedOrder, expected.Orders[failedIndex].ID)] != 0 {
-		p.t.Errorf("attempts %v, expected attempt %d at order %s, and none at the failed one", attempts, attempt, outstandingID)
-	}
+	return strings.Join(handouts, " ")
 }
 
 // fixtureProblemCodes are those of a fixture's content, and of a peer without a network.
@@ -275,6 +301,9 @@ func checkFixtureAuthority(p *testPeer, expected fixtureContent) {
 		if !slices.Contains(fixtureProblemCodes, problem.Code) {
 			p.t.Errorf("unexpected problem %+v", problem)
 		}
+	}
+	if gap := expected.Status.CatchUp; !status.CatchUp.GapFrom.Equal(gap.GapFrom.Time) || !status.CatchUp.GapUntil.Equal(gap.GapUntil.Time) {
+		p.t.Errorf("catch-up %+v, expected the gap of %+v", status.CatchUp, gap)
 	}
 	if _, err := p.client.Publish(p.t.Context(), []byte(expected.RemovedKeysOrder)); !client.HasCode(err, client.CodeRefused) {
 		p.t.Errorf("order of removed keys: error %v, expected a refusal", err)

@@ -53,10 +53,6 @@ func TestWriteFixture(t *testing.T) {
 	for _, result := range []client.Result{client.ResultApplied, client.ResultFailed, client.ResultNone, client.ResultNone} {
 		delivery, _, err := p.consumers.Next(t.Context(), "gate", 0)
 		requireSuccess(t, err)
-		content.OutstandingOrder, content.NextAttempt = delivery.ID, delivery.Attempt+1
-		if result == client.ResultFailed {
-			content.FailedOrder = delivery.ID
-		}
 		if result != client.ResultNone {
 			requireSuccess(t, p.consumers.Acknowledge("gate", 0, client.Acknowledgement{ID: delivery.ID, Result: result, Reason: "torque limit"}))
 		}

@@ -193,15 +193,17 @@ func isConfirmed(receipt *survey.Receipt) bool {
 	return receipt != nil && !receipt.Results.Contains(survey.StateMissing)
 }
 
-func isApplicationResult(result survey.Result) bool { return result.State > survey.StateStored }
+// isInventedResult reports a state that no simulated consumer causes, since each reports every order as applied.
+func isInventedResult(result survey.Result) bool {
+	return result.State == survey.StateStored || result.State == survey.StateFailed
+}
 
 func (r *Run) compareReceipts(report *Report, collection *survey.Collection) {
 	report.Hidden, report.Misreported, report.IncompleteCount = []int{}, []int{}, 0
 	for index := range r.plan.Peers {
 		switch receipt := collection.FindReceipt(workload.GetSerial(index)); {
 		case !r.plan.GetGroup(index).IsHonest():
-		// No simulated peer has an application, so any other state is a relay's invention.
-		case receipt != nil && (r.isCutOff[index] || slices.ContainsFunc(receipt.Results, isApplicationResult)):
+		case receipt != nil && (r.isCutOff[index] || slices.ContainsFunc(receipt.Results, isInventedResult)):
 			report.Hidden = append(report.Hidden, index)
 		case !r.isCutOff[index] && !isConfirmed(receipt):
 			isIncomplete := false

@@ -74,6 +74,9 @@ type diskHistory struct {
 	starts []time.Duration
 	// awaitingTimes has the time of each status that names missing evidence.
 	awaitingTimes []time.Duration
+	// datingStart is the last start before a status showed the time as known, which hasKnownTime records.
+	datingStart  time.Duration
+	hasKnownTime bool
 	// joinedGroupAt is when the device returned from another group, or 0.
 	joinedGroupAt time.Duration
 	// imageCreatedAt is never unless the disk is a restored image.
@@ -358,6 +361,9 @@ func (c *checker) checkStatus(observed event, disk *diskHistory) {
 		c.reportViolation(ruleChain, observed, "generation %d, expected %d to %d", generation, disk.generation, c.generation)
 	}
 	disk.generation = observed.Status.Generation
+	if !disk.hasKnownTime {
+		disk.datingStart, disk.hasKnownTime = disk.findLastStart(observed.Time), !slices.Contains(observed.Status.Evidence.Awaited, "clock")
+	}
 	if len(observed.Status.Evidence.Awaited) > 0 {
 		disk.awaitingTimes = append(disk.awaitingTimes, observed.Time)
 	}

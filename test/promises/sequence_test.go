@@ -201,3 +201,22 @@ func TestImageExcusesOnlyASetpointAndOnlyWithoutWitnesses(t *testing.T) {
 		}
 	}
 }
+
+// The station is wiped at 20 s and starts again at 40 s. The command is issued at 30 s.
+func TestSecondStartDatesTheFenceOnlyIfTheFirstLackedTheTime(t *testing.T) {
+	for awaited, expectedCount := range map[string]int{"clock": 0, "recovery": 1} {
+		command := createCommand("command", 30)
+		h := newStationHistory(command)
+		h.disk++
+		for _, kind := range []eventKind{kindDiskReplaced, kindStarted, kindResumed} {
+			h.addEvent(20, event{Kind: kind, Detail: diskEmpty})
+		}
+		h.addEvent(21, event{Kind: kindStatus, Status: peerStatus{Evidence: evidence{[]string{awaited}}}})
+		h.addEvent(40, event{Kind: kindStarted})
+		h.addEvent(41, event{Kind: kindStatus})
+		h.appendToLog(42, command)
+		if count := h.countViolations(ruleSkipped); count != expectedCount {
+			t.Errorf("the first start awaits %s: %d skipped commands, expected %d", awaited, count, expectedCount)
+		}
+	}
+}

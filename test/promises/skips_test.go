@@ -65,9 +65,10 @@ func (c *checker) findExcuse(id string, disk *diskHistory) excuse {
 	return earliest
 }
 
-// isFenceable reports whether an order is a command that claims to be older than disk. The first start of a device is a fence too.
+// isFenceable reports whether an order is a command that claims to be older than disk. The first start of a device is a
+// fence too. A process that ends before it knows the time leaves the date to the next one.
 func (c *checker) isFenceable(id string, disk *diskHistory) bool {
-	return c.orders[id].OneShot && disk.resumedAt != never && c.issuedAt[id]-startMargin < disk.resumedAt
+	return c.orders[id].OneShot && disk.resumedAt != never && c.issuedAt[id]-startMargin < max(disk.resumedAt, disk.datingStart)
 }
 
 // isRightlyOvertaken reports whether the actuator could get a command before a lower order. The check cannot see which orders
@@ -176,7 +177,9 @@ func (c *checker) checkCoverage(observed event, disk *diskHistory) {
 	case isActuated && c.orders[id].OneShot: // Its acknowledgement was omitted, or the response to it was lost.
 		expected = []string{"applied", "failed"}
 	case c.hasReceived(disk, actuatorConsumer, id):
-		expected = []string{"applied", "skipped"}
+		if expected = []string{"applied", "skipped"}; c.orders[id].OneShot {
+			expected = append(expected, "failed") // The backup may have no result for it.
+		}
 	default:
 		rule, expected = ruleReported, []string{"skipped"}
 	}

@@ -140,13 +140,14 @@ func TestCoverageOfWipedStationWithoutConsumer(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	station, ctx := c.Peers[3], newContext(t, catchUpDeadline)
-	command, superseded, current := c.publishSirenCommand(), c.publishText("intake/14", "open"), c.publishText("intake/14", "close")
+	c.waitForStartDate(station)
+	command, superseded, current := c.publishToStation(3, record.Header{Subject: "siren", OneShot: true}), c.publishText("intake/14", "open"), c.publishText("intake/14", "close")
 	c.waitForConvergence(liveDeadline)
 	c.wipePeer(station)
 	requireSuccess(t, station.Start(ctx))
 	c.waitForConvergence(catchUpDeadline)
 	for expected, orders := range map[string][]credentials.Order{
-		"skipped: recovered one-shot command": {command}, "skipped: superseded": {superseded}, "stored: no consumer": {superseded, current},
+		"skipped: fenced": {command}, "skipped: superseded": {superseded}, "stored: no consumer": {superseded, current},
 	} {
 		options := coverage.Options{AwaitsConsumers: true}
 		for _, order := range orders {

@@ -13,6 +13,9 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
+// arrivalGap separates two orders that the page must not follow together.
+const arrivalGap = 1100 * time.Millisecond
+
 func (b *browser) clickElement(selector string) {
 	b.t.Helper()
 	b.runActions(chromedp.Click(chromedp.CSS(selector)))
@@ -79,11 +82,12 @@ func TestDashboardReportsUnsurveyedOrdersAfterItsStart(t *testing.T) {
 	c.publishText("intake/14", "close")
 	reportResult(t, c.Peers[1], client.ResultFailed, "jammed")
 	for index := range int64(2) { // The first is superseded, so it needs no survey.
+		time.Sleep(arrivalGap)
 		c.publishOrder(c.Peers[0], c.Network.NewOrder("drill", credentials.Epoch+(index+1)*time.Second.Milliseconds(), nil))
 	}
 	_, url := c.startDashboard(2, nil)
 	page := openPage(t, url)
-	page.waitForText("#other-exceptions", "Not surveyed: 1 other order in force.")
+	page.waitForText("#other-exceptions", "Not surveyed since the dashboard started: 1 other order in force.")
 	page.clickElement("#batches li:last-child button")
 	page.waitForText("#title", "intake/14")
 	page.clickElement("#survey")
@@ -95,10 +99,11 @@ func TestDashboardReportsAnUnsurveyedCommandThatHasExpired(t *testing.T) {
 	c, now := startCluster(t, 2), time.Now()
 	expiryTime := now.Add(5 * time.Second)
 	c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{Subject: "dose", IssuedAt: now.UnixMilli(), ExpiresAt: expiryTime.UnixMilli(), OneShot: true}, nil))
+	time.Sleep(arrivalGap)
 	c.publishOrder(c.Peers[0], c.Network.NewOrder("drill", now.Add(2*time.Second).UnixMilli(), nil))
 	time.Sleep(time.Until(expiryTime))
 	_, url := c.startDashboard(2, nil)
-	openPage(t, url).waitForText("#other-exceptions", "Not surveyed: 1 other order that expired in the last 24 hours.")
+	openPage(t, url).waitForText("#other-exceptions", "Not surveyed since the dashboard started: 1 other order that expired in the last 24 hours.")
 }
 
 func TestDashboardDatesAndClearsTheWarningsOfOtherOrders(t *testing.T) {
@@ -143,20 +148,30 @@ func TestDashboardJudgesASupersededOrderByItsSuccessor(t *testing.T) {
 	page.waitForNoText("#other-exceptions")
 }
 
-func TestDashboardDatesTheCountsOfADiscardedSurvey(t *testing.T) {
+func TestDashboardListsTheSavedResultsOfAnEarlierBatchAfterItsRestart(t *testing.T) {
 	t.Parallel()
-	const maxRunCount = 4
 	m := startMockPeer(t, 3, "pump-")
-	m.setFinalResults(func(uint32, client.Order) client.OrderResult { return client.OrderResult{State: client.ReceiptApplied} })
-	_, page := m.openDashboard()
-	for index := range maxRunCount + 1 {
+	m.setFinalResults(applyEveryOrder)
+	dashboard, page := m.openDashboard()
+	for index := range 5 {
 		m.addSurveyedOrder(page, newPumpOrder(fmt.Sprint("gate/", index)))
 	}
-	page.clickElement("#batches li:last-child button")
-	page.waitForCondition(`/^The counts of the orders are up to \d+ s old/.test(getElement("progress").textContent) && !getElement("download").href`)
-	page.waitForText("#orders", "3 applied")
-	page.clickElement("#survey")
-	page.waitForCondition(`getElement("download").href.includes("stations.csv?batch=")`)
+	for range 2 {
+		page.waitForText("#batches li:last-child", "gate/0")
+		page.clickElement("#batches li:last-child button")
+		page.waitForText("#progress", "These are saved results.")
+		page.waitForText("#age", "States as of 20")
+		page.waitForText("#counts", "unconfirmed0stored0applied3")
+		page.waitForText("#orders", "3 applied (3 from earlier surveys)")
+		page.waitForText("#batches li:last-child", "confirmed, with earlier receipts")
+		page.waitForCondition(`getElement("download").href.includes("stations.csv?batch=")`)
+		requireSuccess(t, dashboard.endWithSignal(syscall.SIGINT))
+		dashboard, page = m.openDashboard()
+	}
+}
+
+func applyEveryOrder(uint32, client.Order) client.OrderResult {
+	return client.OrderResult{State: client.ReceiptApplied}
 }
 
 func TestDashboardNamesTheCauseOfEachNotice(t *testing.T) {

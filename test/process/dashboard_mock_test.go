@@ -18,6 +18,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/node/surveys"
 	"marrowbasin.example/quorumcast/internal/osutil/unixsocket"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -34,6 +35,7 @@ type mockPeer struct {
 	receipts    []client.Receipt
 	surveyError error
 	surveyCount int
+	saved       *surveys.Store
 	// findResult, if set, replaces the results of receipts, and makes each survey end with its first update.
 	findResult func(serial uint32, order client.Order) client.OrderResult
 }
@@ -42,10 +44,11 @@ type mockPeer struct {
 func startMockPeer(t *testing.T, stationCount int, namePrefix string) *mockPeer {
 	t.Helper()
 	m := &mockPeer{t: t, directory: t.TempDir(), rosterPath: filepath.Join(t.TempDir(), "roster.csv"), status: client.Status{Generation: 2, DeviceName: namePrefix}}
+	m.saved = &surveys.Store{Directory: t.TempDir(), MaxSize: surveys.MaxStoreSize}
 	fleet := new(roster.Roster)
 	for serial := uint32(1); int(serial) <= stationCount; serial++ {
 		requireSuccess(t, fleet.Put(roster.Device{Certificate: record.Certificate{
-			Serial: serial, Name: fmt.Sprint(namePrefix, serial), Region: namePrefix + []string{"east", "west"}[serial%2], DeviceKey: sha256.Sum256(fmt.Append(nil, serial)),
+			Serial: serial, Name: fmt.Sprint(namePrefix, serial), Region: namePrefix + []string{"east", "west"}[serial%2], DeviceKey: deriveMockKey(serial),
 		}}))
 		m.receipts = append(m.receipts, client.Receipt{Serial: serial, Generation: 2, Version: "1.0", Results: []client.OrderResult{{State: client.ReceiptApplied}}})
 	}
@@ -61,7 +64,7 @@ func startMockPeer(t *testing.T, stationCount int, namePrefix string) *mockPeer 
 		})
 	})
 	mux.HandleFunc("GET /v1/events", m.serveEvents)
-	mux.HandleFunc("POST /v1/results", func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write([]byte("[]")) })
+	mux.HandleFunc("POST /v1/results", m.serveSavedResults)
 	mux.HandleFunc("POST /v1/surveys", m.serveSurvey)
 	listener, err := unixsocket.Listen(filepath.Join(m.directory, "api.sock"))
 	requireSuccess(t, err)
@@ -70,6 +73,8 @@ func startMockPeer(t *testing.T, stationCount int, namePrefix string) *mockPeer 
 	t.Cleanup(func() { _ = server.Close() })
 	return m
 }
+
+func deriveMockKey(serial uint32) record.DeviceKey { return sha256.Sum256(fmt.Append(nil, serial)) }
 
 func (m *mockPeer) runLocked(function func()) {
 	m.mutex.Lock()
@@ -107,17 +112,50 @@ func (m *mockPeer) serveSurvey(writer http.ResponseWriter, request *http.Request
 		_ = json.NewEncoder(writer).Encode(err)
 		return
 	}
-	m.streamLines(request.Context(), writer, func(encoder *json.Encoder) {
+	ctx, finish := context.WithCancel(request.Context())
+	defer finish()
+	m.streamLines(ctx, writer, func(encoder *json.Encoder) {
 		for index, receipt := range m.receipts {
 			if receipt.Results[0].Count = len(surveyed.OrderIDs); m.findResult != nil {
 				m.receipts[index].Results = m.listResults(receipt.Serial, surveyed.OrderIDs)
 			}
 		}
+		if m.findResult != nil {
+			m.saveResults(surveyed.OrderIDs)
+		}
 		_ = encoder.Encode(client.SurveyUpdate{Nonce: "1", Finished: m.findResult != nil, Earlier: new(client.EarlierOrders), Receipts: m.receipts})
+		if m.findResult != nil {
+			finish()
+		}
 	})
 }
 
-// getOrder and listResults require the mutex.
+func parseOrderIDs(texts []string) []record.OrderID {
+	ids := make([]record.OrderID, len(texts))
+	for index, text := range texts {
+		ids[index], _ = record.ParseOrderID(text)
+	}
+	return ids
+}
+
+func (m *mockPeer) serveSavedResults(writer http.ResponseWriter, request *http.Request) {
+	var requested client.SurveyRequest
+	_ = json.NewDecoder(request.Body).Decode(&requested)
+	saved, _ := m.saved.ListResults(parseOrderIDs(requested.OrderIDs))
+	_ = json.NewEncoder(writer).Encode(saved)
+}
+
+// saveResults, getOrder and listResults require the mutex.
+func (m *mockPeer) saveResults(orderIDs []string) {
+	var entries []surveys.Entry
+	for _, receipt := range m.receipts {
+		entries = append(entries, surveys.Entry{Serial: receipt.Serial, Key: deriveMockKey(receipt.Serial), Results: receipt.Results})
+	}
+	writer := m.saved.NewWriter(parseOrderIDs(orderIDs))
+	_ = writer.Append(time.Now(), entries)
+	_ = writer.Close()
+}
+
 func (m *mockPeer) getOrder(id string) client.Order {
 	return m.orders[slices.IndexFunc(m.orders, func(order client.Order) bool { return order.ID == id })]
 }
@@ -135,13 +173,14 @@ func (m *mockPeer) setFinalResults(findResult func(serial uint32, order client.O
 	m.runLocked(func() { m.findResult = findResult })
 }
 
-// addBatch gives the orders their IDs and, unless they have their own, one issue time.
+// addBatch gives the orders their IDs and, unless they have their own, one time of issue and arrival.
 func (m *mockPeer) addBatch(orders ...client.Order) {
 	m.runLocked(func() {
 		issuedAt := client.NewTimestamp(int64(1000 * (len(m.orders) + 1)))
 		for _, order := range orders {
 			order.Sequence, order.Cursor, order.IssuedAt = uint64(len(m.orders)+1), strconv.Itoa(len(m.orders)), cmp.Or(order.IssuedAt, issuedAt)
-			rank := record.Rank{Generation: order.Generation, Version: order.IssuedAt.UnixMilli(), ID: sha256.Sum256([]byte(order.Cursor))}
+			order.DeliveredAt = cmp.Or(order.DeliveredAt, issuedAt)
+			rank := record.Rank{Generation: order.Generation, Version: cmp.Or(order.Version, order.IssuedAt.UnixMilli()), ID: sha256.Sum256([]byte(order.Cursor))}
 			order.ID, order.Version, order.Rank = rank.ID.String(), rank.Version, rank.String()
 			m.orders = append(m.orders, order)
 		}

@@ -92,7 +92,8 @@ func TestDashboardNeverShowsOldCountsForANewOrder(t *testing.T) {
 		client.Order{Subject: "pump/7", Payload: []byte{0xff}, OneShot: true, ExpiresAt: client.NewTimestamp(time.Hour.Milliseconds())})
 	page.waitForText("#queue", "too many surveys")
 	page.waitForText("#title", "2 orders")
-	page.waitForNoText("#counts")
+	page.waitForText("#counts", "unconfirmed2stored0applied0")
+	page.waitForText("#stations", "not asked yet")
 	for _, text := range []string{"close", "in force", "1 byte of binary data", "expireduntil 1970-01-01 01:00:00 UTC", "not surveyed"} {
 		page.waitForText("#orders", text)
 	}
@@ -114,7 +115,7 @@ func TestDashboardKeepsAutomaticSurveysWithinTheirBudget(t *testing.T) {
 	for orderCount := 1; ; orderCount++ {
 		m.addBatch(client.Order{Subject: fmt.Sprint("intake/", orderCount)})
 		page.waitForText("#title", fmt.Sprint("intake/", orderCount))
-		page.waitForCondition(`getElement("counts").textContent || getElement("queue").textContent.includes("automatic surveys are limited")`)
+		page.waitForCondition(`getElement("counts").textContent.includes("applied1") || getElement("queue").textContent.includes("automatic surveys are limited")`)
 		var surveyCount int
 		m.runLocked(func() { surveyCount = m.surveyCount })
 		if surveyCount == orderCount-1 && surveyCount >= automaticBurst {
@@ -144,7 +145,7 @@ func TestDashboardFiltersByKeyboardWithoutLosingFocus(t *testing.T) {
 	page.waitForText("#orders tr:last-child", "1 skipped")
 	page.waitForText("#stations", "pump-1pump-westskippedexpired")
 
-	pressKeys(kb.Tab+"pump-2", "#search")
+	pressKeys(kb.Tab+"ump-2", "#search")
 	page.waitForText("#hidden", "The filters hide 1 station that")
 	pressKeys(strings.Repeat(kb.Tab, 4), "#clear-filters")
 	pressKeys(kb.Enter, "#search")

@@ -60,7 +60,9 @@ type Survey struct {
 	latest client.SurveyUpdate
 	// startedAt and updatedAt are the times of the first and the latest update.
 	startedAt, updatedAt time.Time
-	signedIDs            []string
+	// refusal is the peer's latest reason for not queueing the survey.
+	refusal   string
+	signedIDs []string
 	// saved holds the results of earlier surveys. savedError says why it may be incomplete.
 	saved      map[uint32][]savedResults
 	savedError error
@@ -150,6 +152,9 @@ func (s *Survey) Run(ctx context.Context, onUpdate func(answerCount, stationCoun
 	queueDeadline := time.Now().Add(maxQueueDuration)
 	err := s.readUpdates(ctx, request, onUpdate)
 	for client.HasCode(err, client.CodeRateLimited) && time.Now().Before(queueDeadline) {
+		s.mutex.Lock()
+		s.refusal = err.Error()
+		s.mutex.Unlock()
 		select {
 		case <-ctx.Done():
 		case <-time.After(retryDelay):
@@ -163,6 +168,13 @@ func (s *Survey) Run(ctx context.Context, onUpdate func(answerCount, stationCoun
 		s.loadSavedResults(ctx)
 	}
 	return s.refreshStatus(ctx)
+}
+
+// GetRefusal returns the peer's latest reason for not even queueing the survey, or "". Run repeats the request.
+func (s *Survey) GetRefusal() string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.refusal
 }
 
 func (s *Survey) readUpdates(ctx context.Context, request client.SurveyRequest, onUpdate func(answerCount, stationCount int)) error {

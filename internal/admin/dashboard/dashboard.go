@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/admin/coverage"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 )
 
@@ -65,6 +64,7 @@ type server struct {
 	orders    orderList
 	roster    rosterWatcher
 	scheduler *scheduler
+	saved     savedCache
 }
 
 // Serve returns nil when ctx ends.
@@ -90,8 +90,7 @@ func Serve(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("serve the dashboard: %w", err)
 	}
-	s.scheduler.demandFollowedOrders(demandRequested)
-	if err := s.scheduler.startDueSurvey(ctx); client.HasCode(err, client.CodeRefused) {
+	if err := s.scheduler.startFirstSurvey(ctx); client.HasCode(err, client.CodeRefused) {
 		return errors.Join(err, listener.Close())
 	}
 	goroutines.Go(func() { s.orders.followLog(ctx, s.Peer) })
@@ -167,7 +166,7 @@ func (s *server) listSelectedIDs(request *http.Request) []string {
 	return listIDs(selected)
 }
 
-// serveSurveyRequest only records a demand, so a survey that the peer refuses for now starts as soon as it can.
+// serveSurveyRequest only records a demand, so a survey that the peer cannot start now starts as soon as it can.
 func (s *server) serveSurveyRequest(writer http.ResponseWriter, request *http.Request) {
 	ids := s.listSelectedIDs(request)
 	if len(ids) == 0 {
@@ -179,13 +178,11 @@ func (s *server) serveSurveyRequest(writer http.ResponseWriter, request *http.Re
 }
 
 func (s *server) serveCSV(writer http.ResponseWriter, request *http.Request) {
-	ids := s.listSelectedIDs(request)
-	run, _ := s.scheduler.findRun(ids)
-	if run == nil {
-		http.Error(writer, "no survey covers the selected orders yet", http.StatusNotFound)
+	report, _ := s.buildReport(request.Context(), s.listSelectedIDs(request), s.scheduler.getState().current, client.Status{})
+	if report == nil {
+		http.Error(writer, "no listed order is selected, or the peer does not answer", http.StatusNotFound)
 		return
 	}
-	fleet, _ := s.roster.getRoster() // The view reports the error.
 	writer.Header().Set("Content-Type", "text/csv; charset=utf-8")
-	_ = run.survey.BuildPartialReport(ids, fleet, client.Status{}, coverage.Attendance{}).WriteCSV(writer) // The browser may have gone.
+	_ = report.WriteCSV(writer) // The browser may have gone.
 }

@@ -34,6 +34,9 @@ type orderView struct {
 	IssuedAt    client.Timestamp `json:"issued_at"`
 	ExpiresAt   client.Timestamp `json:"expires_at,omitzero"`
 	OneShot     bool             `json:"one_shot"`
+	Tombstone   bool             `json:"tombstone"`
+	// Version is set if it differs from IssuedAt.
+	Version client.Timestamp `json:"version,omitzero"`
 	// Targets holds texts such as "group north". It is empty for an order to every station.
 	Targets []string `json:"targets"`
 	// Signers is nil until it has been read, and empty if the signed record is no longer available.
@@ -44,11 +47,14 @@ type orderView struct {
 	Counts *coverage.Counts `json:"counts"`
 
 	rank         string
-	isTombstone  bool
+	deliveredAt  time.Time
 	sequence     uint64
-	demand       demand
 	targetGroups []string
 	isAbandoned  bool
+	demand       demand
+	// askedAt is the time at which the latest demand became a survey. The last repeatCount demands were repetitions.
+	askedAt     time.Time
+	repeatCount int
 	// isInForce means that some station may have to act on the order.
 	isInForce bool
 	// needsAttention and surveyedAt belong to Counts.
@@ -60,7 +66,10 @@ func newOrderView(order client.Order) *orderView {
 	view := &orderView{
 		ID: order.ID, Subject: order.Subject, PayloadSize: len(order.Payload), Unavailable: order.Unavailable,
 		IssuedAt: order.IssuedAt, ExpiresAt: order.ExpiresAt, OneShot: order.OneShot, rank: order.Rank, sequence: order.Sequence,
-		targetGroups: order.TargetGroups, isTombstone: order.Tombstone, isAbandoned: order.Abandoned,
+		targetGroups: order.TargetGroups, Tombstone: order.Tombstone, deliveredAt: order.DeliveredAt.Time, isAbandoned: order.Abandoned,
+	}
+	if order.Version != order.IssuedAt.UnixMilli() {
+		view.Version = client.NewTimestamp(order.Version)
 	}
 	if utf8.Valid(order.Payload) {
 		view.Text = strings.ToValidUTF8(string(order.Payload[:min(len(order.Payload), maxTextSize)]), "")
@@ -194,6 +203,36 @@ func (l *orderList) updateOrders(ids []string, update func(order *orderView, ind
 	for _, order := range l.orders {
 		if index, isFound := indexes[order.ID]; isFound {
 			update(order, index)
+		}
+	}
+}
+
+// setCounts records the coverage of orders as of surveyedAt.
+func (l *orderList) setCounts(orders []coverage.Order, surveyedAt time.Time) {
+	ids := make([]string, len(orders))
+	for index := range orders {
+		ids[index] = orders[index].ID
+	}
+	l.updateOrders(ids, func(order *orderView, index int) {
+		order.Counts, order.needsAttention, order.surveyedAt = new(orders[index].Counts), orders[index].NeedsAttention(), surveyedAt
+	})
+}
+
+// refreshCounts updates copies of the listed orders after setCounts.
+func (l *orderList) refreshCounts(copies []orderView) {
+	l.updateOrders(listIDs(copies), func(order *orderView, index int) {
+		copies[index].Counts, copies[index].needsAttention, copies[index].surveyedAt = order.Counts, order.needsAttention, order.surveyedAt
+	})
+}
+
+// demandRepetitions follows repeatIntervals, for the orders that this process has surveyed.
+func (l *orderList) demandRepetitions() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, order := range l.orders {
+		isOpen := order.Counts != nil && order.Counts.Pending+order.Counts.Held+order.Counts.Failed > 0 && !order.askedAt.IsZero()
+		if isOpen && order.demand == demandNone && order.repeatCount < len(repeatIntervals) && time.Since(order.askedAt) > repeatIntervals[order.repeatCount] {
+			order.demand, order.repeatCount = demandAutomatic, order.repeatCount+1
 		}
 	}
 }

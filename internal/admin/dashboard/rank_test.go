@@ -25,7 +25,7 @@ func TestStatesFollowRanksAndNotIssueTimes(t *testing.T) {
 	for _, order := range orders {
 		states = append(states, order.State)
 	}
-	if expected := []string{"one-shot", "tombstone", "superseded", "superseded"}; !slices.Equal(states, expected) {
+	if expected := []string{"one-shot", "cancellation in force; followed by a command", "cancelled", "cancelled"}; !slices.Equal(states, expected) {
 		t.Errorf("states %q, expected %q", states, expected)
 	}
 }

@@ -42,27 +42,43 @@ func (s *surveySelection) findSuccessors(orders []orderView) map[string]bool {
 				isSuccessor[successor.ID] = true
 			}
 		}
-		if !order.OneShot && !slices.ContainsFunc(later, func(other *orderView) bool { return slices.Equal(other.targetGroups, order.targetGroups) }) {
+		if !order.OneShot && !order.isAbandoned && !slices.ContainsFunc(later, func(other *orderView) bool { return slices.Equal(other.targetGroups, order.targetGroups) }) {
 			laterOrders[order.Subject] = append(later, order)
 		}
 	}
 	return isSuccessor
 }
 
-// selectSurveyedIDs returns the orders that have a demand or are in replaced, which may be nil. A requested survey adds those that
-// needed attention. Their successors follow, by which a superseded order is judged. The followed orders count as one batch.
-func selectSurveyedIDs(orders []orderView, replaced *surveyRun) []string {
+// addSuccessors adds the orders by which a superseded one is judged, with their batches.
+func (s *surveySelection) addSuccessors(orders []orderView, batches [][]orderView) {
+	for previousCount := 0; previousCount < len(s.ids); { // The other orders of a successor's batch have successors too.
+		previousCount = len(s.ids)
+		isSuccessor := s.findSuccessors(orders)
+		s.addBatches(batches, survey.MaxOrderCount, func(order orderView) bool { return isSuccessor[order.ID] })
+	}
+}
+
+// selectWithSuccessors returns ids and their successors.
+func selectWithSuccessors(orders []orderView, ids []string) []string {
+	selection := surveySelection{ids: slices.Clone(ids), isSelected: map[string]bool{}}
+	for _, id := range ids {
+		selection.isSelected[id] = true
+	}
+	selection.addSuccessors(orders, splitBatches(orders))
+	return selection.ids
+}
+
+// selectSurveyedIDs returns the orders that have a demand or that isOpen selects, and their successors. A requested survey
+// adds those that needed attention. The followed orders count as one batch.
+func selectSurveyedIDs(orders []orderView, isOpen func(orderView) bool) []string {
 	selection, batches := surveySelection{isSelected: map[string]bool{}}, slices.Insert(splitBatches(orders), 0, selectFollowed(orders))
-	selection.addBatches(batches, survey.MaxOrderCount, func(order orderView) bool {
-		return order.demand != demandNone || replaced != nil && replaced.survey.ContainsOrder(order.ID)
-	})
+	selection.addBatches(batches, survey.MaxOrderCount, hasDemand)
+	selection.addBatches(batches, survey.MaxOrderCount, isOpen)
 	if slices.ContainsFunc(orders, func(order orderView) bool { return order.demand == demandRequested }) {
 		selection.addBatches(batches, maxRecheckCount, func(order orderView) bool { return order.needsAttention })
 	}
-	for previousCount := 0; previousCount < len(selection.ids); { // The other orders of a successor's batch have successors too.
-		previousCount = len(selection.ids)
-		isSuccessor := selection.findSuccessors(orders)
-		selection.addBatches(batches, survey.MaxOrderCount, func(order orderView) bool { return isSuccessor[order.ID] })
-	}
+	selection.addSuccessors(orders, batches)
 	return selection.ids
 }
+
+func hasDemand(order orderView) bool { return order.demand != demandNone }

@@ -15,7 +15,7 @@ const (
 	recentExpiryPeriod = 24 * time.Hour
 )
 
-// laterTargets holds what the higher setpoints and tombstones of one subject target.
+// laterTargets holds what some higher orders of one subject target.
 type laterTargets struct {
 	hasEveryDevice bool
 	isNamed        map[string]bool
@@ -31,6 +31,9 @@ func (l *laterTargets) includesTargets(targets []string) bool {
 
 func (l *laterTargets) addTargets(targets []string) {
 	l.hasEveryDevice = l.hasEveryDevice || len(targets) == 0
+	if l.isNamed == nil {
+		l.isNamed = map[string]bool{}
+	}
 	for _, target := range targets {
 		if !l.isNamed[target] {
 			l.isNamed[target], l.unresolved = true, append(l.unresolved, target)
@@ -61,49 +64,80 @@ func (l *laterTargets) omitsCertificate(certificate *record.Certificate) bool {
 	return !slices.ContainsFunc(certificate.ListTargets(), func(target string) bool { return l.isNamed[target] })
 }
 
-// markSuperseded sets the state of order if a later one supersedes it at any station.
-func (l *laterTargets) markSuperseded(order *orderView, fleet *roster.Roster) {
-	if l.includesTargets(order.targetGroups) {
-		order.State, order.isInForce = "superseded", false
-		return
+// describeOverlap returns verb if the later orders cover every station of targets, verb with a count if they cover some, or "".
+func (l *laterTargets) describeOverlap(verb string, targets []string, fleet *roster.Roster) string {
+	if l.isNamed == nil {
+		return ""
+	} else if l.includesTargets(targets) {
+		return verb
 	}
-	indexes := fleet.ListTargeted(order.targetGroups)
+	indexes := fleet.ListTargeted(targets)
 	switch coveredCount := l.countCovered(indexes, fleet); {
 	case coveredCount == 0:
-	case coveredCount == len(indexes) && fleet.CheckTargets(order.targetGroups) == nil &&
-		!slices.ContainsFunc(fleet.ListFormerTargeted(order.targetGroups), l.omitsCertificate):
-		order.State, order.isInForce = "superseded", false
+		return ""
+	case coveredCount == len(indexes) && fleet.CheckTargets(targets) == nil && !slices.ContainsFunc(fleet.ListFormerTargeted(targets), l.omitsCertificate):
+		return verb
 	default:
-		order.State = fmt.Sprintf("superseded at %d of %d stations", coveredCount, len(indexes))
+		return fmt.Sprintf("%s at %d of %d stations", verb, coveredCount, len(indexes))
+	}
+}
+
+// higherOrders describes the valid orders of one subject that outrank the next one.
+type higherOrders struct {
+	superseding, commands laterTargets
+	// nextTombstone has only the lowest of the superseding orders, if that is a tombstone.
+	nextTombstone laterTargets
+}
+
+// setState requires the orders of the subject by descending rank.
+func (h *higherOrders) setState(order *orderView, fleet *roster.Roster) {
+	order.State, order.isInForce = "in force", true
+	if order.OneShot {
+		order.State = "one-shot"
+	} else if order.Tombstone {
+		order.State = "cancellation in force"
+	}
+	verb := "superseded"
+	if h.nextTombstone.isNamed != nil && h.nextTombstone.includesTargets(order.targetGroups) {
+		verb = "cancelled"
+	}
+	if overlap := h.superseding.describeOverlap(verb, order.targetGroups, fleet); overlap != "" {
+		order.State, order.isInForce = overlap, overlap != verb
+	}
+	if order.isInForce && !order.ExpiresAt.IsZero() && time.Now().After(order.ExpiresAt.Time) {
+		order.State, order.isInForce = stateExpired, false
+	}
+	if order.OneShot {
+		h.commands.addTargets(order.targetGroups)
+		return
+	}
+	if overlap := h.commands.describeOverlap("followed by a command", order.targetGroups, fleet); overlap != "" && order.isInForce {
+		if order.State == "in force" {
+			order.State = overlap
+		} else {
+			order.State += "; " + overlap
+		}
+	}
+	h.superseding.addTargets(order.targetGroups)
+	if h.nextTombstone = (laterTargets{}); order.Tombstone {
+		h.nextTombstone.addTargets(order.targetGroups)
 	}
 }
 
 // setStates requires orders to be sorted by compareNewestFirst. It does not use the log's own flags, which hold only for the operator's device.
 func setStates(orders []orderView, fleet *roster.Roster, unsealedIDs []string) {
-	bySubject := map[string]*laterTargets{}
+	bySubject := map[string]*higherOrders{}
 	for index := range orders {
-		order := &orders[index]
-		if order.State, order.isInForce = "in force", true; order.isAbandoned {
+		switch order := &orders[index]; {
+		case slices.Contains(unsealedIDs, order.ID):
+			order.State, order.isInForce = "missed the seal", true // It supersedes nothing, but a station may have run it.
+		case order.isAbandoned:
 			order.State, order.isInForce = "abandoned", false
-		} else {
-			if order.OneShot {
-				order.State = "one-shot"
-			} else if order.isTombstone {
-				order.State = "tombstone"
+		default:
+			if bySubject[order.Subject] == nil {
+				bySubject[order.Subject] = new(higherOrders)
 			}
-			if later := bySubject[order.Subject]; later != nil {
-				later.markSuperseded(order, fleet)
-			} else if !order.OneShot {
-				bySubject[order.Subject] = &laterTargets{isNamed: map[string]bool{}}
-			}
-			if !order.OneShot {
-				bySubject[order.Subject].addTargets(order.targetGroups)
-			}
-		}
-		if slices.Contains(unsealedIDs, order.ID) {
-			order.State = "missed the seal"
-		} else if order.isInForce && !order.ExpiresAt.IsZero() && time.Now().After(order.ExpiresAt.Time) {
-			order.State, order.isInForce = stateExpired, false
+			bySubject[order.Subject].setState(order, fleet)
 		}
 	}
 }

@@ -19,19 +19,16 @@ const (
 	// A survey waits until no order has arrived for arrivalDelay, so that it covers a whole batch, but at most maxArrivalDelay.
 	arrivalDelay    = time.Second
 	maxArrivalDelay = 10 * time.Second
-	// retryDelay follows a start that the peer has refused.
+	// retryDelay follows a start that has failed.
 	retryDelay = 2 * time.Second
 
-	// Automatic surveys leave a third of the peer's budget, and one of its running surveys, to the operator.
+	// Automatic surveys cost every station data, so they take only two thirds of the network's budget.
 	automaticBurst    = survey.StartBurst * 2 / 3
 	automaticInterval = survey.StartInterval * 3 / 2
-	maxRunningCount   = survey.MaxCollectionCount - 1
-	// maxRunCount limits the surveys whose receipts are kept.
-	maxRunCount = 4
 )
 
-// repeatDelays are the pauses before a survey that ends with held, pending or failed orders is repeated.
-var repeatDelays = []time.Duration{30 * time.Second, 2 * time.Minute, 8 * time.Minute}
+// repeatIntervals are the times between the surveys of an order that stays held, pending or failed somewhere.
+var repeatIntervals = []time.Duration{90 * time.Second, 3 * time.Minute, 9 * time.Minute}
 
 // demand says why an order awaits a survey.
 type demand int
@@ -50,31 +47,29 @@ type surveyRun struct {
 	cancel   context.CancelFunc
 	// hasNews is set until the orders' counts reflect the latest update.
 	hasNews atomic.Bool
-	// err is valid once done is closed.
-	done chan struct{}
-	err  error
+	// started is closed at the first update. err is valid once done is closed.
+	started, done chan struct{}
+	err           error
 
-	// Only the scheduler's goroutine uses the remaining fields. repeatAt is zero unless a repetition is due then.
-	isReplaced, isConcluded bool
-	repeatCount             int
-	repeatAt                time.Time
+	// Only the scheduler's goroutine uses the remaining fields.
+	isAutomatic, isConcluded bool
 }
 
-// getOutcome returns an error for a survey that broke off.
-func (r *surveyRun) getOutcome() (isDone bool, err error) {
+func isClosed(channel chan struct{}) bool {
 	select {
-	case <-r.done:
-		return true, r.err
+	case <-channel:
+		return true
 	default:
-		return false, nil
+		return false
 	}
 }
 
+// containsOrders is false for a nil r.
 func (r *surveyRun) containsOrders(ids []string) bool {
-	return !slices.ContainsFunc(ids, func(id string) bool { return !r.survey.ContainsOrder(id) })
+	return r != nil && !slices.ContainsFunc(ids, func(id string) bool { return !r.survey.ContainsOrder(id) })
 }
 
-// scheduler surveys the orders that have a demand.
+// scheduler runs one survey at a time, of the orders that have a demand. The peer queues it, and saves its results.
 type scheduler struct {
 	peer   *client.Client
 	orders *orderList
@@ -84,13 +79,16 @@ type scheduler struct {
 	budget    wire.Budget
 	// idleAt is the last time at which no order had a demand, and retryAt the earliest time of the next start.
 	idleAt, retryAt time.Time
-	// nextRepeatCount is the repeatCount of the next survey.
-	nextRepeatCount int
 
-	// mutex guards writes to the fields below, and reads by other goroutines.
+	// mutex guards writes to state, and reads by other goroutines.
 	mutex sync.Mutex
-	runs  []*surveyRun // oldest first
-	// waitReason says why the next survey has not started, or is empty.
+	state schedulerState
+}
+
+type schedulerState struct {
+	// next replaces current when the peer has started it. Either may be nil.
+	current, next *surveyRun
+	// waitReason says why next is nil although an order has a demand, or is empty.
 	waitReason string
 }
 
@@ -98,20 +96,20 @@ func newScheduler(peer *client.Client, orders *orderList, roster *rosterWatcher)
 	return &scheduler{peer: peer, orders: orders, roster: roster, createdAt: time.Now(), budget: wire.NewBudget(1/automaticInterval.Seconds(), automaticBurst)}
 }
 
-// findRun returns the latest survey that contains all of ids, or nil.
-func (s *scheduler) findRun(ids []string) (run *surveyRun, waitReason string) {
+func (s *scheduler) getState() schedulerState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, run := range slices.Backward(s.runs) {
-		if len(ids) > 0 && run.containsOrders(ids) {
-			return run, s.waitReason
-		}
-	}
-	return nil, s.waitReason
+	return s.state
+}
+
+func (s *scheduler) setState(state schedulerState) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.state = state
 }
 
 func (s *scheduler) addDemand(ids []string, added demand) {
-	s.orders.updateOrders(ids, func(order *orderView, _ int) { order.demand = max(order.demand, added) })
+	s.orders.updateOrders(ids, func(order *orderView, _ int) { order.demand, order.repeatCount = max(order.demand, added), 0 })
 }
 
 func (s *scheduler) demandFollowedOrders(added demand) {
@@ -119,69 +117,90 @@ func (s *scheduler) demandFollowedOrders(added demand) {
 	s.addDemand(listIDs(selectFollowed(orders)), added)
 }
 
+// startFirstSurvey returns the peer's refusal, unless that takes longer than statusTimeout.
+func (s *scheduler) startFirstSurvey(ctx context.Context) error {
+	s.demandFollowedOrders(demandRequested)
+	if err := s.startDueSurvey(ctx); err != nil || s.state.next == nil {
+		return err
+	}
+	select {
+	case <-s.state.next.done:
+		return s.state.next.err
+	case <-s.state.next.started:
+	case <-time.After(statusTimeout):
+	}
+	return nil
+}
+
 // runSchedule returns when ctx ends.
 func (s *scheduler) runSchedule(ctx context.Context) {
 	for ticks := time.Tick(scheduleInterval); ; {
+		s.reviewNext()
+		isRosterNew := s.roster.reloadIfChanged()
+		if isRosterNew {
+			s.demandFollowedOrders(demandAutomatic)
+		}
+		if s.state.current != nil {
+			s.reviewCurrent(isRosterNew)
+		}
+		s.orders.demandRepetitions()
+		if s.state.next == nil && time.Now().After(s.retryAt) {
+			waitReason := ""
+			if err := s.startDueSurvey(ctx); err != nil {
+				waitReason = err.Error()
+			}
+			s.setState(schedulerState{s.state.current, s.state.next, waitReason})
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		isRosterNew := s.roster.reloadIfChanged()
-		if isRosterNew {
-			s.demandFollowedOrders(demandAutomatic)
-		}
-		for index := range s.runs {
-			s.reviewRun(index, isRosterNew)
-		}
-		waitReason := ""
-		if time.Now().Before(s.retryAt) {
-			continue
-		} else if err := s.startDueSurvey(ctx); err != nil {
-			waitReason = err.Error()
-		}
-		s.mutex.Lock()
-		s.waitReason = waitReason
-		s.mutex.Unlock()
 	}
 }
 
-// reviewRun copies the counts of a survey to the orders that no later one covers, and renews their demand if it left them open.
-func (s *scheduler) reviewRun(index int, isRosterNew bool) {
-	run := s.runs[index]
-	isDone, err := run.getOutcome()
-	isEnding, isRepeatDue := isDone && !run.isConcluded, !run.repeatAt.IsZero() && time.Now().After(run.repeatAt)
-	if !run.hasNews.Swap(false) && !isRosterNew && !isEnding && !isRepeatDue {
+// reviewNext stops the current survey only after the peer has started the next one, so a failure loses nothing.
+func (s *scheduler) reviewNext() {
+	switch current, next := s.state.current, s.state.next; {
+	case next == nil:
+	case isClosed(next.started):
+		if next.isAutomatic {
+			s.budget.Charge(time.Since(s.createdAt), 1)
+		}
+		if s.setState(schedulerState{current: next}); current != nil {
+			current.cancel()
+			s.copyCounts(current)
+		}
+	case isClosed(next.done):
+		s.addDemand(next.orderIDs, demandAutomatic)
+		s.retryAt = time.Now().Add(retryDelay)
+		s.setState(schedulerState{current: current, waitReason: fmt.Sprint(next.err)})
+	}
+}
+
+func (s *scheduler) copyCounts(run *surveyRun) {
+	fleet, _ := s.roster.getRoster() // The view reports the error.
+	report := run.survey.BuildPartialReport(run.orderIDs, fleet, client.Status{}, coverage.Attendance{})
+	s.orders.setCounts(report.Orders, report.StartedAt.Time)
+}
+
+// reviewCurrent renews the demand of a survey that has broken off.
+func (s *scheduler) reviewCurrent(isRosterNew bool) {
+	run := s.state.current
+	isEnding := isClosed(run.done) && !run.isConcluded
+	if !run.hasNews.Swap(false) && !isRosterNew && !isEnding {
 		return
 	}
-	ids := slices.DeleteFunc(slices.Clone(run.orderIDs), func(id string) bool {
-		return slices.ContainsFunc(s.runs[index+1:], func(later *surveyRun) bool { return later.survey.ContainsOrder(id) })
-	})
-	fleet, _ := s.roster.getRoster() // The view reports the error.
-	report := run.survey.BuildPartialReport(ids, fleet, client.Status{}, coverage.Attendance{})
-	s.orders.updateOrders(ids, func(order *orderView, index int) {
-		if surveyed := &report.Orders[index]; !report.StartedAt.Before(order.surveyedAt) { // A later survey may have left s.runs.
-			order.Counts, order.needsAttention, order.surveyedAt = new(surveyed.Counts), surveyed.NeedsAttention(), report.StartedAt.Time
-		}
-	})
-	switch run.isConcluded = isDone; {
-	case isEnding && err != nil:
-		s.addDemand(ids, demandAutomatic)
-	case isEnding && report.Targeted.Pending+report.Targeted.Held+report.Targeted.Failed > 0 && run.repeatCount < len(repeatDelays):
-		run.repeatAt = time.Now().Add(repeatDelays[run.repeatCount])
-	case isRepeatDue:
-		s.addDemand(ids, demandAutomatic)
-		if run.repeatAt = (time.Time{}); len(ids) > 0 {
-			s.nextRepeatCount = run.repeatCount + 1
-		}
+	s.copyCounts(run)
+	if run.isConcluded = run.isConcluded || isEnding; isEnding && run.err != nil {
+		s.addDemand(run.orderIDs, demandAutomatic)
 	}
 }
 
-// startDueSurvey returns the reason why a survey that is due has not started.
+// startDueSurvey returns the reason why a survey that is due has not been requested.
 func (s *scheduler) startDueSurvey(ctx context.Context) error {
 	orders, addedAt := s.orders.listOrders()
-	orders = slices.DeleteFunc(orders, func(order orderView) bool { return order.demand == demandNone })
-	if len(orders) == 0 {
+	if !slices.ContainsFunc(orders, hasDemand) {
 		s.idleAt = time.Now()
 		return nil
 	}
@@ -193,47 +212,25 @@ func (s *scheduler) startDueSurvey(ctx context.Context) error {
 	case time.Since(addedAt) < arrivalDelay && time.Since(s.idleAt) < maxArrivalDelay:
 		return nil
 	}
-	if err := s.startSurvey(ctx); err != nil {
+	current := s.state.current
+	next, err := s.launchRun(ctx, selectSurveyedIDs(orders, func(order orderView) bool {
+		// The stations of an unfinished survey get a whole duration to answer, however often it is replaced.
+		return current.containsOrders([]string{order.ID}) && !current.isConcluded && time.Since(order.askedAt) < survey.DefaultDuration
+	}))
+	if err != nil {
 		s.retryAt = time.Now().Add(retryDelay)
 		return err
 	}
-	if s.idleAt = time.Now(); !isRequested {
-		s.budget.Charge(time.Since(s.createdAt), 1)
-	}
-	return nil
-}
-
-// startSurvey stops the surveys that the new one replaces only after the peer has accepted it, so a refusal loses nothing.
-func (s *scheduler) startSurvey(ctx context.Context) error {
-	running := slices.DeleteFunc(slices.Clone(s.runs), func(run *surveyRun) bool { return run.isConcluded || run.isReplaced })
-	var oldest *surveyRun
-	if len(running) >= maxRunningCount {
-		oldest = running[0]
-	}
-	orders, _ := s.orders.listOrders()
-	started, err := s.launchRun(ctx, selectSurveyedIDs(orders, oldest))
-	if err != nil {
-		return err
-	}
-	started.repeatCount, s.nextRepeatCount = s.nextRepeatCount, 0
-	for _, run := range s.runs {
-		if run == oldest || started.containsOrders(run.orderIDs) {
-			run.isReplaced = true
-			defer run.cancel()
+	next.isAutomatic, s.idleAt = !isRequested, time.Now()
+	s.setState(schedulerState{current: current, next: next})
+	s.orders.updateOrders(next.orderIDs, func(order *orderView, _ int) {
+		if order.demand != demandNone {
+			order.demand, order.askedAt = demandNone, time.Now()
 		}
-	}
-	s.mutex.Lock()
-	s.runs = append(slices.DeleteFunc(s.runs, func(run *surveyRun) bool { return started.containsOrders(run.orderIDs) }), started)
-	if len(s.runs) > maxRunCount {
-		index := slices.IndexFunc(s.runs, func(run *surveyRun) bool { return run.isConcluded || run.isReplaced })
-		s.runs = slices.Delete(s.runs, index, index+1)
-	}
-	s.mutex.Unlock()
-	s.orders.updateOrders(started.orderIDs, func(order *orderView, _ int) { order.demand = demandNone })
+	})
 	return nil
 }
 
-// launchRun returns once the peer has accepted the survey.
 func (s *scheduler) launchRun(ctx context.Context, ids []string) (*surveyRun, error) {
 	fleet, _ := s.roster.getRoster() // The view reports the error.
 	prepared, err := coverage.NewSurvey(ctx, s.peer, fleet, coverage.Options{OrderIDs: ids, AwaitsResults: true, AllowsUnknownOrder: true})
@@ -241,20 +238,15 @@ func (s *scheduler) launchRun(ctx context.Context, ids []string) (*surveyRun, er
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	run, accepted := &surveyRun{survey: prepared, orderIDs: ids, cancel: cancel, done: make(chan struct{})}, make(chan struct{})
-	reportAcceptance := sync.OnceFunc(func() { close(accepted) })
+	run := &surveyRun{survey: prepared, orderIDs: ids, cancel: cancel, started: make(chan struct{}), done: make(chan struct{})}
+	reportStart := sync.OnceFunc(func() { close(run.started) })
 	go func() {
 		defer close(run.done)
 		defer cancel()
 		run.err = prepared.Run(ctx, func(int, int) {
 			run.hasNews.Store(true)
-			reportAcceptance()
+			reportStart()
 		})
 	}()
-	select {
-	case <-accepted:
-		return run, nil
-	case <-run.done:
-		return run, run.err
-	}
+	return run, nil
 }

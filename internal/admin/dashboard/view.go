@@ -3,6 +3,7 @@ package dashboard
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"net/url"
 	"slices"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// These limit the rows of one view. The search and the CSV file reach the other stations.
+	// These limit the rows of one view.
 	maxStationCount    = 200
 	maxRegionCount     = 200
 	maxRegionNameCount = 1000
@@ -45,9 +46,12 @@ type view struct {
 	IsQueued   bool   `json:"queued"`
 	WaitReason string `json:"wait_reason"`
 
-	// Survey is nil unless one contains every selected order. Its stations are the worst of the MatchCount that the query
-	// selects, and its regions the worst of RegionCount, with their targeted stations.
-	Survey           *coverage.Report `json:"survey"`
+	// Survey has not started if it shows only saved results, and is nil without a selection or a peer. Its stations start at Offset
+	// among the MatchCount that the query selects. Its regions are the worst of RegionCount, with their targeted stations.
+	Survey *coverage.Report `json:"survey"`
+	Offset int              `json:"offset"`
+	// AsOf is the time of the survey's start, or of the oldest saved result. It is zero without either.
+	AsOf             client.Timestamp `json:"as_of,omitzero"`
 	SurveyAgeSeconds float64          `json:"survey_age_s"`
 	// IsIncomplete is true if the survey broke off.
 	IsIncomplete bool `json:"incomplete"`
@@ -74,9 +78,11 @@ type orderSummary struct {
 	// UncheckedCount of the unsurveyed orders are in force, and ExpiredCount were until recentExpiryPeriod ago or later.
 	UncheckedCount int `json:"unchecked_count"`
 	ExpiredCount   int `json:"expired_count"`
-	// ExceptionCount orders would have failed "coverage --wait", and every station had skipped SupersededCount for a later one.
+	// ExceptionCount orders would have failed "coverage --wait", and every station had skipped SupersededCount for a higher one.
 	ExceptionCount  int `json:"exception_count"`
 	SupersededCount int `json:"superseded_count"`
+	// EarlierCount of the remaining orders are confirmed at some station only by an earlier survey.
+	EarlierCount int `json:"earlier_count"`
 	// AgeSeconds is that of the oldest survey, and ExceptionAgeSeconds that of the oldest with an exception. Each is 0 without one.
 	AgeSeconds          float64 `json:"age_s"`
 	ExceptionAgeSeconds float64 `json:"exception_age_s"`
@@ -94,8 +100,10 @@ func (s *orderSummary) addOrder(order *orderView) {
 	ageSeconds := time.Since(order.surveyedAt).Seconds()
 	if s.AgeSeconds = max(s.AgeSeconds, ageSeconds); order.needsAttention {
 		s.ExceptionCount, s.ExceptionAgeSeconds = s.ExceptionCount+1, max(s.ExceptionAgeSeconds, ageSeconds)
-	} else if order.Counts.Superseded+order.Counts.Revoked == order.Counts.Total {
+	} else if !order.Tombstone && order.Counts.Superseded+order.Counts.Cancelled+order.Counts.Revoked == order.Counts.Total {
 		s.SupersededCount++
+	} else if order.Counts.Earlier > 0 {
+		s.EarlierCount++
 	}
 }
 
@@ -137,22 +145,26 @@ func (s *server) buildView(ctx context.Context, query url.Values) *view {
 	s.orders.refreshAbandoned(ctx, s.Peer.GetOrder, status.ChainHead)
 	orders, _ := s.orders.listOrders()
 	setStates(orders, fleet, status.UnsealedOrders)
+	_, selected := selectOrders(orders, query)
+	scheduled, selectedIDs := s.scheduler.getState(), listIDs(selected)
+	v.SelectedCount, v.WaitReason = len(selected), scheduled.waitReason
+	if v.IsQueued = slices.ContainsFunc(selected, hasDemand); scheduled.next != nil && slices.ContainsFunc(selectedIDs, scheduled.next.survey.ContainsOrder) {
+		v.IsQueued, v.WaitReason = true, scheduled.next.survey.GetRefusal()
+	}
+	if report, asOf := s.buildReport(ctx, selectedIDs, scheduled.current, status); report != nil {
+		if v.IsIncomplete = report.Nonce != "" && !report.Finished && isClosed(scheduled.current.done); v.IsIncomplete {
+			v.addAlarm(fmt.Sprint("the survey is incomplete: ", scheduled.current.err))
+		}
+		if v.AsOf.Time = asOf; !asOf.IsZero() {
+			v.SurveyAgeSeconds = time.Since(asOf).Seconds()
+		}
+		s.orders.refreshCounts(orders)
+		v.addReport(report)
+		v.selectStations(query)
+	}
 	shown, selected := selectOrders(orders, query)
 	s.orders.loadSigners(ctx, s.Peer, shown)
 	v.addOrders(orders, shown, selected)
-
-	run, waitReason := s.scheduler.findRun(listIDs(selected))
-	v.SelectedCount, v.WaitReason = len(selected), waitReason
-	v.IsQueued = slices.ContainsFunc(selected, func(order orderView) bool { return order.demand != demandNone })
-	if run == nil {
-		return v
-	}
-	if _, err := run.getOutcome(); err != nil {
-		v.IsIncomplete = true
-		v.addAlarm("the survey is incomplete: " + err.Error())
-	}
-	v.addReport(run.survey.BuildPartialReport(listIDs(selected), fleet, status, coverage.Attendance{}))
-	v.selectStations(query)
 	return v
 }
 
@@ -179,8 +191,8 @@ func (v *view) addStatus(status client.Status, err error) {
 }
 
 func (v *view) addOrders(all, shown, selected []orderView) {
-	shownIDs, selectedIDs := listIDs(shown), listIDs(selected)
-	for index, batch := range splitBatches(all) {
+	shownIDs, selectedIDs, batches := listIDs(shown), listIDs(selected), splitBatches(all)
+	for index, batch := range batches {
 		if summary := summarizeBatch(batch, shownIDs); index < maxBatchCount || summary.ExceptionCount > 0 || summary.IsSelected {
 			v.Batches = append(v.Batches, summary)
 		}
@@ -195,7 +207,8 @@ func (v *view) addOrders(all, shown, selected []orderView) {
 	slices.SortStableFunc(shown, func(a, b orderView) int {
 		return cmp.Or(compareWorstFirst(cmp.Or(a.Counts, new(coverage.Counts)), cmp.Or(b.Counts, new(coverage.Counts))), compareSubjects(a, b))
 	})
-	v.Orders, v.HasNewerOrders = shown, len(all) > 0 && !slices.Contains(shownIDs, all[0].ID)
+	newestIndex := findNewestBatch(batches)
+	v.Orders, v.HasNewerOrders = shown, newestIndex >= 0 && !slices.Contains(shownIDs, batches[newestIndex][0].ID)
 	v.IsOutdated = slices.ContainsFunc(selectFollowed(all), func(order orderView) bool { return !slices.Contains(shownIDs, order.ID) })
 }
 
@@ -208,41 +221,65 @@ func (v *view) addReport(report *coverage.Report) {
 	}
 	regions := report.CountRegions(func(station *coverage.Station) bool { return station.Targeted })
 	slices.SortStableFunc(regions, func(a, b coverage.Region) int { return compareWorstFirst(&a.Counts, &b.Counts) })
-	v.Survey, v.SurveyAgeSeconds, v.RegionCount = report, time.Since(report.StartedAt.Time).Seconds(), len(regions)
+	v.Survey, v.RegionCount = report, len(regions)
 	report.Regions, report.Orders = regions[:min(len(regions), maxRegionCount)], nil // v.Orders has the counts.
 }
 
-// selectStations applies the query's "search", "region" and "filter", which is a state, "attention" or "all".
-// It puts the worst targeted stations first, so that the row limit never hides a failure behind silent stations.
+// selectStations applies the query's "search", "region", "filter" and "offset". A station whose whole name or serial number is
+// the search comes first, whatever the filters. The worst targeted stations follow, so that no failure hides behind silent stations.
 func (v *view) selectStations(query url.Values) {
-	words, filter := strings.Fields(strings.ToLower(query.Get("search"))), cmp.Or(query.Get("filter"), "attention")
-	region, hasRegion := query.Get("region"), query.Has("region")
-	byRank := map[int][]coverage.Station{}
+	search, filter := strings.TrimSpace(query.Get("search")), cmp.Or(query.Get("filter"), "attention")
+	words, region, hasRegion := strings.Fields(strings.ToLower(search)), query.Get("region"), query.Has("region")
+	serial, serialErr := strconv.ParseUint(search, 10, 32)
+	byRank := map[int][]*coverage.Station{}
 	for index := range v.Survey.Stations {
 		switch station := &v.Survey.Stations[index]; {
+		case strings.EqualFold(station.Name, search), serialErr == nil && uint64(station.Serial) == serial:
+			byRank[-1] = append(byRank[-1], station)
 		case !matchesWords(station, words):
-		case hasRegion && station.Region != region, filter != "all" && filter != string(station.State) && (filter != "attention" || !station.NeedsAttention()):
+		case hasRegion && station.Region != region, !matchesFilter(station, filter):
 			v.HiddenCount++
 		default:
-			v.MatchCount++
-			if rank := rankStation(station); len(byRank[rank]) < maxStationCount {
-				station.Results = nil
-				byRank[rank] = append(byRank[rank], *station)
-			}
+			byRank[rankStation(station)] = append(byRank[rankStation(station)], station)
 		}
 	}
-	stations := []coverage.Station{}
+	var matches []*coverage.Station
 	for _, rank := range slices.Sorted(maps.Keys(byRank)) {
-		stations = append(stations, byRank[rank]...)
+		matches = append(matches, byRank[rank]...)
 	}
-	v.Survey.Stations = stations[:min(len(stations), maxStationCount)]
+	offset, _ := strconv.Atoi(query.Get("offset")) // Anything else selects the first page.
+	v.MatchCount, v.Offset = len(matches), max(0, min(offset, len(matches)-1))/maxStationCount*maxStationCount
+	v.Survey.Stations = []coverage.Station{}
+	for _, station := range matches[v.Offset:min(v.Offset+maxStationCount, len(matches))] {
+		station.Results = nil
+		v.Survey.Stations = append(v.Survey.Stations, *station)
+	}
 }
 
-func rankStation(station *coverage.Station) int {
-	if station.Targeted {
-		return station.State.Rank()
+func matchesFilter(station *coverage.Station, filter string) bool {
+	switch filter {
+	case "all":
+		return true
+	case "attention":
+		return station.NeedsAttention()
+	case "silent":
+		return station.Silent
+	case "lacks_ranks":
+		return station.LacksRanks
 	}
-	return station.State.Rank() + coverage.StateRevoked.Rank() + 1
+	return filter == string(station.State)
+}
+
+// rankStation puts a silent station before the others of its state.
+func rankStation(station *coverage.Station) int {
+	rank := 2 * station.State.Rank()
+	if !station.Silent {
+		rank++
+	}
+	if !station.Targeted {
+		rank += 2 * (coverage.StateRevoked.Rank() + 1)
+	}
+	return rank
 }
 
 // matchesWords requires each of words in the name, the region or the serial number, or as the whole version.

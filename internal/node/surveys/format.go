@@ -61,9 +61,11 @@ func (g *group) isValid(orderCount int) bool {
 	return orderCount == 0 && len(g.Stations)%stationIDSize == 0
 }
 
+func formatChecksum(text []byte) string { return fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)) }
+
 func appendLine(content []byte, value any) []byte {
 	text, _ := json.Marshal(value) // No field of header or chunk can fail.
-	return fmt.Appendf(content, "%08x%s\n", crc32.ChecksumIEEE(text), text)
+	return fmt.Appendf(content, "%s%s\n", formatChecksum(text), text)
 }
 
 func decodeLine(line []byte, value any) (isValid bool) {
@@ -71,7 +73,7 @@ func decodeLine(line []byte, value any) (isValid bool) {
 		return false
 	}
 	text := line[checksumSize:]
-	return string(line[:checksumSize]) == fmt.Sprintf("%08x", crc32.ChecksumIEEE(text)) && json.Unmarshal(text, value) == nil
+	return string(line[:checksumSize]) == formatChecksum(text) && json.Unmarshal(text, value) == nil
 }
 
 // decodeHeader returns no IDs for a damaged line.

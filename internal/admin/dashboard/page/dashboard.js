@@ -2,18 +2,26 @@
 
 const refreshMilliseconds = 1000;
 const maxVersionCount = 10;
+const pageSize = 200;
+// The states lose their color once they are agedSeconds old.
+const agedSeconds = 60;
 // states starts with the worst. The others than usualStates are shown only where they occur.
-const states = ["failed", "skipped", "unconfirmed", "held", "pending", "stored", "applied", "superseded", "revoked"];
+const states = ["failed", "skipped", "unconfirmed", "held", "pending", "stored", "cancelled", "applied", "superseded", "revoked"];
 const usualStates = ["failed", "unconfirmed", "stored", "applied"];
 const formatCount = (count) => count.toLocaleString("en-US");
 const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 const formatTime = (timestamp) => timestamp.slice(0, 19).replace("T", " ") + " UTC";
-const formatAge = (seconds) => (seconds < 120 ? `${Math.round(seconds)} s` : `${Math.floor(seconds / 60)} min`);
+function formatAge(seconds) {
+  if (seconds < 120) return `${Math.round(seconds)} s`;
+  return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
+}
 
 // selection is empty while the page follows new orders. Otherwise it names a batch, or one order of it.
 let selection = {};
 // outerSelection is restored when the selected order is clicked again.
 let outerSelection = {};
+// offset is the index of the first listed station.
+let offset = 0;
 
 function createTally(counts) {
   if (!counts) return [createElement("span", "count unconfirmed", "not surveyed")];
@@ -24,13 +32,15 @@ function createTally(counts) {
     segment.style.flexGrow = counts[state];
     return segment;
   });
-  return [createElement("div", "bar", ...segments), ...occurring.flatMap((state) => [createElement("span", `count ${state}`, `${formatCount(counts[state])} ${state}`), " "])];
+  const labels = occurring.flatMap((state) => [createElement("span", `count ${state}`, `${formatCount(counts[state])} ${state}`), " "]);
+  return [createElement("div", "bar", ...segments), ...labels, createElement("span", "muted", counts.earlier > 0 ? `(${formatCount(counts.earlier)} from earlier surveys)` : "")];
 }
 
 function describeBatchCoverage(batch) {
   if (batch.exception_count > 0) return ["unconfirmed", batch.order_count > 1 ? `attention needed for ${formatQuantity(batch.exception_count, "order")}` : "attention needed"];
   if (batch.superseded_count === batch.order_count) return ["muted", "superseded when last surveyed"];
-  return batch.unsurveyed_count > 0 ? ["muted", "not surveyed"] : ["applied", "confirmed when last surveyed"];
+  if (batch.unsurveyed_count > 0) return ["muted", "not surveyed since the dashboard started"];
+  return batch.earlier_count > 0 ? ["muted", "confirmed, with earlier receipts"] : ["applied", "confirmed when last surveyed"];
 }
 
 function createBatch(batch) {
@@ -41,6 +51,7 @@ function createBatch(batch) {
 }
 
 function createPayload(order) {
+  if (order.tombstone) return [createElement("span", "muted", "Cancels the lower orders of this subject.")];
   if (order.unavailable) return [createElement("span", "muted", `The payload is ${order.unavailable}.`)];
   const omittedSize = order.payload_size - new TextEncoder().encode(order.text).length;
   const note = order.text ? `and ${formatQuantity(omittedSize, "more byte")}` : `${formatQuantity(omittedSize, "byte")} of binary data`;
@@ -49,7 +60,7 @@ function createPayload(order) {
 }
 
 function createOrder(order) {
-  const isInForce = order.state === "in force" || order.state === "one-shot";
+  const isInForce = ["in force", "one-shot", "cancellation in force"].includes(order.state);
   return createElement("tr", "",
     createElement("td", "",
       createElement("button", { class: "link", "data-order": order.id, "aria-pressed": order.id === selection.order }, order.subject),
@@ -58,7 +69,8 @@ function createOrder(order) {
       createElement("div", "muted signers", order.signers?.length ? `Signed by ${order.signers.join(", ")}` : "Signers unavailable")),
     createElement("td", "",
       createElement("div", isInForce ? "state" : "state failed", order.state),
-      createElement("div", "muted", order.expires_at ? `until ${formatTime(order.expires_at)}` : "no expiry")),
+      createElement("div", "muted", order.expires_at ? `until ${formatTime(order.expires_at)}` : "no expiry"),
+      createElement("div", "muted", order.version ? `ranks as of ${formatTime(order.version)}, not by its issue time` : "")),
     createElement("td", "", ...createTally(order.counts)));
 }
 
@@ -70,19 +82,20 @@ function createRegion(region) {
 }
 
 function createStation(station) {
-  const notes = [...(station.alarms ?? []).map((name) => `ALARM ${name}`), station.targeted ? "" : "not targeted", station.detail];
+  const notes = [...(station.alarms ?? []).map((name) => `ALARM ${name}`), station.targeted ? "" : "not targeted", station.detail,
+    station.lacks_ranks && !station.alarms?.includes("lacks_ranks") ? "release without ranks" : ""];
   const title = `Serial ${station.serial}, generation ${station.generation ?? "unknown"}, version ${escapeText(station.version ?? "unknown")}`;
   return createElement("tr", "",
     createElement("td", { title }, station.name),
     createElement("td", "", station.region),
-    createElement("td", `count ${station.state}`, station.state),
+    createElement("td", `count ${station.state}${station.earlier_receipt_at ? " earlier" : ""}`, station.state),
     createElement("td", station.alarms ? "failed" : "muted", notes.filter(Boolean).join("; ")));
 }
 
 function describeCheckpoint(status) {
   const checkpoint = status?.checkpoint;
-  if (!checkpoint?.witness) return "Checkpoint: cannot tell whether this peer is current";
-  return `Checkpoint: ${formatAge(checkpoint.age_s)} old, from ${checkpoint.witness}${checkpoint.current ? "" : ", not current"}`;
+  if (!checkpoint?.witness) return "Peer's checkpoint: cannot tell whether it is current";
+  return `Peer's checkpoint: ${formatAge(checkpoint.age_s)} old, from ${checkpoint.witness}${checkpoint.current ? "" : ", not current"}`;
 }
 
 function describeSelection(view) {
@@ -95,10 +108,8 @@ function describeSelection(view) {
 
 function describeProgress(view) {
   const survey = view.survey;
-  if (!survey && view.selected.unsurveyed_count < view.selected_count) {
-    return `The counts of the orders are up to ${formatAge(view.selected.age_s)} old. Survey again to list the stations.`;
-  }
-  if (!survey) return view.selected_count > 0 ? "No survey is available, so nothing is known about the stations." : "";
+  if (!survey) return view.selected_count > 0 ? "The results are unavailable until the peer answers." : "";
+  if (!survey.started_at) return view.as_of ? "These are saved results. Survey again for the present states." : "No receipt for this selection is saved.";
   const untargetedCount = survey.counts.total - survey.targeted_counts.total;
   const others = untargetedCount > 0
     ? ` Not targeted: ${formatQuantity(untargetedCount, "station")}, ${formatCount(survey.counts.unconfirmed - survey.targeted_counts.unconfirmed)} of them unconfirmed.` : "";
@@ -109,13 +120,28 @@ function describeProgress(view) {
 function describeOtherOrders({ others, truncated }) {
   return [
     others.exception_count > 0 && `Attention was needed for ${formatQuantity(others.exception_count, "other order")} when last surveyed, up to ${formatAge(others.exception_age_s)} ago.`,
-    others.unchecked_count > 0 && `Not surveyed: ${formatQuantity(others.unchecked_count, "other order")} in force.`,
-    others.expired_count > 0 && `Not surveyed: ${formatQuantity(others.expired_count, "other order")} that expired in the last 24 hours.`,
+    others.unchecked_count > 0 && `Not surveyed since the dashboard started: ${formatQuantity(others.unchecked_count, "other order")} in force.`,
+    others.expired_count > 0 && `Not surveyed since the dashboard started: ${formatQuantity(others.expired_count, "other order")} that expired in the last 24 hours.`,
     truncated && "Older orders are neither listed nor surveyed.",
   ].filter(Boolean).join(" ");
 }
 
+// renderAge dates every state that no running survey keeps current.
+function renderAge(view) {
+  const isRunning = view.survey?.started_at && !view.survey.finished && !view.incomplete;
+  const isDated = Boolean(view.as_of) && !isRunning;
+  const isAged = isDated && view.survey_age_s >= agedSeconds;
+  renderList("age", isDated ? [view.as_of] : [], () => "age", (time) => createElement("div", "",
+    createElement("dt", "count", `States as of ${formatTime(time)}`), createElement("dd", isAged ? "count unconfirmed" : "count", `${formatAge(view.survey_age_s)} old`)));
+  document.body.classList.toggle("aged", isAged);
+  const earlierCount = view.survey?.started_at ? view.survey.targeted_counts.earlier : 0;
+  setText("earlier", earlierCount > 0
+    ? `${view.survey.finished ? "Not answering now" : "No answer yet"}, and counted by the last receipt: ${formatQuantity(earlierCount, "targeted station")}.` : "");
+}
+
 function renderSummary(view) {
+  renderAge(view);
+  renderList("explanations", view.survey?.explanations ?? [], (line) => line, (line) => createElement("li", "muted", line));
   const counts = view.survey?.targeted_counts;
   setText("title", describeSelection(view));
   const omission = view.has_newer_orders ? "Newer orders exist" : "Orders that were drafted earlier arrived later";
@@ -128,7 +154,9 @@ function renderSummary(view) {
   renderList("counts", shownStates, (state) => state, (state) => createElement("div", "",
     createElement("dt", "count", state === "total" ? "targeted" : state), createElement("dd", `count ${counts[state] > 0 ? state : ""}`, formatCount(counts[state]))));
   const versions = Object.entries(view.survey?.versions ?? {}).sort((a, b) => b[1] - a[1]).map(([version, count]) => `${version} (${formatCount(count)})`);
-  setText("versions", versions.length > 0 ? `Versions: ${versions.slice(0, maxVersionCount).join(", ")}${versions.length > maxVersionCount ? ", …" : ""}` : "");
+  const unrankedCount = view.survey?.lacks_ranks_count;
+  const unranked = unrankedCount > 0 ? `. With a release that compares issue times and refuses tombstones: ${formatQuantity(unrankedCount, "station")}.` : "";
+  setText("versions", versions.length > 0 ? `Versions: ${versions.slice(0, maxVersionCount).join(", ")}${versions.length > maxVersionCount ? ", …" : ""}${unranked}` : "");
   getElement("survey").setAttribute("aria-disabled", view.selected_count === 0);
   getElement("follow").setAttribute("aria-pressed", Object.keys(selection).length === 0);
 }
@@ -141,8 +169,13 @@ function renderStations(view) {
   renderList("regions", regions, (region) => region.name, createRegion);
   renderList("stations", stations, (station) => station.serial, createStation);
   setText("region-count", view.survey ? `${formatCount(regions.length)} of ${formatQuantity(view.region_count, "region")}, worst first` : "");
+  offset = view.offset;
+  for (const [id, hasMore] of [["previous", offset > 0], ["next", offset + pageSize < view.match_count]]) {
+    getElement(id).hidden = view.match_count <= pageSize;
+    getElement(id).setAttribute("aria-disabled", !hasMore);
+  }
   setText("match-count", view.survey
-    ? `${formatCount(stations.length)} of ${formatQuantity(view.match_count, "matching station")}, worst first; the filters hide ${formatCount(view.hidden_count)}` : "");
+    ? `${offset > 0 ? `${formatCount(offset + 1)} to ` : ""}${formatCount(offset + stations.length)} of ${formatQuantity(view.match_count, "matching station")}, worst first; the filters hide ${formatCount(view.hidden_count)}` : "");
   const isHiding = view.hidden_count > 0 && getElement("search").value.trim() !== "";
   if (!isHiding && document.activeElement === getElement("clear-filters")) getElement("search").focus();
   getElement("hidden").hidden = !isHiding;
@@ -175,7 +208,7 @@ function renderView(view) {
 let requestCount = 0;
 async function refreshView(path = "view", method = "GET") {
   const requestNumber = ++requestCount;
-  const query = new URLSearchParams({ ...selection, filter: getElement("filter").value, search: getElement("search").value });
+  const query = new URLSearchParams({ ...selection, offset, filter: getElement("filter").value, search: getElement("search").value });
   if (getElement("region").value) query.set("region", getElement("region").value.slice(1));
   try {
     const response = await fetch(`${path}?${query}`, { method, signal: AbortSignal.timeout(10 * refreshMilliseconds) });
@@ -194,7 +227,10 @@ async function refreshPeriodically() {
 
 function handleClick(button) {
   const { batch, order, region } = button.dataset;
-  if (button.id === "survey" && button.ariaDisabled !== "true") return refreshView("survey", "POST");
+  if (button.ariaDisabled === "true") return undefined;
+  if (button.id === "survey") return refreshView("survey", "POST");
+  offset = { previous: offset - pageSize, next: offset + pageSize }[button.id] ?? 0;
+  getElement("stations").closest(".scroll").scrollTop = 0;
   if (button.id === "follow") selection = {};
   if (button.id === "clear-filters") [getElement("filter").value, getElement("region").value] = ["all", ""];
   if (batch) selection = { batch };
@@ -205,6 +241,9 @@ function handleClick(button) {
 }
 
 document.addEventListener("click", ({ target }) => target.closest("button") && handleClick(target.closest("button")));
-document.addEventListener("input", () => refreshView());
+document.addEventListener("input", () => {
+  offset = 0;
+  refreshView();
+});
 getElement("filter").append(...states.map((state) => createElement("option", { value: state }, state[0].toUpperCase() + state.slice(1))));
 refreshPeriodically();

@@ -130,13 +130,23 @@ func (s *Set) assessStanding(a *actuator, order *Order) (standing, string) {
 	case recorded != standingNoMatch:
 		return recorded, reason
 	case index < 0:
-		return standingHeld, string(ReasonUnsealed)
+		return a.assessUnsealedOrder(&e, order, &result)
 	case e.Statuses[index] == decision.StatusTombstone && e.hasStatus(cursor.AttemptID, decision.StatusSuperseded):
 		return standingPending, a.name // The cancelled order is still in progress.
 	case e.Statuses[index] == decision.StatusTombstone:
 		return standingCancellation, string(ReasonCancellation)
 	}
 	return a.assessSkip(&e, index, &result)
+}
+
+// assessUnsealedOrder holds an order that a seal omits, unless it would be skipped even after its adoption. It modifies e.
+func (a *actuator) assessUnsealedOrder(e *evaluation, order *Order, result *Result) (standing, string) {
+	e.insertOrder(a, order)
+	e.Decision = decision.DecideSubject(e.Subject, e.evidence)
+	if index := e.findIndex(order.Rank.ID); skipReasons[e.Statuses[index]] != "" {
+		return a.assessSkip(e, index, result)
+	}
+	return standingHeld, string(ReasonUnsealed)
 }
 
 func (a *actuator) assessSkip(e *evaluation, index int, result *Result) (standing, string) {

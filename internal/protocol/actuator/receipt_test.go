@@ -229,3 +229,19 @@ func TestAssessmentNeedsNoActuator(t *testing.T) {
 		t.Errorf("current orders %+v, expected only %v", orders, current.Rank)
 	}
 }
+
+// A seal rightly omits the orders before its window that are no heads.
+func TestOrderThatASealOmitsIsHeldOnlyIfAnAdoptionCouldRunIt(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	superseded, overtaken := d.publish("gate", "superseded", asCommand), d.draft("pump", "overtaken", asCommand)
+	d.publish("gate", "close")
+	d.publish("pump", "dose", asCommand)
+	d.requireActions("a", "close", "dose")
+	d.receive(overtaken)
+	adoptable := d.publish("pump", "adoptable", asCommand)
+	d.invalid[superseded.Rank.ID], d.invalid[overtaken.Rank.ID], d.invalid[adoptable.Rank.ID] = true, true, true
+	d.restart()
+	d.requireReceipt(superseded, survey.StateSkipped, ReasonSuperseded)
+	d.requireReceipt(overtaken, survey.StateSkipped, ReasonOvertaken)
+	d.requireReceipt(adoptable, survey.StateHeld, ReasonUnsealed)
+}

@@ -23,6 +23,8 @@ const (
 	// witnesses needs minNeighborCount answers, and one whose witnesses have all lost their disks copies from the fleet.
 	minNeighborCount   = 3
 	neighborSettleTime = 30 * time.Second
+	// maxDateExcess is how far the witnesses' clocks may lower the date of a fence without changing it.
+	maxDateExcess = 100 * time.Millisecond
 )
 
 // ErrNotRecovering is the result of Close if nothing waits for the witnesses' heads.
@@ -255,10 +257,13 @@ func (t *Tracker) DateFence(now time.Duration, witnesses Witnesses, answerCount 
 	if isUndated && !isKnown || !isUndated && (!t.isProvisional || !isFinal) {
 		return
 	}
-	if t.isProvisional = !isFinal; isKnown && t.fencedAt == t.startedAt {
-		t.state.Fence.Time = max(date, t.minDate+1)
+	t.isProvisional = !isFinal
+	// A date that is slightly too late stays, and with it the answers of the witnesses.
+	excess := t.state.Fence.Time - max(date, t.minDate+1)
+	if !isKnown || t.fencedAt != t.startedAt || excess >= 0 && excess <= maxDateExcess.Milliseconds() {
+		return
 	}
-	if t.state.IsRecovering {
+	if t.state.Fence.Time -= excess; t.state.IsRecovering {
 		t.reopen(now)
 	}
 }
@@ -364,8 +369,11 @@ func (t *Tracker) GetScope() Scope {
 	return scope
 }
 
-// IsDateAwaited reports whether DateFence awaits further witnesses, and will then change the Scope.
-func (t *Tracker) IsDateAwaited() bool { return t.isProvisional && t.state.IsRecovering }
+// IsUrgent reports whether the heads are worth a request beside the registration's read. An undated fence would have to
+// repeat it, and a first one must not close before a later token can refute it.
+func (t *Tracker) IsUrgent() bool {
+	return !t.isPassed && t.state.Fence.Time != decision.Undated && !t.state.Fence.IsFirst
+}
 
 // IsStartAwaited reports whether the bounded wait of a start is running.
 func (t *Tracker) IsStartAwaited() bool { return t.waitEndedAt == wire.Never }

@@ -151,7 +151,7 @@ func TestLaterTokenIsDatedByItsRegistration(t *testing.T) {
 
 func TestRestartBeforeTheRegistrationKeepsTheDateOfAFence(t *testing.T) {
 	tracker, _ := newTracker(0, State{}, 1)
-	if evidence := advance(tracker, 0, Inputs{Witnesses: three}); evidence.Fence.Time != decision.Undated || !tracker.IsDateAwaited() {
+	if evidence := advance(tracker, 0, Inputs{Witnesses: three}); evidence.Fence.Time != decision.Undated || !tracker.IsUrgent() {
 		t.Fatalf("fence %+v before any answer, expected it to be undated", evidence.Fence)
 	}
 	for value, expected := range map[int64]int64{epoch - 1: epoch, epoch: epoch + time.Hour.Milliseconds()} {

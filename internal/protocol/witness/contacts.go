@@ -246,6 +246,10 @@ func (s *Service) takeTurn(now time.Duration, l *link.Link, r *request) bool {
 	if isDue {
 		const quickRepeatCount, maxRepeatDelay = 4, 2 * time.Second
 		timeout := l.GetEstimate().Timeout
+		if s.start.maxRetryDelay < maxIdleRetryDelay { // On a long path, several copies are under way.
+			access := s.config.Endpoint.GetAccessEstimate()
+			timeout = min(timeout, minEscalationDelay+min(access.Uplink, access.Downlink).ComputeTransmitTime(escalationBytes))
+		}
 		r.retryAt = now + max(timeout, min(timeout<<min(max(0, r.sentCount-quickRepeatCount), 16), maxRepeatDelay))
 		r.sentCount++
 	}

@@ -180,6 +180,7 @@ func (s *Service) handleTokenAnswer(now time.Duration, l *link.Link, body []byte
 	e := &w.exchange
 	e.status, e.tokenRequest, e.contactedAt = answer.Status, request{}, now
 	if answer.Status.IsRefusal() {
+		e.comparedLink = nil // It has ignored the request for heads too.
 		e.refusals.addFailure(now, s.config.Random, 2, s.start.maxRetryDelay)
 	} else {
 		e.refusals, s.start.tokenProgressAt = backoff{}, now

@@ -41,10 +41,11 @@ func (s *Service) applyScope(now time.Duration) {
 	}
 }
 
-// requestHeads compares the heads with a witness that has accepted the registration, and for a new witness copies its tokens.
+// requestHeads compares the heads with a witness that has not refused the registration, and for a new witness copies its tokens.
 func (s *Service) requestHeads(now time.Duration, w *contact) {
 	st, e := &s.start, &w.exchange
-	if e.answer.IsDone || !st.registrar.HasRead(w.key) || st.tracker.IsDateAwaited() {
+	isEarly := st.tracker.IsUrgent() && e.refusals.count == 0 && w.Link.SupportsRanks()
+	if e.answer.IsDone || !st.registrar.HasRead(w.key) && !isEarly {
 		return
 	}
 	if e.comparedLink != w.Link {

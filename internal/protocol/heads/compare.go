@@ -25,8 +25,8 @@ const (
 	// comparisonInterval after the last comparison, a peer compares again at its next contact with a witness. That covers
 	// an outage of any length, and an old head that was published anew.
 	comparisonInterval = 20 * time.Hour
-	// A routine comparison reaches windowMargin into the retention window, which moves on during a long catch-up.
-	windowMargin = 24 * time.Hour
+	// A routine comparison reaches one to two windowMargin into the retention window, which moves on during a catch-up.
+	windowMargin = 6 * time.Hour
 	// minComparisonInterval separates the comparisons that no start has asked for.
 	minComparisonInterval = time.Minute
 )
@@ -77,12 +77,21 @@ func newComparison(now time.Duration, scope Scope) comparison {
 // peer has pruned an order there that it should keep.
 func (c *Comparer) GetRoutineScope(now time.Duration, isFleet bool) Scope {
 	knownTime, isKnown := c.config.GetKnownTime(now)
-	orders, scope := c.config.OrderSet, orderset.Scope{Targets: c.config.Targets, IsAll: isFleet}
-	isPrunedInWindow := func(entry *orderset.Entry) bool { return entry.Pruned && entry.IssuedAt >= orders.WindowStart() }
-	if !isKnown || !c.config.HasDiskCap && slices.ContainsFunc(orders.Index().ListHeads(scope, orderset.AnyTime, orders.GetValidity), isPrunedInWindow) {
+	if !isKnown || !c.config.HasDiskCap && c.hasPrunedHeadInWindow() {
 		return Scope{IsFleet: isFleet}
 	}
-	return Scope{Before: max(knownTime-(orderset.Retention-windowMargin).Milliseconds(), 1), IsFleet: isFleet, IsBeforeOnly: true}
+	step := windowMargin.Milliseconds() // Stations that name the same time share a part of the witness's work.
+	return Scope{Before: max((knownTime-orderset.Retention.Milliseconds())/step+2, 1) * step, IsFleet: isFleet, IsBeforeOnly: true}
+}
+
+func (c *Comparer) hasPrunedHeadInWindow() bool {
+	orders := c.config.OrderSet
+	for entry := range orders.Index().Descending(orderset.Range{From: orderset.Key{IssuedAt: orders.WindowStart()}, To: orderset.MaxKey}) {
+		if entry.Pruned && orders.IsKept(entry) {
+			return true
+		}
+	}
+	return false
 }
 
 // GetProgress describes the comparison on l. Every head of that witness at or above passedRank has a verified header here
@@ -294,7 +303,7 @@ func (c *Comparer) endPage(now time.Duration, l *link.Link, comparison *comparis
 // getOwnHeads includes the heads that a disk cap has pruned and that no actuator needs, so that the fingerprints can match.
 func (c *Comparer) getOwnHeads(now time.Duration, comparison *comparison) []Head {
 	if now >= comparison.own.expiresAt {
-		comparison.own = c.listHeads(now, c.config.Targets, comparison.request.Scope, func(entry *orderset.Entry) bool {
+		comparison.own = c.listHeads(now, orderset.Scope{Targets: c.config.Targets}, comparison.request.Scope, func(entry *orderset.Entry) bool {
 			return !entry.Damaged && (!entry.Pruned || c.config.HasDiskCap) && c.config.Successors.IsHeaderDurable(entry.ID.Prefix())
 		})
 	}

@@ -146,9 +146,9 @@ type headList struct {
 }
 
 // listHeads omits the heads that no other peer would accept, and those for which isIncluded is false.
-func (c *Comparer) listHeads(now time.Duration, targets []string, scope Scope, isIncluded func(*orderset.Entry) bool) headList {
+func (c *Comparer) listHeads(now time.Duration, devices orderset.Scope, scope Scope, isIncluded func(*orderset.Entry) bool) headList {
 	orders, times := c.config.OrderSet, []int64{scope.Before}
-	if scope.Before == 0 {
+	if scope.Before == 0 || !scope.IsBeforeOnly && scope.Before > orders.FindHighestIssuedAt() {
 		times = nil
 	}
 	if !scope.IsBeforeOnly {
@@ -157,12 +157,15 @@ func (c *Comparer) listHeads(now time.Duration, targets []string, scope Scope, i
 	if scope.IsFleet {
 		times = append(times, orders.WindowStart())
 	}
+	devices.IsAll = scope.IsFleet
 	var entries []*orderset.Entry
 	for _, issuedBefore := range times {
-		entries = append(entries, orders.Index().ListHeads(orderset.Scope{Targets: targets, IsAll: scope.IsFleet}, issuedBefore, orders.GetValidity)...)
+		entries = append(entries, orders.Index().ListHeads(devices, issuedBefore, orders.GetValidity)...)
 	}
-	slices.SortFunc(entries, orderset.CompareRanks)
-	list := headList{scope: scope, expiresAt: now + time.Duration(len(entries))*listLifetimePerHead}
+	if len(times) > 1 {
+		slices.SortFunc(entries, orderset.CompareRanks)
+	}
+	list := headList{heads: make([]Head, 0, len(entries)), scope: scope, expiresAt: now + time.Duration(len(entries))*listLifetimePerHead}
 	for _, entry := range slices.Backward(slices.Compact(entries)) {
 		if isIncluded(entry) && !c.config.Chain.IsUnlisted(entry) {
 			list.heads = append(list.heads, Head{entry.Rank(), entry.IssuedAt, int(entry.PayloadSize)})

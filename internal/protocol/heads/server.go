@@ -34,6 +34,9 @@ type server struct {
 	fleetBudget wire.Budget
 	// fleetHeads serves the later pages of Scope.IsFleet. A first page always replaces it.
 	fleetHeads headList
+	// universalHeads has the heads for all devices of a routine scope, and universalSummary describes the orders before that.
+	universalHeads   headList
+	universalSummary orderset.Summary
 }
 
 func newServer() server { return server{fleetBudget: wire.NewBudget(fleetHeadRate, 20*fleetHeadRate)} }
@@ -62,35 +65,54 @@ func (c *Comparer) handleRequest(now time.Duration, l *link.Link, body []byte) e
 		!isFirstPage && c.config.Transfer.GetListingAllowance(l) < maxOfferLength {
 		return nil
 	}
-	list := c.server.fleetHeads
-	if !request.IsFleet || isFirstPage || list.scope != request.Scope {
-		if request.IsFleet && c.server.fleetBudget.Available(now) < 0 {
+	var heads []Head
+	if !request.IsFleet {
+		heads = c.listStationHeads(now, l, request.Scope)
+		client.headBudget.Charge(now, float64(len(heads)))
+	} else if heads = c.server.fleetHeads.heads; isFirstPage || c.server.fleetHeads.scope != request.Scope {
+		if c.server.fleetBudget.Available(now) < 0 {
 			return nil
 		}
-		list = c.listHeads(now, l.Certificate().ListTargets(), request.Scope, func(entry *orderset.Entry) bool {
-			// A fence must wait for a damaged head, which this witness or another will supply. No peer may be able to prove a pruned one.
-			return !entry.Pruned && (!entry.Damaged || !request.IsBeforeOnly)
-		})
-		if request.IsFleet {
-			c.server.fleetHeads = list
-			c.server.fleetBudget.Charge(now, float64(len(list.heads)))
-			c.wakeAt(list.expiresAt)
-		} else {
-			client.headBudget.Charge(now, float64(len(list.heads)))
-		}
+		c.server.fleetHeads = c.listServedHeads(now, orderset.AllTargets, request.Scope)
+		heads = c.server.fleetHeads.heads
+		c.server.fleetBudget.Charge(now, float64(len(heads)))
+		c.wakeAt(c.server.fleetHeads.expiresAt)
 	}
-	page := BuildPage(&request, list.heads)
+	page := BuildPage(&request, heads)
 	message := link.Message{Kind: KindPage, Priority: link.PriorityOrder, Body: page.Encode()}
 	if len(message.Body) > l.MaxUnfragmentedSize() {
 		message.Priority = link.PriorityBody
 	}
 	client.headBudget.Charge(now, requestHeadCount)
-	client.byteBudget.Charge(now, float64(len(message.Body))/float64(listBurstFactor*headSize*len(list.heads)+minBurstBytes))
+	client.byteBudget.Charge(now, float64(len(message.Body))/float64(listBurstFactor*headSize*len(heads)+minBurstBytes))
 	if page.Outcome != OutcomeEqual {
 		client.busyUntil = computeBusyUntil(now, l)
 	}
 	l.Send(message)
 	return nil
+}
+
+func (c *Comparer) listServedHeads(now time.Duration, devices orderset.Scope, scope Scope) headList {
+	// A fence must wait for a damaged head, which this witness or another will supply. No peer may be able to prove a pruned one.
+	return c.listHeads(now, devices, scope, func(entry *orderset.Entry) bool { return !entry.Pruned && (!entry.Damaged || !scope.IsBeforeOnly) })
+}
+
+// listStationHeads shares the heads for all devices among the routine comparisons of a mass restart.
+func (c *Comparer) listStationHeads(now time.Duration, l *link.Link, scope Scope) []Head {
+	heads := c.listServedHeads(now, orderset.Scope{Targets: l.Certificate().ListTargets(), OmitsUniversal: scope.IsBeforeOnly}, scope).heads
+	if !scope.IsBeforeOnly {
+		return heads
+	}
+	s, summary := &c.server, c.config.OrderSet.Index().Summarize(orderset.Range{To: orderset.Key{IssuedAt: scope.Before}})
+	if s.universalHeads.scope != scope || now >= s.universalHeads.expiresAt || summary != s.universalSummary {
+		s.universalHeads, s.universalSummary = c.listServedHeads(now, orderset.Scope{}, scope), summary
+	}
+	merged, universal := make([]Head, 0, len(heads)+len(s.universalHeads.heads)), s.universalHeads.heads
+	for _, head := range heads {
+		lower := selectBelow(universal, head.Rank)
+		merged, universal = append(append(merged, universal[:len(universal)-len(lower)]...), head), lower
+	}
+	return append(merged, universal...)
 }
 
 // BuildPage returns the answer to request of a witness with heads, which descend by rank.

@@ -35,6 +35,8 @@ func (test ValidityTest) apply(entry *Entry) Validity {
 type Scope struct {
 	Targets []string
 	IsAll   bool
+	// OmitsUniversal makes ListHeads omit the orders that address every device.
+	OmitsUniversal bool
 }
 
 // AllTargets is the scope of a witness and of an operator's peer.
@@ -45,6 +47,9 @@ func (s Scope) Includes(entry *Entry) bool { return s.IsAll || entry.Targets.Mat
 
 // AnyTime is the argument issuedBefore that excludes no order.
 const AnyTime = math.MaxInt64
+
+// earlyTableDivisor is about the cost of adding an order to a table, in units of passing over one.
+const earlyTableDivisor = 16
 
 // headSearch collects heads. An order whose seal is awaited is collected, and displaces no other.
 type headSearch struct {
@@ -109,16 +114,26 @@ func (s *headSearch) finish() []*Entry {
 // ListHeads returns by ascending rank the heads among the orders in scope that were issued before issuedBefore: for each subject
 // and target, the highest order and the highest setpoint or tombstone. The result is valid until x changes.
 func (x *Index) ListHeads(scope Scope, issuedBefore int64, getValidity ValidityTest) []*Entry {
-	search := headSearch{view: x.newSeriesView(scope.Includes), getValidity: getValidity, issuedBefore: issuedBefore, ceiling: record.MaxRank}
-	universalFloors := map[Subject]searchFloors{}
-	for _, subject := range search.view.appendSubjects(nil, universalTarget) {
-		universalFloors[subject] = search.searchTarget(subject, universalTarget, searchFloors{})
+	view := x.newSeriesView(func(entry *Entry) bool { return entry.IssuedAt < issuedBefore && scope.Includes(entry) })
+	// A table of a few early orders costs less than passing over all later ones.
+	if earlyCount := x.base.searchKey(Key{IssuedAt: issuedBefore}); earlyCount < len(x.base.entries)/earlyTableDivisor {
+		view[0].table = buildSeriesTable(x.base.entries[:earlyCount], scope.Includes)
 	}
-	var subjects []Subject
-	for _, target := range search.view.listTargets(scope) {
-		subjects = search.view.appendSubjects(subjects[:0], target)
-		for _, subject := range subjects {
-			search.searchTarget(subject, target, universalFloors[subject])
+	search := headSearch{getValidity: getValidity, issuedBefore: issuedBefore, ceiling: record.MaxRank}
+	for subject, narrowed := range view.iterateSubjects(universalTarget) {
+		if scope.OmitsUniversal {
+			break
+		}
+		search.view = *narrowed
+		search.searchTarget(subject, universalTarget, searchFloors{})
+	}
+	// Few subjects have both kinds of targets, so their universal heads are found again rather than remembered.
+	universal := search
+	universal.view, universal.entries = view, nil
+	for _, target := range view.listTargets(scope) {
+		for subject, narrowed := range view.iterateSubjects(target) {
+			search.view, universal.entries = *narrowed, universal.entries[:0]
+			search.searchTarget(subject, target, universal.searchTarget(subject, universalTarget, searchFloors{}))
 		}
 	}
 	return search.finish()
@@ -218,7 +233,9 @@ func (x *Index) ListSubjects(scope Scope) []Subject {
 	}
 	var subjects []Subject
 	for _, target := range targets {
-		subjects = view.appendSubjects(subjects, target)
+		for subject := range view.iterateSubjects(target) {
+			subjects = append(subjects, subject)
+		}
 	}
 	return SortSubjects(subjects)
 }

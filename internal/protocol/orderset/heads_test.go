@@ -66,7 +66,7 @@ func listIDs(entries []*Entry) (ids []record.OrderID) {
 
 func checkHeads(t *testing.T, random *rand.Rand, index *Index, entries []Entry) {
 	t.Helper()
-	scope, issuedBefore := Scope{Targets: drawTargets(random), IsAll: random.IntN(3) == 0}, random.Int64N(1500)
+	scope, issuedBefore := Scope{Targets: drawTargets(random), IsAll: random.IntN(3) == 0}, random.Int64N(1500)>>(4*random.IntN(2))
 	if scope.IsAll {
 		scope.Targets = testTargets
 	}

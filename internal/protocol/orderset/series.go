@@ -124,14 +124,15 @@ type seriesView [2]seriesRun
 type seriesRun struct {
 	entries []Entry
 	table   seriesTable
-	// unfiltered, unless it is nil, replaces table. It is sorted like a table's element, and has the entries of all targets.
-	unfiltered []uint32
+	// indexes replaces table if that is nil. It is sorted like an element of a table, and with needsFilter has other targets too.
+	indexes     []uint32
+	needsFilter bool
 }
 
 // seekSeries returns the indexes from the first entry of a series that is below ceiling.
 func (r *seriesRun) seekSeries(target string, key seriesKey, ceiling record.Rank) []uint32 {
-	indexes := r.unfiltered
-	if indexes == nil {
+	indexes := r.indexes
+	if r.table != nil {
 		indexes = r.table[target]
 	}
 	return indexes[sort.Search(len(indexes), func(i int) bool {
@@ -148,7 +149,7 @@ func (r *seriesRun) findNext(indexes []uint32, target string, key seriesKey) (*E
 		if entry.Subject != key.subject || entry.OneShot != key.isCommand {
 			break
 		}
-		if r.unfiltered == nil || target == anyTarget || entry.Targets.isUniversal() == (target == universalTarget) && entry.Targets.Matches([]string{target}) {
+		if !r.needsFilter || target == anyTarget || entry.Targets.isUniversal() == (target == universalTarget) && entry.Targets.Matches([]string{target}) {
 			return entry, indexes
 		}
 	}
@@ -157,7 +158,7 @@ func (r *seriesRun) findNext(indexes []uint32, target string, key seriesKey) (*E
 
 // newSubjectView serves iterateSeries without building a table.
 func (x *Index) newSubjectView() seriesView {
-	return seriesView{{entries: x.base.entries, table: x.base.getSeriesTable()}, {entries: x.recent.entries, unfiltered: x.recent.bySeries}}
+	return seriesView{{entries: x.base.entries, table: x.base.getSeriesTable()}, {entries: x.recent.entries, indexes: x.recent.bySeries, needsFilter: true}}
 }
 
 func (x *Index) newSeriesView(isNeeded func(*Entry) bool) seriesView {
@@ -187,27 +188,47 @@ func (v *seriesView) iterateSeries(target string, key seriesKey, ceiling record.
 	}
 }
 
-// appendSubjects appends the subjects that have a series of target. One can appear twice.
-func (v *seriesView) appendSubjects(subjects []Subject, target string) []Subject {
-	for run := range v {
-		entries := v[run].entries
-		for indexes := v[run].table[target]; len(indexes) > 0; {
-			subject := entries[indexes[0]].Subject
-			subjects = append(subjects, subject)
-			indexes = indexes[sort.Search(len(indexes), func(i int) bool { return entries[indexes[i]].Subject != subject }):]
+// iterateSubjects yields the subjects that have a series of target, sorted. Each has a view of only those series, until the next.
+func (v *seriesView) iterateSubjects(target string) iter.Seq2[Subject, *seriesView] {
+	return func(yield func(Subject, *seriesView) bool) {
+		narrowed := seriesView{{entries: v[0].entries}, {entries: v[1].entries}}
+		for remaining := [...][]uint32{v[0].table[target], v[1].table[target]}; len(remaining[0])+len(remaining[1]) > 0; {
+			run := 0
+			if len(remaining[0]) == 0 || len(remaining[1]) > 0 &&
+				v[1].entries[remaining[1][0]].Subject.String() < v[0].entries[remaining[0][0]].Subject.String() {
+				run = 1
+			}
+			subject := v[run].entries[remaining[run][0]].Subject
+			for run, indexes := range remaining {
+				count := countLeading(len(indexes), func(i int) bool { return v[run].entries[indexes[i]].Subject == subject })
+				narrowed[run].indexes, remaining[run] = indexes[:count], indexes[count:]
+			}
+			if !yield(subject, &narrowed) {
+				return
+			}
 		}
 	}
-	return subjects
 }
 
-// listTargets returns the targets that scope includes, apart from universalTarget, in any order. One can appear twice.
-func (v *seriesView) listTargets(scope Scope) (targets []string) {
-	if !scope.IsAll {
-		return scope.Targets
+// countLeading returns the number of selected indexes, which must precede all others below length, in time logarithmic in that number.
+func countLeading(length int, isSelected func(int) bool) int {
+	bound := 1
+	for bound <= length && isSelected(bound-1) {
+		bound *= 2
 	}
+	start := bound / 2
+	return start + sort.Search(min(bound-1, length)-start, func(i int) bool { return !isSelected(start + i) })
+}
+
+// listTargets returns the targets of scope that have a series, apart from universalTarget, in any order.
+func (v *seriesView) listTargets(scope Scope) (targets []string) {
 	for run := range v {
-		for target := range v[run].table {
-			if target != universalTarget && target != anyTarget {
+		candidates := slices.Values(scope.Targets)
+		if scope.IsAll {
+			candidates = maps.Keys(v[run].table)
+		}
+		for target := range candidates {
+			if target != universalTarget && target != anyTarget && v[run].table[target] != nil && (run == 0 || v[0].table[target] == nil) {
 				targets = append(targets, target)
 			}
 		}

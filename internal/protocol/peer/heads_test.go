@@ -333,6 +333,7 @@ func TestIntactStationComparesItsHeadsInOneSmallExchange(t *testing.T) {
 	for index := range 100 {
 		f.requirePublications(witness, f.newAgedOrder(record.Header{Subject: fmt.Sprint("mode/", index)}, 90*day, "auto", 0))
 	}
+	f.requirePublications(witness, f.newAgedOrder(valveSetpoint, 90*day+time.Second, "open", 0), f.newAgedOrder(valveCommand, 80*day, "flush", 0))
 	f.settle()
 	f.publishOrders(1, 100, witness)
 	f.settle()

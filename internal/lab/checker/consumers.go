@@ -23,7 +23,7 @@ const (
 	SkipSuperseded
 	SkipExpired
 	SkipOvertaken
-	// SkipOvertakenWhileHeld is SkipOvertaken for an order whose previous receipt showed a wait for the witnesses.
+	// SkipOvertakenWhileHeld is SkipOvertaken for an order for which an earlier receipt showed a wait for the witnesses.
 	SkipOvertakenWhileHeld
 	SkipFenced
 	// SkipInterrupted is the unknown result of a command whose cursor was synced.

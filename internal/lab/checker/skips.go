@@ -12,7 +12,7 @@ const (
 	fenceMargin = 10 * time.Second
 	// lowerOrderTimeout is how long a command must wait for a lower order that its peer knows of.
 	lowerOrderTimeout = 10 * time.Second
-	// syncMargin covers the sync of a command or a fence, which a peer dates by its beginning.
+	// syncMargin covers the sync of a command or a fence, which a peer dates by its beginning, and the uncertainty of a start's date.
 	syncMargin = 500 * time.Millisecond
 	// skipTimeout is how long a run goes on after a deadline, to tell a late order from a skipped one.
 	skipTimeout = 5 * time.Minute
@@ -76,22 +76,24 @@ func (e *evaluator) findFenceStart(peerIndex int, disk diskPeriod) time.Duration
 func (e *evaluator) isRightlyOvertaken(peerIndex int, disk diskPeriod, orderIndex int) bool {
 	p := &e.progress[orderIndex]
 	var command *progress
+	waitStart := scenario.Forever // A command that has waited enough releases those below it.
 	for _, index := range e.higherCommands[orderIndex] {
-		if higher := &e.progress[index]; higher.selectedAt <= p.skippedAt && (command == nil || higher.selectedAt < command.selectedAt) {
+		higher := &e.progress[index]
+		if waitStart = min(waitStart, higher.loggedAt); higher.selectedAt <= p.skippedAt && (command == nil || higher.selectedAt < command.selectedAt) {
 			command = higher
 		}
 	}
 	if command == nil {
 		return false
 	}
-	waitEnd := min(command.loggedAt, command.selectedAt) + lowerOrderTimeout
+	waitEnd := min(waitStart, command.selectedAt) + lowerOrderTimeout
 	if p.loggedAt > waitEnd || p.loggedAt >= command.selectedAt && !e.wasHeaderKnown(peerIndex, disk, orderIndex, command.selectedAt) {
 		return true
 	}
 	// No command waits longer for an order from before the start that lacks its evidence. A receipt is read only after a while.
 	order := &e.plan.Orders[orderIndex]
 	running, _ := e.plan.Peers[peerIndex].Running.Find(command.selectedAt - 1)
-	isBeforeStart := order.IsOneShot && order.At <= running.Start || order.At <= disk.fencedAt
+	isBeforeStart := order.IsOneShot && order.At <= running.Start+syncMargin || order.At-syncMargin <= disk.fencedAt
 	wasHeld := p.skipReason == SkipOvertakenWhileHeld || p.loggedAt > waitEnd-syncMargin
 	p.isOvertakenWhileHeld = isBeforeStart && wasHeld && command.selectedAt >= waitEnd-syncMargin
 	return p.isOvertakenWhileHeld

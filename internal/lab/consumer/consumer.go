@@ -54,7 +54,7 @@ type Consumer struct {
 	// handedOut holds the orders that were handed out since the last scan of all.
 	handedOut             map[record.OrderID]bool
 	newScanAt, fullScanAt time.Duration
-	// awaitsWitnesses holds the orders whose last receipt showed such a wait.
+	// awaitsWitnesses holds the orders for which a receipt has shown such a wait.
 	awaitsWitnesses   map[record.OrderID]bool
 	isStartAwaited    bool
 	startTimeoutCount int
@@ -175,7 +175,7 @@ func (c *Consumer) reportSkip(now time.Duration, id record.OrderID) bool {
 		if c.awaitsWitnesses == nil {
 			c.awaitsWitnesses = map[record.OrderID]bool{}
 		}
-		c.awaitsWitnesses[id] = slices.Contains(witnessHolds, reason)
+		c.awaitsWitnesses[id] = c.awaitsWitnesses[id] || slices.Contains(witnessHolds, reason)
 		c.observer.HandleHold(id, reason)
 		return false
 	case state == survey.StateSkipped && reason == string(actuator.ReasonOvertaken) && c.awaitsWitnesses[id]:

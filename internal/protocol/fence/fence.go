@@ -325,7 +325,8 @@ func (t *Tracker) advanceRecovery(now time.Duration, inputs Inputs) {
 
 	t.isPassed = t.isPassed || doneCount >= quorum || isCopied
 	if t.isPassed && (inputs.IsCaughtUp || isCopied) {
-		t.state.HasBacklog, t.state.IsRecovering = true, t.state.IsRecovering && (t.state.Fence.Time == decision.Undated || t.isProvisional)
+		isDated := t.state.Fence.Time != decision.Undated && !t.isProvisional
+		t.state.HasBacklog, t.state.IsRecovering = true, t.state.IsRecovering && !isDated
 	}
 	if isCopied && t.IsCopying() {
 		t.state.NeedsCopy = false
@@ -393,7 +394,8 @@ func (t *Tracker) GetTimeoutCount() int { return t.timeoutCount }
 // GetEvidence returns the device's evidence at the monotonic time now.
 func (t *Tracker) GetEvidence(now time.Duration, knownTime decision.Time, isConfirmed bool) decision.Evidence {
 	evidence := decision.Evidence{
-		Now: now, IsStartAwaited: t.IsStartAwaited(), Time: knownTime, IsConfirmed: isConfirmed, Fence: t.state.Fence, IsFenceOpen: !t.isPassed,
+		Now: now, IsStartAwaited: t.IsStartAwaited(), Time: knownTime, IsConfirmed: isConfirmed, Fence: t.state.Fence,
+		IsFenceOpen: !t.isPassed,
 	}
 	if !evidence.IsStartAwaited {
 		evidence.StartWaitEndedAt = t.waitEndedAt

@@ -63,8 +63,10 @@ func TestStartWaitsForTheChainAndTheRegistrationWithinBounds(t *testing.T) {
 			now = tracker.Advance(now, test.inputs)
 		}
 		evidence := tracker.GetEvidence(now, decision.Time{}, false)
-		if evidence.StartWaitEndedAt != test.expected || tracker.GetTimeoutCount() != test.timeoutCount || evidence.Fence != (decision.Fence{}) {
-			t.Errorf("%s: evidence %+v after %d timeouts, expected the end at %v and no fence", name, evidence, tracker.GetTimeoutCount(), test.expected)
+		if evidence.StartWaitEndedAt != test.expected || tracker.GetTimeoutCount() != test.timeoutCount ||
+			evidence.Fence != (decision.Fence{}) {
+			t.Errorf("%s: evidence %+v after %d timeouts, expected the end at %v and no fence",
+				name, evidence, tracker.GetTimeoutCount(), test.expected)
 		}
 	}
 }
@@ -89,14 +91,17 @@ func TestFirstLinkRenewsOnlyAWaitWithoutEvidence(t *testing.T) {
 func TestFencePassesTheRanksOfAMajorityAndSurvivesARestart(t *testing.T) {
 	tracker, _ := newTracker(0, State{LogEpoch: 1}, 2)
 	inputs := Inputs{Witnesses: three, IsConfirmed: true}
-	if evidence := advance(tracker, 0, inputs, done); evidence.Fence.Time != decision.Undated || evidence.PassedRank != record.MaxRank {
+	evidence := advance(tracker, 0, inputs, done)
+	if evidence.Fence.Time != decision.Undated || evidence.PassedRank != record.MaxRank {
 		t.Fatalf("evidence %+v after one answer, expected no date and no passed rank", evidence)
 	}
-	evidence := advance(tracker, time.Second, inputs, passTo(30), done, passTo(20))
-	if !evidence.IsFenceOpen || evidence.PassedRank.Version != 20 || evidence.Fence != (decision.Fence{Time: epoch}) || tracker.GetScope().Before != epoch {
+	evidence = advance(tracker, time.Second, inputs, passTo(30), done, passTo(20))
+	if !evidence.IsFenceOpen || evidence.PassedRank.Version != 20 || evidence.Fence != (decision.Fence{Time: epoch}) ||
+		tracker.GetScope().Before != epoch {
 		t.Fatalf("evidence %+v, expected an open fence at the start that has passed version 20", evidence)
 	}
-	if evidence = advance(tracker, time.Second, inputs, done, done); evidence.IsFenceOpen || evidence.IsStartAwaited || !tracker.IsRecovering() {
+	evidence = advance(tracker, time.Second, inputs, done, done)
+	if evidence.IsFenceOpen || evidence.IsStartAwaited || !tracker.IsRecovering() {
 		t.Fatalf("evidence %+v, expected a closed fence that awaits the backlog", evidence)
 	}
 	tracker, _ = newTracker(time.Hour, tracker.GetState(), 2)
@@ -106,7 +111,8 @@ func TestFencePassesTheRanksOfAMajorityAndSurvivesARestart(t *testing.T) {
 	inputs.IsCaughtUp = true
 	advance(tracker, time.Hour, inputs, done, done)
 	tracker, _ = newTracker(2*time.Hour, tracker.GetState(), 2)
-	if evidence = advance(tracker, 2*time.Hour, inputs); evidence.IsFenceOpen || tracker.IsRecovering() || !errors.Is(tracker.Close(), ErrNotRecovering) {
+	evidence = advance(tracker, 2*time.Hour, inputs)
+	if evidence.IsFenceOpen || tracker.IsRecovering() || !errors.Is(tracker.Close(), ErrNotRecovering) {
 		t.Fatalf("evidence %+v after the recovery, expected a closed fence", evidence)
 	}
 }
@@ -123,7 +129,8 @@ func TestUndatedFenceIsDatedByTheFirstStartThatKnowsTheTime(t *testing.T) {
 	}
 	scope := tracker.GetScope()
 	clock.offset = epoch
-	if tracker.DateFence(time.Second, three, 2, false); tracker.GetScope().Round == scope.Round || !tracker.GetEvidence(0, decision.Time{}, true).IsFenceOpen {
+	if tracker.DateFence(time.Second, three, 2, false); tracker.GetScope().Round == scope.Round ||
+		!tracker.GetEvidence(0, decision.Time{}, true).IsFenceOpen {
 		t.Fatal("the witnesses are not asked for the orders before the fence time")
 	}
 	tracker, _ = newTracker(time.Hour, State{LogEpoch: 1, Fence: decision.Fence{Time: decision.Undated}, IsRecovering: true}, 1)
@@ -144,7 +151,8 @@ func TestLaterTokenIsDatedByItsRegistration(t *testing.T) {
 	}
 	tracker.HandleLaterToken(time.Hour, epoch+2, false)
 	expected := epoch + time.Hour.Milliseconds()
-	if evidence := advance(tracker, time.Hour, inputs, passTo(1), passTo(1)); evidence.Fence.Time != expected || evidence.StartedAt != expected || !evidence.IsStartAwaited {
+	evidence := advance(tracker, time.Hour, inputs, passTo(1), passTo(1))
+	if evidence.Fence.Time != expected || evidence.StartedAt != expected || !evidence.IsStartAwaited {
 		t.Fatalf("evidence %+v, expected a start and a fence at %d", evidence, expected)
 	}
 }
@@ -184,14 +192,16 @@ func TestFenceFollowsACorrectionOnlyInItsOwnStart(t *testing.T) {
 
 func TestNeverRunDeviceNeedsOneWitnessUntilATokenRefutesIt(t *testing.T) {
 	tracker := New(0, Config{Clock: &testClock{epoch}, LogEpoch: 1, IsNeverRun: true})
-	if evidence := advance(tracker, 0, Inputs{Witnesses: three}, done); evidence.IsFenceOpen || evidence.IsStartAwaited || !evidence.Fence.IsFirst {
+	evidence := advance(tracker, 0, Inputs{Witnesses: three}, done)
+	if evidence.IsFenceOpen || evidence.IsStartAwaited || !evidence.Fence.IsFirst {
 		t.Fatalf("evidence %+v, expected a closed first fence", evidence)
 	}
 	tracker.HandleLaterToken(time.Second, 1, true)
 	if evidence := advance(tracker, time.Second, Inputs{Witnesses: three}, done); !evidence.IsFenceOpen || evidence.Fence.IsFirst {
 		t.Fatalf("evidence %+v, expected an open ordinary fence", evidence)
 	}
-	if err := tracker.Close(); err != nil || tracker.GetState().IsRecovering || tracker.GetEvidence(0, decision.Time{}, false).IsFenceOpen {
+	err := tracker.Close()
+	if err != nil || tracker.GetState().IsRecovering || tracker.GetEvidence(0, decision.Time{}, false).IsFenceOpen {
 		t.Fatalf("state %+v and error %v after Close, expected a closed fence", tracker.GetState(), err)
 	}
 }
@@ -205,18 +215,30 @@ func TestWitnessCopiesBeforeItServes(t *testing.T) {
 		answers               []Answer
 		isReady, needsFleet   bool
 	}{
-		"both others":               {inputs: Inputs{Witnesses: two}, answers: []Answer{done, done}, isReady: true},
-		"one other is down":         {now: time.Hour, inputs: Inputs{Witnesses: two, IsFleetCopied: true}, answers: []Answer{done}},
-		"one other is wiped":        {inputs: Inputs{Witnesses: two}, answers: []Answer{done, recovering}, needsFleet: true},
-		"all wiped, fleet not back": {inputs: Inputs{Witnesses: two, IsFleetCopied: true}, answers: []Answer{recovering, recovering}, needsFleet: true},
-		"all wiped, fleet copied":   {now: neighborSettleTime, inputs: Inputs{Witnesses: two, IsFleetCopied: true}, answers: []Answer{recovering, recovering}, isReady: true},
-		"station of wiped ones":     {isStation: true, inputs: Inputs{Witnesses: two, IsFleetCopied: true}, answers: []Answer{recovering, recovering}},
-		"new network":               {isNeverRun: true, inputs: Inputs{Witnesses: two}, answers: []Answer{recovering}, isReady: true},
-		"first peer":                {isNeverRun: true, inputs: Inputs{Witnesses: Witnesses{AreNeighbors: true}}, isReady: true},
-		"spare, one other so far":   {isNeverRun: true, inputs: Inputs{Witnesses: two, IsFleetCopied: true}, answers: []Answer{done}},
-		"spare, one other for good": {isNeverRun: true, now: MinWaitTime, inputs: Inputs{Witnesses: two, IsFleetCopied: true}, answers: []Answer{done}, isReady: true},
-		"first neighbor":            {inputs: Inputs{Witnesses: neighbors}, answers: []Answer{done}},
-		"only neighbor":             {now: neighborSettleTime, inputs: Inputs{Witnesses: neighbors}, answers: []Answer{done}, isReady: true},
+		"both others":        {inputs: Inputs{Witnesses: two}, answers: []Answer{done, done}, isReady: true},
+		"one other is down":  {now: time.Hour, inputs: Inputs{Witnesses: two, IsFleetCopied: true}, answers: []Answer{done}},
+		"one other is wiped": {inputs: Inputs{Witnesses: two}, answers: []Answer{done, recovering}, needsFleet: true},
+		"all wiped, fleet not back": {
+			inputs: Inputs{Witnesses: two, IsFleetCopied: true}, answers: []Answer{recovering, recovering}, needsFleet: true,
+		},
+		"all wiped, fleet copied": {
+			now: neighborSettleTime, inputs: Inputs{Witnesses: two, IsFleetCopied: true},
+			answers: []Answer{recovering, recovering}, isReady: true,
+		},
+		"station of wiped ones": {
+			isStation: true, inputs: Inputs{Witnesses: two, IsFleetCopied: true}, answers: []Answer{recovering, recovering},
+		},
+		"new network":             {isNeverRun: true, inputs: Inputs{Witnesses: two}, answers: []Answer{recovering}, isReady: true},
+		"first peer":              {isNeverRun: true, inputs: Inputs{Witnesses: Witnesses{AreNeighbors: true}}, isReady: true},
+		"spare, one other so far": {isNeverRun: true, inputs: Inputs{Witnesses: two, IsFleetCopied: true}, answers: []Answer{done}},
+		"spare, one other for good": {
+			isNeverRun: true, now: MinWaitTime, inputs: Inputs{Witnesses: two, IsFleetCopied: true},
+			answers: []Answer{done}, isReady: true,
+		},
+		"first neighbor": {inputs: Inputs{Witnesses: neighbors}, answers: []Answer{done}},
+		"only neighbor": {
+			now: neighborSettleTime, inputs: Inputs{Witnesses: neighbors}, answers: []Answer{done}, isReady: true,
+		},
 	} {
 		clock := &testClock{}
 		tracker := New(0, Config{Clock: clock, LogEpoch: 1, IsNeverRun: test.isNeverRun})
@@ -225,8 +247,10 @@ func TestWitnessCopiesBeforeItServes(t *testing.T) {
 		}
 		test.inputs.IsCaughtUp, test.inputs.HasHistory = true, name != "new network"
 		advance(tracker, test.now, test.inputs, test.answers...)
-		if isReady := !tracker.IsRecovering() && !tracker.IsCopying(); isReady != test.isReady || tracker.NeedsFleet() != test.needsFleet {
-			t.Errorf("%s: ready %v and NeedsFleet %v, expected %v and %v", name, isReady, tracker.NeedsFleet(), test.isReady, test.needsFleet)
+		isReady := !tracker.IsRecovering() && !tracker.IsCopying()
+		if isReady != test.isReady || tracker.NeedsFleet() != test.needsFleet {
+			t.Errorf("%s: ready %v and NeedsFleet %v, expected %v and %v",
+				name, isReady, tracker.NeedsFleet(), test.isReady, test.needsFleet)
 		}
 	}
 }

@@ -131,7 +131,8 @@ func (c *Clock) updateEstimate(now time.Duration) {
 		c.refreshAt = now + wire.AddJitter(c.random, longRefreshInterval)
 	}
 	before, after := old.getOffsets(now), c.estimate.interval
-	if old.isKnown != c.estimate.isKnown || max(before.low-after.low, after.low-before.low, before.high-after.high, after.high-before.high) > 1 {
+	shift := max(before.low-after.low, after.low-before.low, before.high-after.high, after.high-before.high)
+	if old.isKnown != c.estimate.isKnown || shift > 1 {
 		c.revision++
 	}
 	if !c.estimate.isKnown {

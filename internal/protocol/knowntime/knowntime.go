@@ -205,7 +205,8 @@ func (c *Clock) AddSample(now, sentAt time.Duration, witness [32]byte, name stri
 	}
 	reading := int64(min(wallTime, maxWallTime))
 	c.samples = slices.DeleteFunc(c.samples, func(s sample) bool { return s.witness == witness })
-	c.samples = append(c.samples, sample{witness, name, now, interval{reading - now.Milliseconds() - 1, reading - sentAt.Milliseconds() + 1}})
+	offsets := interval{reading - now.Milliseconds() - 1, reading - sentAt.Milliseconds() + 1}
+	c.samples = append(c.samples, sample{witness, name, now, offsets})
 	wasProvisional := c.estimate.isKnown && !c.hasCompleteRound
 	if c.updateEstimate(now); wasProvisional && !c.estimate.isKnown {
 		c.correctionCount++
@@ -229,7 +230,8 @@ func (c *Clock) RetainSamples(now time.Duration, isWitness func(witness [32]byte
 }
 
 // GetRevision returns a number that changes with the result of GetTime, other than by the passing of time,
-// and the number of times that the known time has moved by more than Tolerance, or that the first round of a start has withdrawn it.
+// and the number of times that the known time has moved by more than Tolerance, or that the first round of a start has
+// withdrawn it.
 func (c *Clock) GetRevision() (revision, correctionCount int) { return c.revision, c.correctionCount }
 
 // GetTime returns the known time at the monotonic time at.
@@ -240,7 +242,8 @@ func (c *Clock) GetTime(at time.Duration) decision.Time {
 	offsets := c.estimate.getOffsets(at)
 	earliest := at.Milliseconds() + offsets.low
 	return decision.Time{
-		IsKnown: true, Earliest: earliest, Latest: at.Milliseconds() + offsets.high + c.slew, PassedThrough: earliest + Margin.Milliseconds(),
+		IsKnown: true, Earliest: earliest, Latest: at.Milliseconds() + offsets.high + c.slew,
+		PassedThrough: earliest + Margin.Milliseconds(),
 	}
 }
 

@@ -34,13 +34,15 @@ func newTestDevice(now, offset time.Duration, isSynchronized bool, witnesses Wit
 func (d *testDevice) ask(index int, offset, uplinkDelay, downlinkDelay time.Duration) bool {
 	sentAt := d.now
 	d.now += uplinkDelay + downlinkDelay
-	return d.AddSample(d.now, sentAt, [32]byte{byte(index + 1)}, fmt.Sprint("witness-", index), uint64(epoch+(sentAt+uplinkDelay+offset).Milliseconds()))
+	return d.AddSample(d.now, sentAt, [32]byte{byte(index + 1)}, fmt.Sprint("witness-", index),
+		uint64(epoch+(sentAt+uplinkDelay+offset).Milliseconds()))
 }
 
 func (d *testDevice) requireTime(t *testing.T, offset, maxWidth time.Duration) {
 	t.Helper()
 	known, expected := d.GetTime(d.now), epoch+(d.now+offset).Milliseconds()
-	if !known.IsKnown || known.Earliest > expected || known.Latest < expected || known.Latest-known.Earliest > maxWidth.Milliseconds() {
+	if !known.IsKnown || known.Earliest > expected || known.Latest < expected ||
+		known.Latest-known.Earliest > maxWidth.Milliseconds() {
 		t.Fatalf("time %+v, expected an interval of at most %v around %d", known, maxWidth, expected)
 	}
 }
@@ -73,7 +75,8 @@ func TestTimeIsThatOfTheOnlyLargestSet(t *testing.T) {
 			answers: offsets{hour, hour, 0}, witnesses: Witnesses{Count: 3}, isSynchronized: true, isKnown: true, expectedWrongCount: 2,
 		},
 		"synchronized clock is outvoted": {
-			own: hour, answers: offsets{0, 0, 0}, witnesses: Witnesses{Count: 3}, isSynchronized: true, isKnown: true, expectedWrongCount: 1,
+			own: hour, answers: offsets{0, 0, 0}, witnesses: Witnesses{Count: 3}, isSynchronized: true, isKnown: true,
+			expectedWrongCount: 1,
 		},
 		"one witness a century ahead": {
 			own: unset, answers: offsets{100 * 8760 * hour, 0, 0}, witnesses: Witnesses{Count: 3}, isKnown: true, expectedWrongCount: 1,
@@ -81,8 +84,10 @@ func TestTimeIsThatOfTheOnlyLargestSet(t *testing.T) {
 		"most clocks wrong alike": {
 			answers: offsets{hour, hour, hour}, witnesses: Witnesses{Count: 3}, isKnown: true, expected: hour, expectedWrongCount: 1,
 		},
-		"neighbors against the own clock": {answers: offsets{hour, hour}, witnesses: Witnesses{Count: 2, AreNeighbors: true}, expectedWrongCount: 2},
-		"neighbor with the own clock":     {answers: offsets{0}, witnesses: Witnesses{Count: 1, AreNeighbors: true}, isKnown: true},
+		"neighbors against the own clock": {
+			answers: offsets{hour, hour}, witnesses: Witnesses{Count: 2, AreNeighbors: true}, expectedWrongCount: 2,
+		},
+		"neighbor with the own clock": {answers: offsets{0}, witnesses: Witnesses{Count: 1, AreNeighbors: true}, isKnown: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newTestDevice(0, test.own, test.isSynchronized, test.witnesses)
@@ -133,7 +138,8 @@ func TestFreshCommandIsNewAndHasPassedOnAFastLink(t *testing.T) {
 		d.ask(1, 0, 40*time.Millisecond, 40*time.Millisecond)
 		issuedAt := epoch + (200 * time.Millisecond).Milliseconds()
 		if date, _ := d.DateStart(0); date > issuedAt || d.GetTime(200*time.Millisecond).PassedThrough < issuedAt {
-			t.Errorf("own offset %v: start dated %d and time %+v, expected both to admit %d", own, date, d.GetTime(200*time.Millisecond), issuedAt)
+			t.Errorf("own offset %v: start dated %d and time %+v, expected both to admit %d",
+				own, date, d.GetTime(200*time.Millisecond), issuedAt)
 		}
 	}
 }
@@ -195,7 +201,8 @@ func TestRefreshIntervalDependsOnTheClockAndTheLink(t *testing.T) {
 		d := newTestDevice(0, 0, test.isSynchronized, Witnesses{Count: 1, AreCostly: test.isCostly})
 		d.ask(0, 0, time.Millisecond, time.Millisecond)
 		deadline := d.NextDeadline()
-		if d.SetWitnesses(deadline, d.witnesses); deadline < test.expected/2 || deadline > test.expected*2 || !d.NeedsSample([32]byte{1}) {
+		if d.SetWitnesses(deadline, d.witnesses); deadline < test.expected/2 || deadline > test.expected*2 ||
+			!d.NeedsSample([32]byte{1}) {
 			t.Errorf("%+v: no round at the deadline %v", test, deadline)
 		}
 	}

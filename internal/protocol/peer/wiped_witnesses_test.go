@@ -142,6 +142,24 @@ func TestWitnessesThatCrashRepeatedlyRecoverFromEachOther(t *testing.T) {
 	})
 }
 
+// The neighbors of the only witness stand in for its own witnesses, and one of them waits for it in turn.
+func TestOnlyWitnessIsWipedBeforeAStationHasFenced(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < 3*time.Second; delay += 250 * time.Millisecond {
+		f := newTestFleet(t, 1)
+		f.LossRate = 0
+		center, stations := f.addPeer(wiredClass), f.addPeers(2, wiredClass)
+		for _, p := range f.peers {
+			p.setWitnesses(center)
+			f.enrollAnew(p)
+			f.Run(delay / 2)
+		}
+		f.publishNewOrder(stations[0])
+		f.restore(center, nil)
+		f.requireEndOfRecovery(80*time.Second, f.peers...)
+	}
+}
+
 // Each names only the next one as its witness, or none at all.
 func TestCycleOfWipedWitnessesRecovers(t *testing.T) {
 	t.Parallel()

@@ -188,7 +188,8 @@ func (r *Registrar) BuildRequest(witness [32]byte) (request Request, isNeeded bo
 	if !isRead {
 		return Request{Nonce: r.nonce, Value: r.baseValue}, true
 	}
-	return Request{Nonce: r.getStoreNonce(), Value: r.token.Value, Signature: r.token.Signature}, r.phase == phaseStoring && status != StatusStored
+	request = Request{Nonce: r.getStoreNonce(), Value: r.token.Value, Signature: r.token.Signature}
+	return request, r.phase == phaseStoring && status != StatusStored
 }
 
 func (r *Registrar) getStoreNonce() uint64 { return r.nonce + uint64(r.token.Value) }
@@ -223,7 +224,8 @@ func (r *Registrar) handleLaterToken(now time.Duration, later Token) (err error)
 		}
 	}
 	if signer.Serial != r.config.Certificate.Serial || !r.config.isSignedBy(signer, later.Value, later.Signature) {
-		return fmt.Errorf("%w: token %d has no signature of serial number %d", wire.ErrMisbehavior, later.Value, r.config.Certificate.Serial)
+		return fmt.Errorf("%w: token %d has no signature of serial number %d", wire.ErrMisbehavior, later.Value,
+			r.config.Certificate.Serial)
 	}
 	// Another witness may have copied this round's token.
 	if later.Value <= r.baseValue || later.Value == r.token.Value && signer.DeviceKey == r.config.Certificate.DeviceKey {

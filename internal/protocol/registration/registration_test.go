@@ -99,7 +99,10 @@ func (n *testNetwork) startStation(device credentials.Device, disk map[string][]
 	maps.Copy(s.journal.values, disk)
 	s.Registrar = NewRegistrar(n.now, Config{
 		Authority: n.authority, Certificate: device.Certificate, DeviceKey: device.Key, Random: n.random, Saved: disk[JournalKey],
-		WriteJournal: s.journal.write, OnLaterToken: func(_ time.Duration, _ int64, isFromStart bool) { s.fences = append(s.fences, isFromStart) },
+		WriteJournal: s.journal.write, OnLaterToken: func(_ time.Duration, _ int64, isFromStart bool) {
+			s.fences = append(s.fences,
+				isFromStart)
+		},
 	})
 	return s
 }
@@ -273,7 +276,8 @@ func TestWitnessCanNeitherReplayNorInventAToken(t *testing.T) {
 
 func (n *testNetwork) buildStoreRequest(serial uint32, value int64) (*record.Certificate, Request) {
 	device := n.keys.NewDevice(serial, record.LinkClass{})
-	return device.Certificate, Request{Value: value, Signature: ed25519.Sign(device.Key, buildSignedMessage(n.authority.Network, serial, value))}
+	return device.Certificate, Request{Value: value, Signature: ed25519.Sign(device.Key, buildSignedMessage(n.authority.Network,
+		serial, value))}
 }
 
 func TestTableAnswersABatchAfterOneSync(t *testing.T) {
@@ -294,8 +298,10 @@ func TestTableAnswersABatchAfterOneSync(t *testing.T) {
 	storeAll(nil)
 	certificate, request := n.buildStoreRequest(1, 1)
 	_ = w.HandleRequest(n.now, certificate, request, func(answer Answer) { statuses[answer.Status]++ })
-	if expected := (map[Status]int{StatusUnavailable: 200, StatusStored: 1}); !maps.Equal(statuses, expected) || w.journal.syncCount != 2 || len(w.journal.values) != 100 {
-		t.Fatalf("answers %v after %d syncs of %d tokens, expected %v, 2 and 100", statuses, w.journal.syncCount, len(w.journal.values), expected)
+	expected := (map[Status]int{StatusUnavailable: 200, StatusStored: 1})
+	if !maps.Equal(statuses, expected) || w.journal.syncCount != 2 || len(w.journal.values) != 100 {
+		t.Fatalf("answers %v after %d syncs of %d tokens, expected %v, 2 and 100",
+			statuses, w.journal.syncCount, len(w.journal.values), expected)
 	}
 	request.Value++
 	if err := w.HandleRequest(n.now, certificate, request, nil); !errors.Is(err, wire.ErrMisbehavior) {
@@ -320,7 +326,8 @@ func TestPagesCopyOnlyLaterAndSignedTokens(t *testing.T) {
 		page, _ = DecodePage(source.BuildPage(request).Encode())
 		target.MergePage(page)
 	}
-	if len(target.entries) != 19 || target.entries[0].token.Value != 6 || !reflect.DeepEqual(target.entries[18].token, source.entries[19].token) || target.IsSynced() {
+	if len(target.entries) != 19 || target.entries[0].token.Value != 6 ||
+		!reflect.DeepEqual(target.entries[18].token, source.entries[19].token) || target.IsSynced() {
 		t.Fatalf("%d tokens, the first with the value %d, expected 19 and 6", len(target.entries), target.entries[0].token.Value)
 	}
 }

@@ -203,7 +203,8 @@ func (t *Table) MergePage(page Page) {
 			continue
 		}
 		if e := t.findEntry(claimed.Serial); token.Value > e.token.Value {
-			if signer, _, err := t.authority.VerifyCertificate(token.Certificate); err == nil && t.authority.isSignedBy(signer, token.Value, token.Signature) {
+			signer, _, err := t.authority.VerifyCertificate(token.Certificate)
+			if err == nil && t.authority.isSignedBy(signer, token.Value, token.Signature) {
 				t.setToken(e, token)
 			}
 		}

@@ -186,7 +186,8 @@ func (s *Service) handleTokenAnswer(now time.Duration, l *link.Link, body []byte
 		e.refusals, s.start.tokenProgressAt = backoff{}, now
 	}
 	switch {
-	case answer.Status == registration.StatusRead, answer.Status == registration.StatusRecovering && s.start.tracker.IsStartAwaited():
+	case answer.Status == registration.StatusRead,
+		answer.Status == registration.StatusRecovering && s.start.tracker.IsStartAwaited():
 		e.keptUntil = now + linkRetention
 	case e.comparedLink != l || e.answer.IsDone:
 		e.keptUntil = wire.Past

@@ -37,7 +37,8 @@ func (s *Service) applyScope(now time.Duration) {
 	st.headsProgressAt, st.fleet = now, fleetCopy{}
 	for _, w := range s.contacts.list {
 		e := &w.exchange
-		e.comparedLink, e.answer, e.nextSerial, e.hasTokens, e.pageRequest = nil, fence.Answer{PassedRank: record.MaxRank}, 0, false, request{}
+		e.comparedLink, e.answer = nil, fence.Answer{PassedRank: record.MaxRank}
+		e.nextSerial, e.hasTokens, e.pageRequest = 0, false, request{}
 	}
 }
 

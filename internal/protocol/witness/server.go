@@ -75,7 +75,8 @@ func (s *Service) servePage(now time.Duration, l *link.Link, request registratio
 	uplink := float64(s.config.Endpoint.GetAccessEstimate().Uplink)
 	budget := &s.server.pageBudget
 	budget.SetLimits(now, wire.NewBudget(uplink*pageUplinkShare, uplink))
-	if !s.CanServe() || l.QueuedBytes(link.PriorityCatchUp) > registration.MaxPageSize || budget.Available(now) < 0 && s.contacts.findByLink(l) == nil {
+	isOverBudget := budget.Available(now) < 0 && s.contacts.findByLink(l) == nil
+	if !s.CanServe() || isOverBudget || l.QueuedBytes(link.PriorityCatchUp) > registration.MaxPageSize {
 		return
 	}
 	s.getClient(now, l)

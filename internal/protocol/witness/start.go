@@ -78,13 +78,16 @@ func (s *Service) restoreStart(now time.Duration, journal map[string][]byte) {
 	config.OrderSet.Subscribe(func(_ time.Duration, write orderset.Write) {
 		st.hasOldOrder = st.hasOldOrder || write.Origin == orderset.OriginCatchUp
 	})
-	s.server = newServer(registration.NewTable(authority, journal, func(onSynced func(time.Duration, error), writes ...wire.JournalWrite) {
-		s.config.WriteJournal(func(now time.Duration, err error) {
-			if onSynced(now, err); st.tracker.IsCopying() {
-				s.wakeAt(now)
-			}
-		}, writes...)
-	}))
+	s.server = newServer(registration.NewTable(authority, journal, s.writeTokens))
+}
+
+// writeTokens is the wire.JournalWriter of the table. A copy of the tokens ends only once they are on disk.
+func (s *Service) writeTokens(onSynced func(time.Duration, error), writes ...wire.JournalWrite) {
+	s.config.WriteJournal(func(now time.Duration, err error) {
+		if onSynced(now, err); s.start.tracker.IsCopying() {
+			s.wakeAt(now)
+		}
+	}, writes...)
 }
 
 // verifySigner accepts a certificate that has been excluded since, because the unit that a spare replaces is revoked.
@@ -181,7 +184,7 @@ func (s *Service) IsRecovering() bool { return s.start.tracker.IsRecovering() }
 // IsNamed reports whether a station has named this peer as its witness.
 func (s *Service) IsNamed() bool { return s.start.tracker.GetState().IsWitness }
 
-// CloseRecovery ends the wait for the witnesses' heads. Unless it returns an error, it calls onSaved with the result of the write.
+// CloseRecovery ends the wait for the witnesses' heads. Unless it returns an error, it calls onSaved after the write.
 func (s *Service) CloseRecovery(now time.Duration, onSaved func(error)) error {
 	if err := s.start.tracker.Close(); err != nil {
 		return err
@@ -223,7 +226,9 @@ func (s *Service) advanceStart(now time.Duration) {
 	st, distinct := &s.start, s.contacts.listDistinct()
 	witnesses := s.describeWitnesses(distinct)
 	st.usesNeighbors, st.isComparing = witnesses.AreNeighbors, false
-	st.clock.SetWitnesses(now, knowntime.Witnesses{Count: s.contacts.count(), AreNeighbors: witnesses.AreNeighbors, AreCostly: s.isLinkCostly()})
+	st.clock.SetWitnesses(now, knowntime.Witnesses{
+		Count: s.contacts.count(), AreNeighbors: witnesses.AreNeighbors, AreCostly: s.isLinkCostly(),
+	})
 	st.registrar.RetainAnswers(func(key linkKey) bool {
 		return slices.ContainsFunc(distinct, func(w *contact) bool { return w.key == key })
 	})
@@ -242,9 +247,11 @@ func (s *Service) advanceFence(now time.Duration, witnesses fence.Witnesses, dis
 	isTimeDisputed := st.clock.IsDisputed(now, st.registrar.CountAnswers())
 	st.tracker.DateFence(now, witnesses, st.registrar.CountAnswers(), isTimeDisputed)
 	s.applyScope(now)
+	// A supplement may adopt an order that outranks the sealed ones.
+	areAmendmentsAwaited := s.config.Chain.IsAwaitingAmendments(now) && s.config.Chain.HasUnsealedOrders()
 	inputs := fence.Inputs{
 		Witnesses: witnesses, IsConfirmed: s.isConfirmed(), IsTimeDisputed: isTimeDisputed,
-		IsChainAwaited: s.config.Chain.IsDeliveryHeld() || s.config.Chain.IsAwaitingAmendments(now) && s.config.Chain.HasUnsealedOrders(),
+		IsChainAwaited: s.config.Chain.IsDeliveryHeld() || areAmendmentsAwaited,
 		WaitTime:       fence.MinWaitTime + s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(startWaitBytes),
 	}
 	for _, w := range distinct {

@@ -149,9 +149,9 @@ func TestOnlyWitnessIsWipedBeforeAStationHasFenced(t *testing.T) {
 		f := newTestFleet(t, 1)
 		f.LossRate = 0
 		center, stations := f.addPeer(wiredClass), f.addPeers(2, wiredClass)
-		for _, p := range f.peers {
-			p.setWitnesses(center)
-			f.enrollAnew(p)
+		f.enrollAnew(center)
+		for _, station := range stations {
+			f.enrollAnew(station, center)
 			f.Run(delay / 2)
 		}
 		f.publishNewOrder(stations[0])

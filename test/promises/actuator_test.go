@@ -157,7 +157,9 @@ func (c *checker) checkBacklogOrder(observed event, disk *diskHistory) {
 		backlog = c.listBacklog(disk)
 	}
 	isBacklog := slices.ContainsFunc(backlog, func(other entry) bool { return other.ID == order.ID })
-	if order.OneShot && (isBacklog || order.Recovered) {
+	// A restored log can hold a command that no disk can have run, because its issue time had not come.
+	isNotYetDue := c.issuedAt[order.ID] > max(disk.startedAt, c.signedAt[order.ID]+startMargin)
+	if order.OneShot && (isBacklog || order.Recovered && !isNotYetDue) {
 		c.reportViolation(ruleBacklog, observed, "received the old one-shot order %.8s as attempt %d, recovered %t", order.ID, order.Attempt, order.Recovered)
 	}
 	if (isBacklog || order.Recovered) && isSuperseded(c.orders[order.ID], backlog, observed.Peer) {

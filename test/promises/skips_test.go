@@ -158,6 +158,13 @@ func (c *checker) countOutcomes() {
 	}
 }
 
+func (c *checker) listHeldOrders(disk *diskHistory) (held []entry) {
+	for id := range disk.seenAt {
+		held = append(held, c.orders[id])
+	}
+	return held
+}
+
 // checkCoverage expects that every peer which holds the surveyed order is online, and that its consumers have finished.
 func (c *checker) checkCoverage(observed event, disk *diskHistory) {
 	id, rule := observed.Entry.ID, ruleCoverage
@@ -169,7 +176,9 @@ func (c *checker) checkCoverage(observed event, disk *diskHistory) {
 	case !isHeld:
 		expected = []string{"unconfirmed"}
 	case c.orders[id].Tombstone:
-		expected = []string{"stored", "skipped"}
+		if expected = []string{"cancelled"}; isSuperseded(c.orders[id], c.listHeldOrders(disk), observed.Peer) {
+			expected = []string{"skipped"}
+		}
 	case disk.consumers[actuatorConsumer].acknowledged[id]:
 		expected = []string{"applied"}
 	case disk.findInterruption(id) != never:
@@ -185,6 +194,10 @@ func (c *checker) checkCoverage(observed event, disk *diskHistory) {
 	}
 	if slices.Contains(expected, "skipped") && isSuperseded(c.orders[id], c.surveyed, observed.Peer) {
 		expected = append(expected, "superseded")
+		tombstones := slices.DeleteFunc(slices.Clone(c.surveyed), func(other entry) bool { return !other.Tombstone })
+		if isSuperseded(c.orders[id], tombstones, observed.Peer) {
+			expected = append(expected, "cancelled")
+		}
 	}
 	if !slices.Contains(expected, observed.Detail) {
 		c.reportViolation(rule, observed, "order %.8s is reported as %q (%s), expected one of %q", id, observed.Detail, observed.Reason, expected)

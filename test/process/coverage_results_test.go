@@ -99,7 +99,7 @@ func TestCoverageWithoutASurveyHasItsOwnExitStatus(t *testing.T) {
 	c.writeRoster(3, func(station *record.Certificate) { station.Name = "silent" })
 	id := c.publishText("gate", "close").ID.String()
 	for expected, arguments := range map[string][]string{
-		"unknown flag": {"--aplied", id}, "requires at least 1": {"--wait"}, "none of the others": {"--csv", "--json", id},
+		"unknown flag": {"--no-such-flag", id}, "requires at least 1": {"--wait"}, "none of the others": {"--csv", "--json", id},
 		"neither an order ID": {"--wait", "flod.qc"}, "--unknown-order": {"--wait", "0123456789"},
 	} {
 		c.requireCoverage(2, expected, arguments...)

@@ -194,7 +194,7 @@ func TestDemoServesDashboardUntilInterrupted(t *testing.T) {
 
 var screenshotPath = flag.String("screenshot", "", "write a screenshot of the dashboard to this file")
 
-// TestDashboardScreenshot makes docs/dashboard.png, from 60 real processes and 7 stations that do not run.
+// TestDashboardScreenshot makes docs/dashboard.png, from 60 real processes and 4 stations that do not run.
 func TestDashboardScreenshot(t *testing.T) {
 	if *screenshotPath == "" {
 		t.Skip("-screenshot is not set")
@@ -204,6 +204,7 @@ func TestDashboardScreenshot(t *testing.T) {
 		issuedAt := time.Now().Add(time.Duration(index-3) * 7 * time.Minute)
 		c.publishOrder(c.Peers[0], c.Network.NewOrder(subject, issuedAt.UnixMilli(), []byte("close")))
 	}
+	time.Sleep(arrivalGap)
 	issuedAt, payloads := time.Now().UnixMilli(), []string{"close", "close to 20%", "close, then lock out"}
 	for index, payload := range payloads {
 		c.publishOrder(c.Peers[0], c.Network.NewOrder(fmt.Sprint("intake/", 14+index), issuedAt, []byte(payload)))
@@ -223,15 +224,19 @@ func TestDashboardScreenshot(t *testing.T) {
 			requireSuccess(t, consumer.Acknowledge(ctx, acknowledgement))
 		}
 	}
-	_, url := c.startDashboard(67, func(station *record.Certificate) {
+	c.writeRoster(len(c.Peers), nil)
+	c.requireCoverage(0, "", c.published[3].ID.String(), c.published[4].ID.String(), c.published[5].ID.String())
+	requireSuccess(t, c.Peers[41].Stop())
+	_, url := c.startDashboard(64, func(station *record.Certificate) {
 		station.Name, station.Region = fmt.Sprintf("station-%d", station.Serial), "north"
-		if station.Serial == 67 {
+		if station.Serial == 64 {
 			station.Region = "west"
 		}
 	})
 	page := openPage(t, url)
-	page.waitForText("#counts", "failed1unconfirmed7pending1")
-	page.waitForText("#orders", "1 failed 7 unconfirmed")
-	page.runActions(chromedp.EmulateViewport(1360, 940))
+	page.waitForText("#counts", "failed1unconfirmed4pending1")
+	page.waitForText("#orders", "1 failed 4 unconfirmed")
+	page.waitForText("#earlier", ": 1 targeted station")
+	page.runActions(chromedp.EmulateViewport(1360, 960))
 	page.saveScreenshot(*screenshotPath)
 }

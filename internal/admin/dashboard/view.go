@@ -152,7 +152,8 @@ func (s *server) buildView(ctx context.Context, query url.Values) *view {
 		v.IsQueued, v.WaitReason = true, scheduled.next.survey.GetRefusal()
 	}
 	if report, asOf := s.buildReport(ctx, selectedIDs, scheduled.current, status); report != nil {
-		if v.IsIncomplete = report.Nonce != "" && !report.Finished && isClosed(scheduled.current.done); v.IsIncomplete {
+		if report.Nonce != "" && !report.Finished && isClosed(scheduled.current.done) && scheduled.current.err != nil {
+			v.IsIncomplete = true
 			v.addAlarm(fmt.Sprint("the survey is incomplete: ", scheduled.current.err))
 		}
 		if v.AsOf.Time = asOf; !asOf.IsZero() {

@@ -3,7 +3,6 @@ package surveys
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -52,10 +51,12 @@ func (p projection) selectResults(results survey.Results) (selected survey.Resul
 
 func (c *caller) reportUpdates(ctx context.Context, report func(client.SurveyUpdate) bool) {
 	c.orders, c.hasReachedGoal = newProjection(c.run.request.OrderIDs, c.OrderIDs), make([]bool, len(c.Stations))
-	update := client.SurveyUpdate{RevokedSerials: slices.DeleteFunc(slices.Clone(c.run.collection.ListRevokedSerials()), func(serial uint32) bool {
-		_, isFound := findStation(c.Stations, serial)
-		return !isFound
-	})}
+	var update client.SurveyUpdate
+	for _, serial := range c.run.collection.ListRevokedSerials() {
+		if _, isFound := findStation(c.Stations, serial); isFound {
+			update.RevokedSerials = append(update.RevokedSerials, serial)
+		}
+	}
 	if c.openCount = len(c.Stations) - len(update.RevokedSerials); len(c.run.request.OrderIDs) > len(c.OrderIDs) {
 		update.SignedOrderIDs = formatOrderIDs(c.run.request.OrderIDs)
 	}

@@ -91,7 +91,8 @@ func (r *run) collectReceipts() {
 		r.scheduler.Call(func(time.Duration, *peer.Peer) {
 			for _, serial := range r.collection.TakeChangedSerials(maxUpdateReceiptCount) {
 				index, _ := findStation(r.request.Stations, serial)
-				entries = append(entries, Entry{serial, r.request.Stations[index].Key, convertResults(r.collection.FindReceipt(serial).Results)})
+				results := convertResults(r.collection.FindReceipt(serial).Results)
+				entries = append(entries, Entry{serial, r.request.Stations[index].Key, results})
 				next.changedSerials = append(next.changedSerials, serial)
 			}
 			next.isFinished = r.collection.IsFinished() && len(entries) < maxUpdateReceiptCount
@@ -116,7 +117,9 @@ func (r *run) collectReceipts() {
 
 func convertResults(results survey.Results) (converted []client.OrderResult) {
 	for _, result := range results {
-		converted = append(converted, client.OrderResult{Count: result.Count, State: receiptStates[result.State], Reason: result.Reason})
+		converted = append(converted, client.OrderResult{
+			Count: result.Count, State: receiptStates[result.State], Reason: result.Reason,
+		})
 	}
 	return converted
 }
@@ -125,11 +128,13 @@ func convertResults(results survey.Results) (converted []client.OrderResult) {
 func describeReceipt(serial uint32, receipt *survey.Receipt, results survey.Results, chain *record.Chain) client.Receipt {
 	isRaised := func(alarm survey.Alarms) bool { return receipt.Alarms&alarm != 0 }
 	described := client.Receipt{
-		Serial: serial, Results: convertResults(results), Generation: receipt.Generation, Version: receipt.Version, Signed: receipt.Encoded,
+		Serial: serial, Results: convertResults(results), Generation: receipt.Generation, Version: receipt.Version,
+		Signed: receipt.Encoded, LacksRanks: receipt.Features&survey.FeatureRanks == 0,
 		Earlier: client.EarlierOrders(receipt.Earlier), EarlierUnknown: receipt.Results.Contains(survey.StateMissing),
-		ForkAlarm: isRaised(survey.AlarmFork), OtherBranch: receipt.ContradictsChain(chain), UnsealedAlarm: isRaised(survey.AlarmUnsealed),
-		DiskAlarm: isRaised(survey.AlarmDisk), RecoveringAlarm: isRaised(survey.AlarmRecovering), SuccessorOverdueAlarm: isRaised(survey.AlarmSuccessorOverdue),
-		ClonedAlarm: isRaised(survey.AlarmCloned), NotCurrentAlarm: isRaised(survey.AlarmNotCurrent), LacksRanks: receipt.Features&survey.FeatureRanks == 0,
+		ForkAlarm: isRaised(survey.AlarmFork), OtherBranch: receipt.ContradictsChain(chain),
+		UnsealedAlarm: isRaised(survey.AlarmUnsealed), DiskAlarm: isRaised(survey.AlarmDisk),
+		RecoveringAlarm: isRaised(survey.AlarmRecovering), SuccessorOverdueAlarm: isRaised(survey.AlarmSuccessorOverdue),
+		ClonedAlarm: isRaised(survey.AlarmCloned), NotCurrentAlarm: isRaised(survey.AlarmNotCurrent),
 	}
 	if first := described.Results[0]; len(described.Results) == 1 && first.Count == 1 {
 		described.State, described.Reason = first.State, first.Reason

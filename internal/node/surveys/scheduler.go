@@ -91,7 +91,8 @@ func (s *Scheduler) startQueued() {
 		}
 	}
 	started, err := s.startRun(merged, len(callers))
-	if err != nil && !errors.Is(err, survey.ErrRateLimited) && len(callers) > 1 { // The union can exceed a limit that its parts meet.
+	// The union can exceed a limit that its parts meet.
+	if err != nil && !errors.Is(err, survey.ErrRateLimited) && len(callers) > 1 {
 		callers = callers[:1]
 		started, err = s.startRun(callers[0].Request, 1)
 	}
@@ -111,7 +112,8 @@ func (s *Scheduler) startQueued() {
 func mergeRequests(a, b survey.Request) (union survey.Request, isCompatible bool) {
 	orderIDs := slices.Concat(a.OrderIDs, b.OrderIDs)
 	survey.SortOrderIDs(orderIDs)
-	if union.OrderIDs, union.Duration = slices.Compact(orderIDs), max(a.Duration, b.Duration); len(union.OrderIDs) > survey.MaxOrderCount {
+	union.OrderIDs, union.Duration = slices.Compact(orderIDs), max(a.Duration, b.Duration)
+	if len(union.OrderIDs) > survey.MaxOrderCount {
 		return union, false
 	}
 	left, right := a.Stations, b.Stations
@@ -133,7 +135,9 @@ func mergeRequests(a, b survey.Request) (union survey.Request, isCompatible bool
 }
 
 func findStation(stations []survey.Station, serial uint32) (index int, isFound bool) {
-	return slices.BinarySearchFunc(stations, serial, func(s survey.Station, serial uint32) int { return cmp.Compare(s.Serial, serial) })
+	return slices.BinarySearchFunc(stations, serial, func(s survey.Station, serial uint32) int {
+		return cmp.Compare(s.Serial, serial)
+	})
 }
 
 func formatOrderIDs(ids []record.OrderID) []string {

@@ -10,9 +10,12 @@ import (
 )
 
 func TestMergedRequestHasEveryOrderAndTheStrictestGoals(t *testing.T) {
-	a := survey.Request{OrderIDs: testOrderIDs[1:], Duration: time.Second, Stations: []survey.Station{{Serial: 2, Goal: survey.GoalResult}, {Serial: 3}}}
-	b := survey.Request{OrderIDs: testOrderIDs[:2], Duration: time.Minute, Stations: []survey.Station{{Serial: 1}, {Serial: 2}, {Serial: 4}}}
-	expected := survey.Request{OrderIDs: testOrderIDs, Duration: time.Minute, Stations: []survey.Station{{Serial: 1}, a.Stations[0], {Serial: 3}, {Serial: 4}}}
+	a := survey.Request{OrderIDs: testOrderIDs[1:], Duration: time.Second}
+	a.Stations = []survey.Station{{Serial: 2, Goal: survey.GoalResult}, {Serial: 3}}
+	b := survey.Request{OrderIDs: testOrderIDs[:2], Duration: time.Minute}
+	b.Stations = []survey.Station{{Serial: 1}, {Serial: 2}, {Serial: 4}}
+	expected := survey.Request{OrderIDs: testOrderIDs, Duration: time.Minute}
+	expected.Stations = []survey.Station{{Serial: 1}, a.Stations[0], {Serial: 3}, {Serial: 4}}
 	if union, isCompatible := mergeRequests(a, b); !isCompatible || !reflect.DeepEqual(union, expected) {
 		t.Errorf("the union is %+v, expected %+v", union, expected)
 	}
@@ -29,9 +32,12 @@ func TestMergedRequestHasEveryOrderAndTheStrictestGoals(t *testing.T) {
 }
 
 func TestProjectionSelectsTheResultsOfItsOrders(t *testing.T) {
-	results := survey.Results{{Count: 1, State: survey.StateMissing}, {Count: 2, State: survey.StateApplied}, {Count: 1, State: survey.StateFailed, Reason: "jammed"}}
+	results := survey.Results{
+		{Count: 1, State: survey.StateMissing}, {Count: 2, State: survey.StateApplied}, {Count: 1, State: survey.StateFailed},
+	}
 	expected := survey.Results{{Count: 1, State: survey.StateApplied}, results[2]}
-	if selected := newProjection(testOrderIDs, []record.OrderID{{2}, {4}}).selectResults(results); !reflect.DeepEqual(selected, expected) {
+	selected := newProjection(testOrderIDs, []record.OrderID{{2}, {4}}).selectResults(results)
+	if !reflect.DeepEqual(selected, expected) {
 		t.Errorf("the results are %+v, expected %+v", selected, expected)
 	}
 }

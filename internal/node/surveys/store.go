@@ -185,7 +185,9 @@ func (s *Store) listChunks(orderIDs []record.OrderID) (listed []sourcedChunk, er
 }
 
 // overwriteResults returns previous, which may be nil, with the requested orders among results.
-func (c *sourcedChunk) overwriteResults(previous *client.SavedResults, results []client.OrderResult, orderCount int) *client.SavedResults {
+func (c *sourcedChunk) overwriteResults(
+	previous *client.SavedResults, results []client.OrderResult, orderCount int,
+) *client.SavedResults {
 	byOrder := make([]client.OrderResult, orderCount)
 	if previous != nil {
 		byOrder = client.ExpandResults(previous.Results)

@@ -55,7 +55,8 @@ func listStates(t testing.TB, s *Store, orderIDs []record.OrderID) map[[2]int]st
 func TestStoreHasTheLatestResultUnderRandomHistories(t *testing.T) {
 	states := []client.ReceiptState{client.ReceiptApplied, client.ReceiptFailed, client.ReceiptMissing}
 	for seed := range uint64(20) {
-		random, s, expected := rand.New(rand.NewPCG(seed, 0)), &Store{Directory: t.TempDir(), MaxSize: MaxStoreSize}, map[[2]int]string{}
+		random, expected := rand.New(rand.NewPCG(seed, 0)), map[[2]int]string{}
+		s := &Store{Directory: t.TempDir(), MaxSize: MaxStoreSize}
 		var writers []*Writer
 		for step := range 60 {
 			switch choice := random.IntN(12); {
@@ -69,7 +70,8 @@ func TestStoreHasTheLatestResultUnderRandomHistories(t *testing.T) {
 			case choice == 5:
 				s, writers = &Store{Directory: s.Directory, MaxSize: MaxStoreSize}, nil
 			default:
-				writer, serial, state, seconds := writers[random.IntN(len(writers))], random.IntN(3), states[random.IntN(3)], 1+random.Int64N(1000)
+				writer, serial := writers[random.IntN(len(writers))], random.IntN(3)
+				state, seconds := states[random.IntN(3)], 1+random.Int64N(1000)
 				requireSuccess(t, writer.Append(time.Unix(seconds, 0), []Entry{newEntry(uint32(serial), len(writer.orderIDs), state)}))
 				for _, id := range writer.orderIDs {
 					expected[[2]int{serial, slices.Index(testOrderIDs, id)}] = fmt.Sprint(state, " ", seconds)
@@ -127,7 +129,8 @@ func TestFailedWriteIsReported(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "receipts")
 	requireSuccess(t, os.WriteFile(path, nil, fileMode))
 	writer := (&Store{Directory: path}).NewWriter(testOrderIDs)
-	if writer.Append(time.Now(), []Entry{newEntry(1, len(testOrderIDs), client.ReceiptApplied)}) == nil || writer.Append(time.Now(), nil) == nil || writer.Close() == nil {
+	entries := []Entry{newEntry(1, len(testOrderIDs), client.ReceiptApplied)}
+	if writer.Append(time.Now(), entries) == nil || writer.Append(time.Now(), nil) == nil || writer.Close() == nil {
 		t.Error("a directory that is a file causes no lasting error")
 	}
 }

@@ -25,7 +25,7 @@ const (
 	CodeCursorMismatch Code = "cursor_mismatch"
 	// CodeConsumerReplaced means that another process opened the consumer.
 	CodeConsumerReplaced Code = "consumer_replaced"
-	// CodeRateLimited means that too many surveys were started. The message says when to try again.
+	// CodeRateLimited means that too many surveys are waiting or running. The request may be repeated.
 	CodeRateLimited Code = "rate_limited"
 	// CodeLocal and CodeUnwitnessed mean that a record is stored and spreads, but has that PublishStatus.
 	CodeLocal       Code = "local"

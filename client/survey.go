@@ -83,7 +83,7 @@ type OrderResult struct {
 	State ReceiptState `json:"state"`
 	// Reason explains the states stored, failed, skipped, held and pending, as far as the receipt has room.
 	Reason string `json:"reason,omitempty"`
-	// ReceivedAt is the time at which the receipt arrived, in whole seconds. Only SavedResults has it.
+	// ReceivedAt is the start of the receipt's survey, plus the whole minutes until its arrival. Only SavedResults has it.
 	ReceivedAt Timestamp `json:"received_at,omitzero"`
 }
 

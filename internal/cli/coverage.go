@@ -61,7 +61,7 @@ A silent station keeps the state of its last receipt, with that receipt's time.
 --wait and --applied also fail if the roster lacks a target, if a station that is targeted by
 name or group has no consumer, or if a targeted station has a clone. They pass a revoked station,
 and an order that a station skipped for a higher one of the same survey. --applied passes
-neither a tombstone, nor an order that one cancelled, nor a superseded command.
+a tombstone in force, but neither an order that it cancelled nor a superseded command.
 
 Exit status 1: a station falls short of --wait or --applied. 2: the survey could not be made, or
 broke off. 3: no station falls short, but some confirmed earlier and do not answer now.`,

@@ -141,7 +141,7 @@ func TestCoverageOfACancelledCommand(t *testing.T) {
 	c.waitForStartDate(c.Peers[1])
 	command := c.publishToStation(1, record.Header{Subject: "dose", OneShot: true}).ID.String()
 	tombstone := c.publishToStation(1, record.Header{Subject: "dose", Tombstone: true, Version: time.Now().Add(time.Second).UnixMilli()}).ID.String()
-	c.requireCoverage(0, `0 failed, 1 cancelled$`, "--wait", "--targeted", tombstone)
+	c.requireCoverage(0, `0 failed, 1 cancelled$`, "--applied", "--targeted", tombstone)
 	c.requireCoverage(0, `"lacks_ranks_count": 0`, "--wait", "--targeted", "--json", command, tombstone)
-	c.requireCoverage(1, "1 are not in the state applied", "--applied", "--targeted", command, tombstone)
+	c.requireCoverage(1, "has no result there", "--applied", "--targeted", command, tombstone)
 }

@@ -19,6 +19,8 @@ import (
 const (
 	// maxQueueDuration exceeds the time for which other surveys can delay one.
 	maxQueueDuration = survey.MaxDuration + 2*survey.StartInterval
+	// savedResultsTimeout bounds the time for which earlier results delay a survey. Run requests them again at its end.
+	savedResultsTimeout = 5 * time.Second
 	// retryDelay follows a request for which the peer had no memory.
 	retryDelay = 2 * time.Second
 )
@@ -100,6 +102,8 @@ func NewSurvey(ctx context.Context, peer *client.Client, fleet *roster.Roster, o
 	status, err := peer.GetStatus(ctx)
 	s := newSurvey(fleet, orders, status, options)
 	if s.peer = peer; err == nil {
+		ctx, cancel := context.WithTimeout(ctx, savedResultsTimeout)
+		defer cancel()
 		s.loadSavedResults(ctx)
 	}
 	return s, err
@@ -164,7 +168,8 @@ func (s *Survey) Run(ctx context.Context, onUpdate func(answerCount, stationCoun
 	if err != nil {
 		return fmt.Errorf("run the survey: %w", err)
 	}
-	if len(s.receipts) < len(request.Stations) { // A concurrent survey may have reached a station that this one has not.
+	// A concurrent survey may have reached a station that this one has not.
+	if len(s.receipts) < len(request.Stations) || s.savedError != nil {
 		s.loadSavedResults(ctx)
 	}
 	return s.refreshStatus(ctx)

@@ -56,21 +56,24 @@ func (r *Report) listGaps(describe func(*Order) string) (lines []string) {
 }
 
 // CheckGoal returns an error if an order needs attention or, if requiresApplied is set, has no result at a station that it targets.
-// Only a setpoint may leave that to its successor. Revoked stations do not count, but every order needs another.
+// A setpoint may leave that to a higher setpoint, and the result of a tombstone is to be in force.
+// Revoked stations do not count, but every order needs another.
 // The error wraps ErrEarlierReceipts if the goal is met, but not by the receipts of this survey alone.
 func (r *Report) CheckGoal(requiresApplied bool) (err error) {
 	gaps := r.listGaps(func(o *Order) string {
-		if gap := o.describeGap(); gap != "" || !requiresApplied || !o.isCommand || o.Counts.Superseded == 0 {
+		if gap := o.describeGap(); gap != "" || !requiresApplied {
 			return gap
+		} else if o.isCommand && o.Counts.Superseded > 0 || !o.isTombstone && o.Counts.Cancelled > 0 {
+			return "a targeted station has skipped it for a higher order, so it has no result there"
 		}
-		return "a targeted station has skipped the command for a higher order, so it has no result there"
+		return ""
 	})
 	if gaps != nil {
 		err = errors.New(joinFirst(gaps, "\n"))
 	}
 	shortCount, expected := r.Targeted.CountExceptions(), "stored or applied"
 	if requiresApplied {
-		shortCount, expected = shortCount+r.Targeted.Stored+r.Targeted.Cancelled, "applied"
+		shortCount, expected = shortCount+r.Targeted.Stored, "applied"
 	}
 	if shortCount > 0 {
 		return errors.Join(err, fmt.Errorf("of %d targeted stations, %d are not in the state %s: %s", r.Targeted.Total, shortCount, expected, r.Targeted.formatStates()))

@@ -54,8 +54,8 @@ type Order struct {
 	// Counts covers the stations that the order targets.
 	Counts Counts `json:"counts"`
 	// isKnown is true if the operator's peer holds the order.
-	isKnown   bool
-	isCommand bool
+	isKnown                bool
+	isCommand, isTombstone bool
 	// surveyIndex is the order's index in Survey.orders.
 	surveyIndex int
 	// unknownTargets names the targets that no station of the roster has.
@@ -136,7 +136,7 @@ func (s *Survey) buildReport(orderIDs []string, fleet *roster.Roster, devices []
 	for index, order := range s.orders {
 		if slices.Contains(orderIDs, order.ID) {
 			missedSeal := slices.Contains(status.UnsealedOrders, order.ID)
-			report.Orders = append(report.Orders, Order{ID: order.ID, Subject: order.Subject, TargetGroups: order.TargetGroups, MissedSeal: missedSeal, isKnown: order.Sequence != 0, isCommand: order.OneShot, surveyIndex: index})
+			report.Orders = append(report.Orders, Order{ID: order.ID, Subject: order.Subject, TargetGroups: order.TargetGroups, MissedSeal: missedSeal, isKnown: order.Sequence != 0, isCommand: order.OneShot, isTombstone: order.Tombstone, surveyIndex: index})
 			report.MissedSeal = report.MissedSeal || missedSeal
 		}
 	}

@@ -13,6 +13,9 @@ import (
 const (
 	// updateInterval is the time between two updates of a survey, unless the first was full.
 	updateInterval = 250 * time.Millisecond
+	// timeResolution rounds down the time from the start of a survey to a receipt. Stations with equal results then share
+	// their saved times too. Otherwise each would have a history of its own after a few surveys.
+	timeResolution = time.Minute
 	// maxUpdateReceiptCount bounds the memory of one update, and the time for which it locks the core.
 	maxUpdateReceiptCount = 500
 )
@@ -86,6 +89,7 @@ func (r *run) removeCaller() {
 func (r *run) collectReceipts() {
 	defer close(r.done)
 	writer, ticks := r.scheduler.Store.NewWriter(r.request.OrderIDs), time.Tick(updateInterval)
+	startTime := r.scheduler.Now().Truncate(time.Second)
 	for next := r.getProgress(); !next.isFinished; {
 		var entries []Entry
 		r.scheduler.Call(func(time.Duration, *peer.Peer) {
@@ -97,7 +101,7 @@ func (r *run) collectReceipts() {
 			}
 			next.isFinished = r.collection.IsFinished() && len(entries) < maxUpdateReceiptCount
 		})
-		next.saveError = writer.Append(r.scheduler.Now(), entries)
+		next.saveError = writer.Append(startTime.Add(time.Since(r.startedAt).Truncate(timeResolution)), entries)
 		previous := next.replaced
 		next.replaced = make(chan struct{})
 		r.mutex.Lock()

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/record"
@@ -36,7 +35,9 @@ type Store struct {
 	// MaxSize is in bytes.
 	MaxSize int64
 
-	// mutex guards the fields below, and every file.
+	// removalMutex keeps results from moving between files during a read. It precedes mutex, and does not delay Writer.Append.
+	removalMutex sync.Mutex
+	// mutex guards the fields below.
 	mutex sync.Mutex
 	files []*file // oldest first
 	// lastSequence is 0 until the directory has been read.
@@ -121,7 +122,15 @@ func indexFile(path string) (*file, error) {
 // sourcedChunk has, for each order of its file, the index among the requested orders, or -1.
 type sourcedChunk struct {
 	chunk
+	source         *file
 	requestIndexes []int
+}
+
+// statement identifies the groups that have the same effect on a station's results.
+type statement struct {
+	source     *file
+	receivedAt int64
+	resultsKey string
 }
 
 // ListResults returns the latest result of each station for orderIDs, which must be in ascending order.
@@ -133,9 +142,14 @@ func (s *Store) ListResults(orderIDs []record.OrderID) ([]client.SavedResults, e
 	slices.SortFunc(chunks, func(a, b sourcedChunk) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	// Stations with the same history share their results, so each is computed once.
 	latest := map[stationID]*client.SavedResults{}
+	transitions := map[statement]map[*client.SavedResults]*client.SavedResults{}
 	for _, current := range chunks {
 		for _, signed := range current.Groups {
-			successors := map[*client.SavedResults]*client.SavedResults{}
+			key := statement{current.source, current.ReceivedAt.UnixMilli(), client.FormatResultsKey(signed.Results)}
+			if transitions[key] == nil {
+				transitions[key] = map[*client.SavedResults]*client.SavedResults{}
+			}
+			successors := transitions[key]
 			for id := range slices.Chunk(signed.Stations, stationIDSize) {
 				previous := latest[stationID(id)]
 				if successors[previous] == nil {
@@ -145,6 +159,10 @@ func (s *Store) ListResults(orderIDs []record.OrderID) ([]client.SavedResults, e
 			}
 		}
 	}
+	return groupStations(latest), nil
+}
+
+func groupStations(latest map[stationID]*client.SavedResults) []client.SavedResults {
 	var distinct []*client.SavedResults
 	for id, saved := range latest {
 		if saved.Stations = append(saved.Stations, id.describe()); len(saved.Stations) == 1 {
@@ -155,17 +173,20 @@ func (s *Store) ListResults(orderIDs []record.OrderID) ([]client.SavedResults, e
 	for index, saved := range distinct {
 		listed[index] = *saved
 	}
-	return listed, nil
+	return listed
 }
 
 func (s *Store) listChunks(orderIDs []record.OrderID) (listed []sourcedChunk, err error) {
+	s.removalMutex.Lock()
+	defer s.removalMutex.Unlock()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err := s.loadIndex(); err != nil {
+	err = s.loadIndex()
+	files := slices.Clone(s.files)
+	if s.mutex.Unlock(); err != nil {
 		return nil, err
 	}
 	prefixes := listPrefixes(orderIDs)
-	for _, f := range s.files {
+	for _, f := range files {
 		if f.countOrders(prefixes) == 0 {
 			continue
 		}
@@ -178,7 +199,7 @@ func (s *Store) listChunks(orderIDs []record.OrderID) (listed []sourcedChunk, er
 			requestIndexes[index] = slices.Index(orderIDs, id)
 		}
 		for _, decoded := range chunks {
-			listed = append(listed, sourcedChunk{decoded, requestIndexes})
+			listed = append(listed, sourcedChunk{decoded, f, requestIndexes})
 		}
 	}
 	return listed, nil
@@ -194,7 +215,7 @@ func (c *sourcedChunk) overwriteResults(
 	}
 	for index, result := range client.ExpandResults(results) {
 		if requestIndex := c.requestIndexes[index]; requestIndex >= 0 {
-			result.ReceivedAt = client.Timestamp{Time: c.ReceivedAt.Truncate(time.Second)}
+			result.ReceivedAt = c.ReceivedAt
 			byOrder[requestIndex] = result
 		}
 	}

@@ -101,6 +101,20 @@ func TestRepeatedSurveysDoNotDisplaceOtherResults(t *testing.T) {
 	}
 }
 
+func TestStationsWithEqualResultsShareOneGroup(t *testing.T) {
+	s := &Store{Directory: t.TempDir(), MaxSize: MaxStoreSize}
+	for index := range testOrderIDs {
+		writer := s.NewWriter(testOrderIDs[index : index+1])
+		for serial := range uint32(10) {
+			requireSuccess(t, writer.Append(time.Unix(1, 0), []Entry{newEntry(serial, 1, client.ReceiptApplied)}))
+		}
+		requireSuccess(t, writer.Close())
+	}
+	if listed, err := s.ListResults(testOrderIDs); len(listed) != 1 {
+		t.Errorf("%d groups, error %v, expected 1", len(listed), err)
+	}
+}
+
 func TestDamageLosesResultsButChangesNone(t *testing.T) {
 	s := &Store{Directory: t.TempDir(), MaxSize: MaxStoreSize}
 	writer := s.NewWriter(testOrderIDs[:1])
@@ -149,25 +163,30 @@ func FuzzChunk(f *testing.F) {
 	})
 }
 
+// Each of 50 orders has a survey of its own, which 0.5% of the stations miss.
 func BenchmarkStoreOfSixtyThousandStations(b *testing.B) {
-	s, entries := &Store{Directory: b.TempDir(), MaxSize: MaxStoreSize}, make([]Entry, 60_000)
-	for index := range entries {
-		entries[index] = newEntry(uint32(index), len(testOrderIDs), client.ReceiptApplied)
+	s, random := &Store{Directory: b.TempDir(), MaxSize: MaxStoreSize}, rand.New(rand.NewPCG(1, 0))
+	var orderIDs []record.OrderID
+	for index := range 50 {
+		var entries []Entry
+		for _, serial := range random.Perm(60_000)[300:] {
+			entries = append(entries, newEntry(uint32(serial), 1, client.ReceiptApplied))
+		}
+		orderIDs = append(orderIDs, record.OrderID{byte(index)})
+		writer := s.NewWriter(orderIDs[index:])
+		for part := range slices.Chunk(entries, maxUpdateReceiptCount) {
+			requireSuccess(b, writer.Append(time.Unix(int64(index), 0), part))
+		}
+		requireSuccess(b, writer.Close())
 	}
-	b.Run("save", func(b *testing.B) {
-		for b.Loop() {
-			writer := s.NewWriter(testOrderIDs)
-			for part := range slices.Chunk(entries, maxUpdateReceiptCount) {
-				requireSuccess(b, writer.Append(time.Now(), part))
+	for _, orderCount := range []int{1, 50} {
+		b.Run(fmt.Sprint(orderCount), func(b *testing.B) {
+			for b.Loop() {
+				listed, err := s.ListResults(orderIDs[:orderCount])
+				requireSuccess(b, err)
+				b.ReportMetric(float64(len(listed)), "groups")
+				b.ReportMetric(float64(s.files[0].size), "bytes/survey")
 			}
-			requireSuccess(b, writer.Close())
-			b.ReportMetric(float64(writer.file.size), "bytes/survey")
-		}
-	})
-	b.Run("list", func(b *testing.B) {
-		for b.Loop() {
-			_, err := s.ListResults(testOrderIDs)
-			requireSuccess(b, err)
-		}
-	})
+		})
+	}
 }

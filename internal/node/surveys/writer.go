@@ -92,6 +92,8 @@ func (w *Writer) Close() error {
 	}
 	s := w.store
 	err := errors.Join(w.err, w.output.Sync(), w.output.Close(), safefile.SyncDirectory(s.Directory))
+	s.removalMutex.Lock()
+	defer s.removalMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, other := range s.files {

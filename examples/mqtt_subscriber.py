@@ -16,6 +16,7 @@ import socket
 import sqlite3
 import sys
 import time
+import urllib.parse
 
 
 class RefusalError(Exception):
@@ -66,19 +67,26 @@ def apply_order(database, topic, rank, fence, payload):
     print(f"set {topic!r} to {percent}%", flush=True)
 
 
-def handle_message(data_directory, database, topic, rank, fence, payload):
+def handle_message(data_directory, bridge_name, database, topic, rank, fence, payload):
     """Return the acknowledgement of the message, or None if it needs none."""
     order_id = bytes.fromhex(rank.rpartition("-")[2]).hex()
     last_rank, last_fence = database.execute("SELECT rank, fence FROM opening WHERE topic = ?", (topic,)).fetchone() or ("", 0)
     if rank <= last_rank and fence <= last_fence:
         # The first acknowledgement may have been lost.
         return {"id": order_id, "result": "applied"} if rank == last_rank else None
-    # The message may have waited at the broker for any time.
+    # The message may have waited at the broker for any time, or be from another station's bridge.
     order = call_api(data_directory, "GET", f"/v1/orders/{order_id}")
     if order["rank"] != rank:
         raise RefusalError(f"order {order_id} has rank {order['rank']}, not {rank!r}")
-    if order["superseded"] or order["expired"]:
+    query = urllib.parse.urlencode({"subject": order["subject"]})
+    statuses = call_api(data_directory, "GET", f"/v1/consumers/{bridge_name}/subjects?{query}")["subjects"]
+    if not order["targeted"] or not statuses or statuses[0]["fence"] != fence:
+        raise RefusalError(f"the message of order {order_id} is from before a fence, or from another station")
+    # The flag superseded ignores the bridge's --group, whereas the subject's status does not.
+    if order["expired"] or order["superseded"] and statuses[0].get("id") != order_id:
         return {"id": order_id, "result": "failed", "reason": "superseded or expired when it reached the subscriber"}
+    if order["expiry_unknown"]:
+        return {"id": order_id, "result": "failed", "reason": "the expiry is unknown", "retry": True, "undelivered": True}
     try:
         apply_order(database, topic, rank, fence, payload)
     except (ValueError, sqlite3.OperationalError) as error:
@@ -93,7 +101,7 @@ def run_subscriber(data_directory, bridge_name, database_path):
     database.execute("CREATE TABLE IF NOT EXISTS opening (topic TEXT PRIMARY KEY, rank TEXT, fence INTEGER, percent INTEGER)")
     for line in sys.stdin:
         try:
-            if (message := parse_message(line)) and (acknowledgement := handle_message(data_directory, database, *message)):
+            if (message := parse_message(line)) and (acknowledgement := handle_message(data_directory, bridge_name, database, *message)):
                 call_api(data_directory, "POST", f"/v1/consumers/{bridge_name}/ack", acknowledgement)
         except (RefusalError, ValueError) as error:
             print(f"refused a message: {error}", file=sys.stderr)

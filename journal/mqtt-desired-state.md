@@ -32,6 +32,15 @@ Comparing with the fence of the last *applied* message ends at R5. The two rules
 
 Ranks alone do not fix B25: the successor has expired at the broker, so the subscriber never sees a higher rank. It asks the daemon, which it needs for its results anyway.
 
+The flags `superseded` and `expired` were not enough. On real processes, the example subscriber did each of these:
+
+| Case | Wrong action | Rule |
+|---|---|---|
+| Two stations on one broker with the default prefix | applied the other's orders, and the other's repetition undid a command, since its fence was later | the order is `targeted`, and the fence equals the subject's |
+| A command was queued while the station lost its disk | ran it, while the station reported that it does not run | the same test of the fence |
+| A message waited in the pipe while the daemon was down | ran an expired command before the time was known | `expiry_unknown` asks for a retry. Waiting in the subscriber would delay setpoints without an expiry |
+| A bridge with `--group`, and a higher order for another group of the device | refused the setpoint in force | the subject's `id` overrides `superseded`. A command is still refused in this case, and reported |
+
 ## Refusals by disconnection
 
 Mosquitto with an unlimited queue disconnects after each refusal. A reconnection must repeat every setpoint, which was V72, and its delay held up the next order, which was V73.

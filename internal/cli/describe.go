@@ -36,6 +36,8 @@ type recordDescription struct {
 	Signatures []signatureDescription `json:"signatures"`
 	// Quorums is empty if the chain is not known.
 	Quorums []quorumDescription `json:"quorums,omitempty"`
+	// now is the time to which ages and warnings refer.
+	now time.Time
 }
 
 type orderDescription struct {
@@ -51,6 +53,7 @@ type orderDescription struct {
 	StationCount *int `json:"station_count,omitempty"`
 	fleet        *roster.Roster
 	header       *record.Header
+	now          time.Time
 }
 
 type amendmentDescription struct {
@@ -75,10 +78,10 @@ type quorumDescription struct {
 }
 
 // describeRecord decodes file for display. With a nil chain, signers are not named.
-func describeRecord(chain *record.Chain, file *record.File) (*recordDescription, error) {
+func describeRecord(chain *record.Chain, file *record.File, now time.Time) (*recordDescription, error) {
 	description := &recordDescription{
 		Type: file.Type().String(), ID: file.ID(), NetworkID: file.NetworkID(), Generation: file.Generation(),
-		IssuedAt: client.Timestamp{Time: time.UnixMilli(file.IssuedAt())}, Signatures: []signatureDescription{},
+		IssuedAt: client.Timestamp{Time: time.UnixMilli(file.IssuedAt())}, Signatures: []signatureDescription{}, now: now,
 	}
 	var outgoing *record.Generation
 	if chain != nil {
@@ -93,7 +96,7 @@ func describeRecord(chain *record.Chain, file *record.File) (*recordDescription,
 	}
 	var extensions []record.Extension
 	if header := file.Header(); header != nil {
-		extensions, description.orderDescription = header.Extensions, describeOrderHeader(header)
+		extensions, description.orderDescription = header.Extensions, describeOrderHeader(header, now)
 		description.PayloadSHA256, description.Payload = sha256.Sum256(file.Payload()), append([]byte{}, file.Payload()...)
 	} else if amendment := file.Amendment(); amendment != nil {
 		extensions, description.amendmentDescription = amendment.Extensions, &amendmentDescription{
@@ -109,10 +112,10 @@ func describeRecord(chain *record.Chain, file *record.File) (*recordDescription,
 }
 
 // describeOrderHeader leaves the payload fields empty.
-func describeOrderHeader(header *record.Header) *orderDescription {
+func describeOrderHeader(header *record.Header, now time.Time) *orderDescription {
 	return &orderDescription{
 		Subject: header.Subject, TargetGroups: header.TargetGroups, OneShot: header.OneShot, Tombstone: header.Tombstone,
-		Version: header.GetVersion(), ExpiresAt: client.NewTimestamp(header.ExpiresAt), header: header,
+		Version: header.GetVersion(), ExpiresAt: client.NewTimestamp(header.ExpiresAt), header: header, now: now,
 	}
 }
 
@@ -183,7 +186,7 @@ func (d *recordDescription) printOrigin(output io.Writer, id record.Hash) {
 	printField(output, "Fingerprint", "%s", formatFingerprint(id))
 	printField(output, "Network", "%s", strings.TrimPrefix(display.Escape(d.NetworkName)+", "+d.NetworkID.String(), ", "))
 	printField(output, "Generation", "%d", d.Generation)
-	printField(output, "Issued", "%s (%s)", d.IssuedAt, formatAge(d.IssuedAt.Time))
+	printField(output, "Issued", "%s (%s)", d.IssuedAt, formatAge(d.IssuedAt.Time, d.now))
 }
 
 func (d *recordDescription) printExtensions(output io.Writer) {
@@ -238,7 +241,7 @@ func (d *orderDescription) printFields(output io.Writer) {
 	if d.ExpiresAt.IsZero() {
 		printField(output, "Expires", "never")
 	} else {
-		printField(output, "Expires", "%s (%s)", d.ExpiresAt, formatAge(d.ExpiresAt.Time))
+		printField(output, "Expires", "%s (%s)", d.ExpiresAt, formatAge(d.ExpiresAt.Time, d.now))
 	}
 }
 
@@ -248,7 +251,7 @@ func (d *orderDescription) print(output io.Writer, isFull bool) {
 		printField(output, "Payload", "%s", d.formatPayloadDigest())
 		printPayload(output, d.Payload, maxPayloadRowCount, isFull)
 	}
-	printOrderWarnings(output, []*record.Header{d.header})
+	printOrderWarnings(output, []*record.Header{d.header}, d.now)
 }
 
 func (d *orderDescription) listTargetLabels() (labels []string) {

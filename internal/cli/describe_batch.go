@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"marrowbasin.example/quorumcast/internal/admin/drafting"
@@ -33,11 +34,11 @@ type batchDescription struct {
 }
 
 // describeBatch decodes batch for display. chain and fleet may be nil.
-func describeBatch(chain *record.Chain, batch *record.Document, fleet *roster.Roster) (*batchDescription, error) {
+func describeBatch(chain *record.Chain, batch *record.Document, fleet *roster.Roster, now time.Time) (*batchDescription, error) {
 	files := batch.Files()
 	description := &batchDescription{Type: batch.Label(), ID: batch.ID(), Orders: make([]*recordDescription, len(files)), files: files, fleet: fleet}
 	return description, parallel.ForEach(len(files), func(index int) (err error) {
-		if description.Orders[index], err = describeRecord(chain, files[index]); err == nil {
+		if description.Orders[index], err = describeRecord(chain, files[index], now); err == nil {
 			description.Orders[index].nameDevices(fleet)
 		}
 		return err
@@ -54,7 +55,7 @@ func (d *batchDescription) print(output io.Writer, isFull bool) {
 	oldest, newest := slices.MinFunc(d.Orders, compareIssueTimes), slices.MaxFunc(d.Orders, compareIssueTimes)
 	oldest.printOrigin(output, d.ID)
 	if compareIssueTimes(oldest, newest) != 0 {
-		printField(output, "Last issued", "%s (%s)", newest.IssuedAt, formatAge(newest.IssuedAt.Time))
+		printField(output, "Last issued", "%s (%s)", newest.IssuedAt, formatAge(newest.IssuedAt.Time, newest.now))
 	}
 	var signatureLines []string
 	for _, order := range d.Orders {
@@ -63,7 +64,7 @@ func (d *batchDescription) print(output io.Writer, isFull bool) {
 	for _, line := range summarizeLines(signatureLines, len(d.Orders)) {
 		printField(output, "Signatures", "%s", line)
 	}
-	printBatchRankFields(output, d.files)
+	printBatchRankFields(output, d.files, newest.now)
 	for _, interaction := range drafting.ListInteractions(d.files, d.fleet) {
 		printField(output, "WARNING", "%s", d.formatInteraction(interaction.EarlierIndex, interaction.LaterIndex))
 	}
@@ -145,7 +146,7 @@ func (d *orderDescription) listCells() []string {
 		oneShot = "yes"
 	}
 	if !d.ExpiresAt.IsZero() {
-		expiry = formatAge(d.ExpiresAt.Time)
+		expiry = formatAge(d.ExpiresAt.Time, d.now)
 	}
 	return []string{quoteText(d.Subject), strings.Join(d.listTargetLabels(), ", "), stationCount, oneShot, expiry}
 }

@@ -39,7 +39,7 @@ func printRankFields(output io.Writer, header *record.Header) {
 	}
 }
 
-// listOrderWarnings returns the reasons why an order may not take effect although it is authorized. now is by this machine's clock.
+// listOrderWarnings returns the reasons why an order may not take effect although it is authorized.
 func listOrderWarnings(header *record.Header, now time.Time) (warnings []string) {
 	if header.Tombstone {
 		warnings = append(warnings, "a tombstone needs an upgraded fleet: a station of a release without ranks refuses it, "+
@@ -61,10 +61,10 @@ func listOrderWarnings(header *record.Header, now time.Time) (warnings []string)
 }
 
 // printOrderWarnings writes each distinct warning of headers once.
-func printOrderWarnings(output io.Writer, headers []*record.Header) {
+func printOrderWarnings(output io.Writer, headers []*record.Header, now time.Time) {
 	var warnings []string
 	for _, header := range headers {
-		warnings = append(warnings, listOrderWarnings(header, time.Now())...)
+		warnings = append(warnings, listOrderWarnings(header, now)...)
 	}
 	for _, warning := range summarizeLines(warnings, len(headers)) {
 		printField(output, "WARNING", "%s", warning)
@@ -72,7 +72,7 @@ func printOrderWarnings(output io.Writer, headers []*record.Header) {
 }
 
 // printBatchRankFields summarizes the versions, tombstones and warnings of a batch.
-func printBatchRankFields(output io.Writer, files []*record.File) {
+func printBatchRankFields(output io.Writer, files []*record.File, now time.Time) {
 	var headers []*record.Header
 	var furthest *record.Header
 	versionCount, tombstoneCount := 0, 0
@@ -93,5 +93,5 @@ func printBatchRankFields(output io.Writer, files []*record.File) {
 	if tombstoneCount > 0 {
 		printField(output, "TOMBSTONES", "%d of %d orders are one: %s", tombstoneCount, len(files), tombstoneMeaning)
 	}
-	printOrderWarnings(output, headers)
+	printOrderWarnings(output, headers, now)
 }

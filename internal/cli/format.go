@@ -49,12 +49,12 @@ func formatTime(unixMilliseconds int64) string {
 	return client.Timestamp{Time: time.UnixMilli(unixMilliseconds)}.String()
 }
 
-// formatAge relates instant to this machine's clock.
-func formatAge(instant time.Time) string {
+// formatAge relates instant to now.
+func formatAge(instant, now time.Time) string {
 	const day = 24 * time.Hour
-	age, pattern := time.Since(instant), "%s ago"
+	age, pattern := now.Sub(instant), "%s ago"
 	if age < 0 {
-		age, pattern = time.Until(instant), "in %s"
+		age, pattern = -age, "in %s"
 	}
 	if age >= 2*day {
 		return fmt.Sprintf(pattern, fmt.Sprintf("%d days", age/day))

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -120,10 +121,10 @@ func inspectDocument(text []byte, options *inspectOptions) (documentDescription,
 		}
 	}
 	if document.IsBatch() {
-		description, err := describeBatch(options.chain, document, options.fleet)
+		description, err := describeBatch(options.chain, document, options.fleet, time.Now())
 		return description, suggestNextStep(err)
 	}
-	description, err := describeRecord(options.chain, file)
+	description, err := describeRecord(options.chain, file, time.Now())
 	if err != nil {
 		return nil, suggestNextStep(err)
 	}

@@ -112,8 +112,9 @@ func runOrderCreate(command *cobra.Command, options *orderOptions) (err error) {
 	if err != nil {
 		return err
 	}
-	return saveDocumentDraft(output, drafter.chain, options.chainPath, documentFile{options.outputPath, document}, drafter.fleet, func() {
-		printReplacements(output, document, drafter.replacements)
+	now := options.getTime()
+	return saveDocumentDraft(output, drafter.chain, options.chainPath, documentFile{options.outputPath, document}, drafter.fleet, now, func() {
+		printReplacements(output, document, drafter.replacements, now)
 	})
 }
 

@@ -77,8 +77,8 @@ func runOrderCancel(command *cobra.Command, arguments []string, options *cancelO
 	if err != nil {
 		return err
 	}
-	now := options.getTime().UnixMilli()
-	canceller := drafting.Canceller{Chain: chain, Fleet: fleet, Known: known, ForcesTombstone: options.forcesTombstone, Now: now}
+	now := options.getTime()
+	canceller := drafting.Canceller{Chain: chain, Fleet: fleet, Known: known, ForcesTombstone: options.forcesTombstone, Now: now.UnixMilli()}
 	cancellations, err := canceller.CancelOrders(orders)
 	if errors.Is(err, drafting.ErrOutranked) {
 		return fmt.Errorf("%w; give that order too, or add --tombstone, or draft the intended setpoint with 'quorumcast order create'", err)
@@ -90,13 +90,13 @@ func runOrderCancel(command *cobra.Command, arguments []string, options *cancelO
 		drafts[index] = cancellations[index].Draft
 	}
 	replacements := learnVersions(command.ErrOrStderr(), chain, drafts, known, fleet)
-	document, err := drafting.BuildCancellations(chain, drafts, now)
+	document, err := drafting.BuildCancellations(chain, drafts, now.UnixMilli())
 	if err != nil {
 		return err
 	}
-	return saveDocumentDraft(output, chain, options.chainPath, documentFile{options.outputPath, document}, fleet, func() {
-		printCancellations(output, document, cancellations)
-		printReplacements(output, document, replacements)
+	return saveDocumentDraft(output, chain, options.chainPath, documentFile{options.outputPath, document}, fleet, now, func() {
+		printCancellations(output, document, cancellations, now)
+		printReplacements(output, document, replacements, now)
 	})
 }
 
@@ -129,7 +129,7 @@ func (o *cancelOptions) resolveArgument(chain *record.Chain, argument string) ([
 		if isSameFile(argument, o.outputPath) {
 			return nil, fmt.Errorf("%s is an input and is not overwritten; choose another --out", argument)
 		}
-		return readOrdersToCancel(chain, argument)
+		return readOrdersToCancel(chain, argument, o.getTime())
 	}
 	orders := o.log.FindOrders(strings.ToLower(argument))
 	switch {
@@ -142,7 +142,7 @@ func (o *cancelOptions) resolveArgument(chain *record.Chain, argument string) ([
 }
 
 // readOrdersToCancel accepts any number of signatures, since a draft that is still circulating may be completed.
-func readOrdersToCancel(chain *record.Chain, path string) (orders []*inforce.Order, err error) {
+func readOrdersToCancel(chain *record.Chain, path string, now time.Time) (orders []*inforce.Order, err error) {
 	document, err := readDocument(path)
 	if err != nil {
 		return nil, err
@@ -155,17 +155,19 @@ func readOrdersToCancel(chain *record.Chain, path string) (orders []*inforce.Ord
 		return nil, fmt.Errorf("%s: %w", path, suggestNextStep(err))
 	}
 	for _, file := range document.Files() {
-		orders = append(orders, inforce.NewOrder(record.OrderID(file.ID()), file.Header(), file.Payload(), time.Now().UnixMilli()))
+		orders = append(orders, inforce.NewOrder(record.OrderID(file.ID()), file.Header(), file.Payload(), now.UnixMilli()))
 	}
 	return orders, nil
 }
 
-func printCancellations(output io.Writer, document *record.Document, cancellations []drafting.Cancellation) {
+func printCancellations(output io.Writer, document *record.Document, cancellations []drafting.Cancellation, now time.Time) {
 	for index, cancellation := range cancellations {
 		prefix := formatRowPrefix(document, index)
-		printField(output, "Cancels", "%s%s", prefix, summarizeOrder(cancellation.Cancelled))
+		for _, order := range cancellation.Cancelled {
+			printField(output, "Cancels", "%s%s", prefix, summarizeOrder(order, now))
+		}
 		if cancellation.Repeated != nil {
-			printField(output, "Repeats", "%s%s; stations apply it again", prefix, summarizeOrder(cancellation.Repeated))
+			printField(output, "Repeats", "%s%s; stations apply it again", prefix, summarizeOrder(cancellation.Repeated, now))
 		} else {
 			printField(output, "Repeats", "%sno setpoint, because %s", prefix, joinEscaped([]string{cancellation.Reason}))
 		}

@@ -117,7 +117,7 @@ func learnVersions(warnings io.Writer, chain *record.Chain, drafts []drafting.Dr
 }
 
 // printReplacements takes a Replacement for each order of document.
-func printReplacements(output io.Writer, document *record.Document, replacements []drafting.Replacement) {
+func printReplacements(output io.Writer, document *record.Document, replacements []drafting.Replacement, now time.Time) {
 	newCount := 0
 	for index, replacement := range replacements {
 		label, prefix := "Replaces", formatRowPrefix(document, index)
@@ -125,7 +125,7 @@ func printReplacements(output io.Writer, document *record.Document, replacements
 			label = "Follows"
 		}
 		for _, order := range replacement.Orders {
-			printField(output, label, "%s%s", prefix, summarizeOrder(order))
+			printField(output, label, "%s%s", prefix, summarizeOrder(order, now))
 		}
 		if remainingCount := replacement.Count - len(replacement.Orders); remainingCount > 0 {
 			printField(output, label, "%s%s; 'quorumcast state' lists them", prefix, formatCount(remainingCount, "other order"))
@@ -148,14 +148,17 @@ func formatRowPrefix(document *record.Document, index int) string {
 }
 
 // summarizeOrder returns text such as: setpoint 3fccdf2108f2 "close" for group "north", issued 5m0s ago.
-func summarizeOrder(order *inforce.Order) string {
+func summarizeOrder(order *inforce.Order, now time.Time) string {
 	text := fmt.Sprintf("%s %.*s", getOrderKind(order), shortIDLength, order.Rank.ID)
 	if !order.IsTombstone {
 		text += " " + formatPayloadCell(order)
 	}
-	text += fmt.Sprintf(" for %s, issued %s", formatTargets(order.Targets), formatAge(time.UnixMilli(order.IssuedAt)))
+	text += fmt.Sprintf(" for %s, issued %s", formatTargets(order.Targets), formatAge(time.UnixMilli(order.IssuedAt), now))
 	if order.IsExpired {
 		text += ", expired"
+	}
+	if order.IsSealUnchecked {
+		text += fmt.Sprintf(", NOT CHECKED against the seal of generation %d", order.Rank.Generation)
 	}
 	return text
 }

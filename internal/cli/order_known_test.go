@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -49,6 +50,9 @@ func TestDraftTakesThePeersTimeIfThisClockIsWrong(t *testing.T) {
 		if issuedAt.Sub(knownTime).Abs() > 10*time.Minute || (expiresAt.Sub(knownTime)-time.Hour).Abs() > 10*time.Minute ||
 			strings.Contains(output.String(), "this clock differs") != (offset != 0) {
 			t.Errorf("offset %s: issued at %s and expires at %s, expected %s and an hour later: %s", offset, issuedAt, expiresAt, knownTime, &output)
+		}
+		if text := output.String(); strings.Contains(text, "WARNING") || !regexp.MustCompile(`Issued .*\(\d+s ago\)`).MatchString(text) {
+			t.Errorf("offset %s: expected the ages and warnings by the peer's time: %s", offset, text)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/display"
@@ -13,15 +14,17 @@ import (
 
 // saveDraft writes a new record, and shows it with the next command. fleet may be nil.
 func saveDraft(output io.Writer, chain *record.Chain, chainPath string, item recordItem, fleet *roster.Roster) error {
-	return saveDocumentDraft(output, chain, chainPath, documentFile{item.path, record.NewDocument(item.file)}, fleet, func() {})
+	return saveDocumentDraft(output, chain, chainPath, documentFile{item.path, record.NewDocument(item.file)}, fleet, time.Now(), func() {})
 }
 
 // saveDocumentDraft is saveDraft for a record or a batch. printContext adds unsigned facts to the review.
-func saveDocumentDraft(output io.Writer, chain *record.Chain, chainPath string, document documentFile, fleet *roster.Roster, printContext func()) error {
+func saveDocumentDraft(output io.Writer, chain *record.Chain, chainPath string, document documentFile, fleet *roster.Roster,
+	now time.Time, printContext func(),
+) error {
 	if err := writeDocuments([]documentFile{document}); err != nil {
 		return err
 	}
-	if err := printDocument(output, chain, document, fleet, false); err != nil {
+	if err := printDocument(output, chain, document, fleet, now, false); err != nil {
 		return err
 	}
 	printContext()
@@ -38,14 +41,14 @@ func saveDocumentDraft(output io.Writer, chain *record.Chain, chainPath string, 
 }
 
 // printDocument is printRecord for a record or a batch.
-func printDocument(output io.Writer, chain *record.Chain, document documentFile, fleet *roster.Roster, isFull bool) error {
+func printDocument(output io.Writer, chain *record.Chain, document documentFile, fleet *roster.Roster, now time.Time, isFull bool) error {
 	if document.IsBatch() {
-		description, err := describeBatch(chain, document.Document, fleet)
+		description, err := describeBatch(chain, document.Document, fleet, now)
 		if err != nil {
 			return fmt.Errorf("%s: %w", document.path, err)
 		}
 		description.print(output, isFull)
-	} else if err := printRecord(output, chain, listItems(document)[0], fleet, isFull); err != nil {
+	} else if err := printRecord(output, chain, listItems(document)[0], fleet, now, isFull); err != nil {
 		return err
 	}
 	printTargetWarning(output, document.Files(), fleet)
@@ -53,8 +56,8 @@ func printDocument(output io.Writer, chain *record.Chain, document documentFile,
 }
 
 // printRecord shows everything that a signer must review. fleet may be nil.
-func printRecord(output io.Writer, chain *record.Chain, item recordItem, fleet *roster.Roster, isFull bool) error {
-	description, err := describeRecord(chain, item.file)
+func printRecord(output io.Writer, chain *record.Chain, item recordItem, fleet *roster.Roster, now time.Time, isFull bool) error {
+	description, err := describeRecord(chain, item.file, now)
 	if err != nil {
 		return fmt.Errorf("%s: %w", item.path, err)
 	}

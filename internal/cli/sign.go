@@ -260,7 +260,7 @@ func reviewDocuments(output io.Writer, chain *record.Chain, documents []document
 	}
 	if err := printInOrder(output, len(documents), func(output io.Writer, index int) error {
 		defer fmt.Fprintln(output)
-		return printDocument(output, chain, documents[index], fleet, options.isFull)
+		return printDocument(output, chain, documents[index], fleet, time.Now(), options.isFull)
 	}); err != nil {
 		return err
 	}

@@ -111,7 +111,7 @@ func runState(command *cobra.Command, options *stateOptions) error {
 	if options.isJSON {
 		return writeStateLines(command.OutOrStdout(), heads)
 	}
-	return printStateTable(command.OutOrStdout(), heads, headCount-len(heads))
+	return printStateTable(command.OutOrStdout(), heads, headCount-len(heads), options.getTime())
 }
 
 // readHeadCandidates opens the log, which is several times faster than the API. Only the daemon knows the orders whose bodies are in transit.
@@ -198,11 +198,11 @@ func writeStateLines(output io.Writer, heads []inforce.Head) error {
 	})
 }
 
-func printStateTable(output io.Writer, heads []inforce.Head, omittedCount int) error {
+func printStateTable(output io.Writer, heads []inforce.Head, omittedCount int, now time.Time) error {
 	rows := make([][]string, len(heads)+1)
 	rows[0] = []string{"SUBJECT", "ID", "KIND", "TARGETS", "STATIONS", "ISSUED", "EXPIRES", "PAYLOAD"}
 	_ = parallel.ForEach(len(heads), func(index int) error { // Nothing here fails.
-		rows[index+1] = listStateCells(&heads[index])
+		rows[index+1] = listStateCells(&heads[index], now)
 		return nil
 	})
 	buffered, widths := bufio.NewWriter(output), computeColumnWidths(rows)
@@ -219,7 +219,7 @@ func printStateTable(output io.Writer, heads []inforce.Head, omittedCount int) e
 	return buffered.Flush()
 }
 
-func listStateCells(head *inforce.Head) []string {
+func listStateCells(head *inforce.Head, now time.Time) []string {
 	stationCount, expiry, payload := "unknown", "never", formatPayloadCell(head.Order)
 	if head.StationCount >= 0 {
 		stationCount = strconv.Itoa(head.StationCount)
@@ -227,11 +227,11 @@ func listStateCells(head *inforce.Head) []string {
 	if head.IsExpired {
 		expiry = "EXPIRED"
 	} else if head.ExpiresAt != 0 {
-		expiry = formatAge(time.UnixMilli(head.ExpiresAt))
+		expiry = formatAge(time.UnixMilli(head.ExpiresAt), now)
 	}
 	var notes []string
 	if head.HasExceptions {
-		notes = append(notes, "except where a row below applies")
+		notes = append(notes, "except where a later order or a tombstone applies")
 	}
 	if head.HasLaterCommand {
 		notes = append(notes, "a later command may have changed it")
@@ -241,7 +241,7 @@ func listStateCells(head *inforce.Head) []string {
 	}
 	return []string{
 		quoteText(head.Subject), head.Rank.ID.String()[:shortIDLength], getOrderKind(head.Order), formatTargets(head.Targets),
-		stationCount, formatAge(time.UnixMilli(head.IssuedAt)), expiry, payload,
+		stationCount, formatAge(time.UnixMilli(head.IssuedAt), now), expiry, payload,
 	}
 }
 

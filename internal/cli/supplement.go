@@ -154,7 +154,7 @@ func saveSupplements(output io.Writer, adoption *ceremony.Adoption, ids []record
 		if err := writeAdoptedOrders(item, adoption); err != nil {
 			return err
 		}
-		if err := printRecord(output, adoption.Chain, item, nil, false); err != nil {
+		if err := printRecord(output, adoption.Chain, item, nil, time.Now(), false); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/ceremony"
@@ -69,7 +70,7 @@ func printAdoptedOrder(output io.Writer, chain *record.Chain, order *record.File
 	if record.OrderID(order.ID()) != id {
 		return record.ErrDifferentRecord
 	}
-	description, err := describeRecord(chain, order)
+	description, err := describeRecord(chain, order, time.Now())
 	if err == nil {
 		fmt.Fprint(output, "ADOPTED ")
 		description.print(output, isFull)
@@ -107,7 +108,7 @@ func printOrderHeader(output io.Writer, chain *record.Chain, envelope *record.En
 	header := envelope.Header()
 	fmt.Fprintf(output, "ADOPTED ORDER %s\n", envelope.ID())
 	printField(output, "Issued", "%s", client.NewTimestamp(header.IssuedAt))
-	describeOrderHeader(header).printFields(output)
+	describeOrderHeader(header, time.Now()).printFields(output)
 	printField(output, "Payload", "%d bytes, SHA-256 %s, NOT SHOWN: compare the hash with the issued payload", header.PayloadSize, header.Body.PayloadHash)
 	printField(output, "Signatures", "generation %d: %s", header.Generation, joinEscaped(listNames(chain.ListSigners(envelope))))
 }

@@ -53,7 +53,7 @@ it, or the supplement that adopted it.
 
 A WARNING says why an authorized order may not take effect, or why 'publish' may
 refuse it. An order that 'publish' refuses for its future issue time fails. With
---data, so does one that has expired or that the peer knows to be superseded.`,
+--data, so does one that has expired, is superseded, or is new and outranked.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			return runVerify(command, paths, &options)
@@ -92,20 +92,27 @@ func runVerify(command *cobra.Command, paths []string, options *verifyOptions) e
 	})
 }
 
-// listSuccessors returns, for each order of document, one of the peer's that supersedes it, or nil.
+// listSuccessors returns, for each order of document, nil or an order that makes "publish" report it as ineffective.
+// A higher command counts only for an order that the peer lacks, and only if it is not in document.
 func (o *verifyOptions) listSuccessors(document documentFile) []*inforce.Order {
 	files := document.Files()
 	successors, subjects := make([]*inforce.Order, len(files)), map[string]bool{}
 	if o.log == nil || files[0].Header() == nil {
 		return successors
 	}
-	for _, file := range files {
-		subjects[file.Header().Subject] = true
-	}
-	known := inforce.GroupBySubject(o.log.ListOrders(subjects))
+	orders := make([]*inforce.Order, len(files))
 	for index, file := range files {
-		order := inforce.NewOrder(record.OrderID(file.ID()), file.Header(), nil, 0)
-		successors[index] = inforce.FindSuccessor(order, known[order.Subject], nil)
+		orders[index] = inforce.NewOrder(record.OrderID(file.ID()), file.Header(), nil, 0)
+		subjects[orders[index].Subject] = true
+	}
+	stored := o.log.ListOrders(subjects)
+	storedBySubject, allBySubject := inforce.GroupBySubject(stored), inforce.GroupBySubject(slices.Concat(stored, orders))
+	for index, order := range orders {
+		known := storedBySubject[order.Subject]
+		isStored := slices.ContainsFunc(known, func(other *inforce.Order) bool { return other.Rank == order.Rank })
+		if successors[index] = inforce.FindSuccessor(order, allBySubject[order.Subject], nil); successors[index] == nil && !isStored {
+			successors[index] = inforce.FindOutrankingOrder(order, known, nil)
+		}
 	}
 	return successors
 }
@@ -117,8 +124,12 @@ func (o *verifyOptions) checkEffect(header *record.Header, successor *inforce.Or
 		return fmt.Errorf("%w: the order is issued at %s, over %s ahead of this clock, and 'publish' refuses it until then",
 			record.ErrIssuedInFuture, formatTime(header.IssuedAt), record.MaxPublicationSkew)
 	case successor != nil:
-		return fmt.Errorf("the order is authorized, but superseded by %s; if it should take effect, "+
-			"draft it again with 'quorumcast order create --data DIR'", successor.Rank.ID)
+		relation := "superseded"
+		if successor.IsOneShot {
+			relation = "outranked"
+		}
+		return fmt.Errorf("the order is authorized, but %s by %s; if it should take effect, "+
+			"draft it again with 'quorumcast order create --data DIR'", relation, successor.Rank.ID)
 	case o.log != nil && header.ExpiresAt != 0 && header.ExpiresAt <= now.UnixMilli():
 		return fmt.Errorf("the order is authorized, but expired at %s; draft a new order", formatTime(header.ExpiresAt))
 	}
@@ -179,7 +190,7 @@ func verifyBatch(output io.Writer, chain *record.Chain, evidence *audit.Evidence
 	for _, line := range summarizeLines(quorumLines, len(files)) {
 		printField(output, "Signatures", "%s", line)
 	}
-	printBatchRankFields(output, files)
+	printBatchRankFields(output, files, options.getTime())
 	return err
 }
 
@@ -209,7 +220,7 @@ func verifyFile(output io.Writer, chain *record.Chain, evidence *audit.Evidence,
 	}
 	if header := file.Header(); header != nil {
 		printRankFields(output, header)
-		printOrderWarnings(output, []*record.Header{header})
+		printOrderWarnings(output, []*record.Header{header}, options.getTime())
 	}
 	locate := func(name string) string { return quoteArguments(filepath.Join(options.exportPath, name)) }
 	for _, principal := range principals {

@@ -2,6 +2,7 @@ package process
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -98,20 +101,114 @@ func TestExampleSubscriberIgnoresARankThatIsNotHigherUnlessTheFenceIsLater(t *te
 	t.Parallel()
 	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
 	subscriber := b.subscribe()
-	c.startRawBridge(b)
+	bridge := c.startRawBridge(b)
 	c.publishCurrentSetpoint("gate", "40")
 	subscriber.waitForOutput("gate 40")
 	c.publishCurrentCommand("gate", "0")
 	c.waitForForwarding()
-	orders := readLog(t, c.Peers[0])
-	var input strings.Builder
-	for _, message := range []struct{ orderIndex, fence int }{{0, 5}, {1, 5}, {1, 5}, {0, 5}, {0, 4}, {0, 6}, {0, 6}} {
-		order := orders[message.orderIndex]
-		fmt.Fprintf(&input, "gate\tid:%s rank:%s fence:%d\t%x\ngate\t\t\n", order.ID, order.Rank, message.fence, order.Payload)
+	orders, databasePath := readLog(t, c.Peers[0]), filepath.Join(t.TempDir(), "state.db")
+	type message struct {
+		orderIndex int
+		fence      int64
 	}
-	command := c.buildExampleCommand(filepath.Join(t.TempDir(), "state.db"))
-	command.Stdin = strings.NewReader(input.String())
-	startProcess(t, command).expectMessages("set 'gate' to 40%\nset 'gate' to 0%\nset 'gate' to 40%\n")
+	expectOutput := func(expected string, messages ...message) {
+		var input strings.Builder
+		for _, message := range messages {
+			order := orders[message.orderIndex]
+			fmt.Fprintf(&input, "gate\tid:%s rank:%s fence:%d\t%x\ngate\t\t\n", order.ID, order.Rank, message.fence, order.Payload)
+		}
+		command := c.buildExampleCommand(databasePath)
+		command.Stdin = strings.NewReader(input.String())
+		startProcess(t, command).expectMessages(expected)
+	}
+	first := c.getSubjectFence("gate")
+	expectOutput("set 'gate' to 40%\nset 'gate' to 0%\n",
+		message{0, first}, message{1, first}, message{1, first}, message{0, first}, message{0, first - 1}, message{0, first + 1})
+	_ = bridge.endWithSignal(syscall.SIGTERM)
+	requireSuccess(t, c.Peers[0].Client.DeleteConsumer(t.Context(), "test"))
+	c.startRawBridge(b)
+	waitUntil(t, "the fence of the new consumer", func() bool { return c.getSubjectFence("gate") > first })
+	second := c.getSubjectFence("gate")
+	expectOutput("set 'gate' to 40%\n", message{0, second}, message{0, second}, message{1, first})
+}
+
+// getSubjectFence returns 0 unless the first peer's consumer has subject.
+func (c *cluster) getSubjectFence(subject string) int64 {
+	var list client.SubjectList
+	err := c.Peers[0].Client.Call(c.t.Context(), http.MethodGet, "/v1/consumers/test/subjects?subject="+subject, nil, &list)
+	if err != nil || len(list.Subjects) == 0 {
+		return 0
+	}
+	return list.Subjects[0].Fence
+}
+
+// Every station stores every order, so a message of another station's bridge names an order that the daemon knows.
+func TestExampleSubscriberAppliesNoMessageOfAnotherStation(t *testing.T) {
+	t.Parallel()
+	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
+	other := c.Peers[1]
+	subscriber := c.startExampleSubscriber(b, filepath.Join(t.TempDir(), "state.db"))
+	c.startBridge(b).waitForOutput("connected to broker")
+	c.publishCurrentSetpoint("gate", "40")
+	c.waitForResults(1, 0)
+	c.publishCurrentOrder(record.Header{Subject: "gate", OneShot: true, TargetGroups: c.Peers[0].Certificate.ListTargets()}, "0", 0)
+	c.waitForResults(2, 0)
+	otherTargets := []string{record.FormatDeviceTarget(other.Certificate.Name)}
+	c.publishCurrentOrder(record.Header{Subject: "pump", TargetGroups: otherTargets}, "99", 0)
+	c.waitForConvergence(liveDeadline)
+	c.startBridge(b, "--data", other.Directory, "--client-id", "other")
+	waitUntil(t, "the messages of the other bridge", func() bool {
+		return strings.Contains(b.errorOutput.String(), "orders/pump'") && strings.Count(b.errorOutput.String(), "PUBLISH from other") >= 2
+	})
+	c.publishCurrentOrder(record.Header{Subject: "notice", TargetGroups: c.Peers[0].Certificate.ListTargets()}, "1", 0)
+	subscriber.waitForOutput("notice")
+	subscriber.expectActions("gate 40", "gate 0", "notice 1")
+}
+
+func TestReturningSubscriberAppliesNoCommandFromBeforeAFence(t *testing.T) {
+	t.Parallel()
+	b, c := startPersistentBroker(t), startCluster(t, 3)
+	c.startBridge(b)
+	c.publishCurrentSetpoint("intake", "40")
+	c.waitForForwarding()
+	command := c.publishCurrentCommand("dose", "5")
+	c.waitForForwarding()
+	c.Peers[0].Kill()
+	requireSuccess(t, os.RemoveAll(filepath.Join(c.Peers[0].Directory, "store")))
+	requireSuccess(t, c.Peers[0].Start(t.Context()))
+	c.waitForUnresolvedOrders(command)
+	subscriber := c.startExampleSubscriber(b, filepath.Join(t.TempDir(), "state.db"))
+	subscriber.waitForOutput("intake")
+	c.publishCurrentSetpoint("notice", "1")
+	subscriber.waitForOutput("notice")
+	subscriber.expectActions("intake 40", "notice 1")
+}
+
+// The broker cannot expire a message that waits in the subscriber's pipe.
+func TestExampleSubscriberAppliesNoOrderWhoseExpiryIsUnknown(t *testing.T) {
+	t.Parallel()
+	const lifetime = 10 * time.Second
+	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
+	subscriber := c.startExampleSubscriber(b, filepath.Join(t.TempDir(), "state.db"))
+	c.startBridge(b).waitForOutput("connected to broker")
+	subscriber.pauseProcess()
+	c.waitForStartDate(c.Peers[0])
+	c.publishCurrentOrder(record.Header{Subject: "expired", OneShot: true}, "1", lifetime)
+	c.publishCurrentOrder(record.Header{Subject: "valid", OneShot: true}, "2", time.Hour)
+	c.waitForForwarding()
+	c.publishCurrentSetpoint("notice", "3")
+	c.waitForForwarding()
+	c.Peers[0].Kill()
+	c.Peers[1].Kill()
+	time.Sleep(lifetime)
+	requireSuccess(t, c.Peers[0].Start(t.Context()))
+	requireSuccess(t, subscriber.command.Process.Signal(syscall.SIGCONT))
+	subscriber.waitForOutput("notice")
+	requireSuccess(t, c.Peers[1].Start(t.Context()))
+	subscriber.waitForOutput("valid")
+	if output := subscriber.output.String(); strings.Contains(output, "expired") || strings.Count(output, "valid") != 1 {
+		t.Errorf("output %q, expected only the valid command, once", output)
+	}
 }
 
 func TestBrokerThatReturnsToAnEarlierSaveRevertsNothing(t *testing.T) {
@@ -216,4 +313,20 @@ func TestBridgesContinueWhenTheDaemonReturnsEmpty(t *testing.T) {
 	c.waitForStartDate(station)
 	c.publishCurrentSetpoint("gate", "close")
 	handler.waitForOutput("close attempt 1")
+}
+
+func TestExampleSubscriberAppliesASetpointThatOnlyAFilteredGroupSupersedes(t *testing.T) {
+	t.Parallel()
+	b, c := newBroker(t, "allow_anonymous true").start(), enrollCluster(t, 1)
+	template := *c.Peers[0].Certificate
+	template.Groups = []string{"intakes", "pumps"}
+	certificatePath := datadir.Directory(c.Peers[0].Directory).CertificatePath()
+	requireSuccess(t, os.WriteFile(certificatePath, c.Network.Enroll(template).Certificate.Armor(), 0o600))
+	requireSuccess(t, c.Start(newContext(t, liveDeadline), func() {}))
+	c.publishCurrentOrder(record.Header{Subject: "level", TargetGroups: []string{"intakes"}}, "40", 0)
+	c.publishCurrentOrder(record.Header{Subject: "level", TargetGroups: []string{"pumps"}}, "90", 0)
+	subscriber := c.startExampleSubscriber(b, filepath.Join(t.TempDir(), "state.db"))
+	c.startBridge(b, "--group", "intakes")
+	c.waitForResults(1, 0)
+	subscriber.expectActions("level 40")
 }

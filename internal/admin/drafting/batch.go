@@ -127,6 +127,9 @@ func checkConflict(earlier, later *Draft, commonStations overlap) error {
 	switch {
 	case earlier.Subject != later.Subject:
 		return fmt.Errorf("lines %d and %d have the subjects %q and %q, which stations treat as different; use one spelling", earlier.Line, later.Line, earlier.Subject, later.Subject)
+	case commonStations == overlapCertain && earlier.IsOneShot && !later.IsOneShot:
+		return fmt.Errorf("the setpoint in line %d supersedes the command in line %d at a common station, which may never run it; "+
+			"issue the setpoint once the command has run, or put it first", later.Line, earlier.Line)
 	case commonStations == overlapNone, earlier.IsOneShot != later.IsOneShot:
 	case commonStations == overlapUnknown:
 		// Equal commands would run twice, and unequal setpoints would move the actuator twice.

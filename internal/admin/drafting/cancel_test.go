@@ -2,6 +2,7 @@ package drafting
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,7 +43,7 @@ func parseHistory(text string) (known map[string][]*inforce.Order, mistakes []*i
 				order.Targets = append(order.Targets, word)
 			}
 		}
-		if isPublished {
+		if slices.Sort(order.Targets); isPublished {
 			orders = append(orders, order)
 		}
 		if words[0] == "mistake" {
@@ -58,7 +59,13 @@ func TestCancellationRepeatsOnlyTheHighestOrderOfEveryTarget(t *testing.T) {
 		{"open; mistake", "open", "open"},
 		{"older; open; mistake command", "open", "open"},
 		{"open; mistake unpublished", "open", "open"},
-		{"open; mistake; mistake", "open,open", "open,open"},
+		{"open; mistake; mistake", "open", "open"},
+		{"open; mistake; mistake north", "open", "open"},
+		{"mistake north south; mistake north DEVICE:c; mistake south DEVICE:c", "tombstone,tombstone", "tombstone,tombstone"},
+		{"open north; exception DEVICE:a; mistake DEVICE:a; mistake north", "tombstone,exception", "tombstone,exception"},
+		{"open north; mistake north; mistake", "tombstone,open", "tombstone,open"},
+		{"open old late; mistake; mistake unpublished", "tombstone", "tombstone"},
+		{"open; mistake north south; correction north; correction south", ErrSuperseded.Error(), ErrSuperseded.Error()},
 		{"open expiring; mistake north", "open until 5000", "open until 5000"},
 		{"mistake", "tombstone", "tombstone"},
 		{"older; open expired; mistake", "tombstone", "tombstone"},
@@ -91,7 +98,7 @@ func TestCancellationRepeatsOnlyTheHighestOrderOfEveryTarget(t *testing.T) {
 	}
 }
 
-// describeCancellations also checks that each cancellation has its order's subject and targets, and outranks it.
+// describeCancellations also checks that the drafts supersede each of mistakes, and no other draft.
 func describeCancellations(t *testing.T, canceller *Canceller, mistakes []*inforce.Order) string {
 	cancellations, err := canceller.CancelOrders(mistakes)
 	if err != nil {
@@ -106,18 +113,26 @@ func describeCancellations(t *testing.T, canceller *Canceller, mistakes []*infor
 		t.Fatal(err)
 	}
 	var descriptions []string
+	var drafted []*inforce.Order
 	for index, file := range document.Files() {
-		header, mistake, description := file.Header(), mistakes[index], string(file.Payload())
-		if header.Subject != mistake.Subject || fmt.Sprint(header.TargetGroups) != fmt.Sprint(mistake.Targets) || header.OneShot ||
-			header.GetVersion() <= mistakes[len(mistakes)-1].Rank.Version {
-			t.Errorf("header %+v does not cancel %+v", header, mistake)
+		header, description := file.Header(), string(file.Payload())
+		hasSameTargets := func(mistake *inforce.Order) bool { return slices.Equal(header.TargetGroups, mistake.Targets) }
+		if header.Subject != mistakes[0].Subject || !slices.ContainsFunc(cancellations[index].Cancelled, hasSameTargets) || header.OneShot {
+			t.Errorf("header %+v has not the subject and targets of an order that it cancels", header)
 		}
+		drafted = append(drafted, inforce.NewOrder(record.OrderID(file.ID()), header, nil, 0))
 		if header.Tombstone {
 			description = "tombstone"
 		} else if header.ExpiresAt != 0 {
 			description += fmt.Sprint(" until ", header.ExpiresAt-credentials.Epoch)
 		}
 		descriptions = append(descriptions, description)
+	}
+	slices.Reverse(drafted)
+	for _, order := range slices.Concat(mistakes, drafted) {
+		if isSuperseded := inforce.FindSuccessor(order, drafted, nil) != nil; isSuperseded != slices.Contains(mistakes, order) {
+			t.Errorf("order %+v is superseded: %t, expected that only of the cancelled orders", order, isSuperseded)
+		}
 	}
 	return strings.Join(descriptions, ",")
 }

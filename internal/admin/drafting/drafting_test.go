@@ -92,6 +92,7 @@ func TestAmbiguousOrInvalidSheetNamesCause(t *testing.T) {
 		{"subject,payload\na,open\na,close", `lines 2 and 3 both set subject "a"`},
 		{"subject,payload\ngate,open\nGate,close", "use one spelling"},
 		{"subject,payload,one_shot\na,pulse,yes\na,pulse,yes", "execute it twice"},
+		{"subject,payload,one_shot\na,flush,yes\na,40,no", "the setpoint in line 3 supersedes the command in line 2"},
 	} {
 		if _, err := draftBatch(testCase[0], nil); err == nil || !strings.Contains(err.Error(), testCase[1]) {
 			t.Errorf("sheet %.80q: error %v, expected %q", testCase[0], err, testCase[1])

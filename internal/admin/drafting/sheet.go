@@ -2,8 +2,10 @@ package drafting
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -46,6 +48,7 @@ var orderSchema = sheet.Schema{
 	AmbiguousWords: []string{
 		"subject", "payload", "group", "groups", "device", "devices", "station", "stations", "target", "targets", "region", "regions",
 		"shot", "oneshot", "once", "expires", "expire", "expiry", "expiration", "valid", "validity", "ttl", "issued",
+		"command", "commands", "kind", "tombstone",
 	},
 }
 
@@ -80,7 +83,7 @@ func (p *SheetParser) Parse(content []byte) (drafts []Draft, ignoredColumns []st
 		}
 		draft, err := p.parseRow(cells, hasTargetColumn)
 		if err == nil {
-			err = p.checkTargetLists(rows, cells, draft.Targets)
+			err = cmp.Or(p.checkTargetLists(rows, cells, draft.Targets), checkDecimalComma(rows, cells[payloadColumn]))
 		}
 		if payloadSize += len(draft.Payload); payloadSize > record.MaxBatchPayloadSize {
 			return fmt.Errorf("the payloads exceed %d bytes in total; divide the sheet", record.MaxBatchPayloadSize)
@@ -153,6 +156,19 @@ func (p *SheetParser) checkTargetLists(rows *sheet.Sheet, cells, targets []strin
 			}
 			return fmt.Errorf("the cell %.80q is the name of a target; enclose a list of targets in quotes, or move the targets to the last column", next)
 		}
+	}
+	return nil
+}
+
+// splitNumberPattern matches a payload and a note, joined by a line break, that may be a number with a decimal comma and a unit.
+var splitNumberPattern = regexp.MustCompile(`\d\n\d+\pZ?[^\d\pZ]*$`)
+
+// checkDecimalComma refuses a row in which an unused cell after payload may be the rest of an unquoted number.
+func checkDecimalComma(rows *sheet.Sheet, payload string) error {
+	next, isUnused := rows.GetPossibleContinuation(payloadColumn)
+	if isUnused && rows.IsCommaSeparated() && rows.MayBeSplit(payloadColumn) && splitNumberPattern.MatchString(payload+"\n"+next) {
+		return fmt.Errorf("the note %.80q may be the decimals of the payload %.80q; if so, enclose the payload in quotes; "+
+			"if not, reword the note or move that column", next, payload)
 	}
 	return nil
 }

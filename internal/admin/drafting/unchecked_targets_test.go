@@ -39,3 +39,14 @@ func TestRosterTellsANoteFromATarget(t *testing.T) {
 		}
 	}
 }
+
+func TestNoteThatCannotBeTheDecimalsOfThePayloadIsAccepted(t *testing.T) {
+	for _, text := range []string{
+		"subject,payload,notes\ngate,\"40,5\",7", "subject;payload;notes\ngate;40;5", "subject,payload,notes\ngate,close,5",
+		"subject,payload,notes\ngate,40,3 days of rain", "subject,payload,notes\ngate,40,2027-03-01", "subject,payload,notes\ngate,40,",
+	} {
+		if _, err := parseSheet(text, nil); err != nil {
+			t.Errorf("sheet %q: %v", text, err)
+		}
+	}
+}

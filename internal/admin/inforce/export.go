@@ -56,7 +56,7 @@ func encodeLine(line exportLine) []byte {
 }
 
 // ReadFile returns the verified orders of subjects in a result of Export, or in the file of a signed order or batch.
-// It omits those of earlier generations, which only a seal could prove and every new order outranks.
+// It sets Order.IsSealUnchecked for those of earlier generations, which every new order outranks.
 // now is a Unix time in milliseconds.
 func ReadFile(path string, chain *record.Chain, subjects map[string]bool, now int64) ([]*Order, error) {
 	return safefile.ParseStream(path, maxExportSize, func(input io.Reader) ([]*Order, error) {
@@ -64,7 +64,7 @@ func ReadFile(path string, chain *record.Chain, subjects map[string]bool, now in
 	})
 }
 
-func parseOrders(input io.Reader, chain *record.Chain, subjects map[string]bool, now int64) (current []*Order, err error) {
+func parseOrders(input io.Reader, chain *record.Chain, subjects map[string]bool, now int64) (selected []*Order, err error) {
 	reader := bufio.NewReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 	parse := parseDocument
 	if start, _ := reader.Peek(len(`{"subject"`)); string(start) == `{"subject"` {
@@ -75,11 +75,11 @@ func parseOrders(input io.Reader, chain *record.Chain, subjects map[string]bool,
 		return nil, err
 	}
 	for _, order := range orders {
-		if subjects[order.Subject] && order.Rank.Generation == chain.Generation() {
-			current = append(current, order)
+		if order.IsSealUnchecked = order.Rank.Generation != chain.Generation(); subjects[order.Subject] {
+			selected = append(selected, order)
 		}
 	}
-	return current, nil
+	return selected, nil
 }
 
 func parseDocument(input io.Reader, chain *record.Chain, _ map[string]bool, now int64) ([]*Order, error) {

@@ -79,3 +79,18 @@ func FuzzParseOrders(f *testing.F) {
 		}
 	})
 }
+
+// A standing order outlasts rotations, so omitting it would make a draft seem to replace nothing.
+func TestFileYieldsAndMarksAnOrderOfAnEarlierGeneration(t *testing.T) {
+	order := testNetwork.NewOrder("gate", credentials.Epoch, []byte("close"))
+	second, _ := testNetwork.Rotate(credentials.RotationOptions{})
+	for _, text := range []string{encodeExport(order.Envelope), string(order.File.Armor())} {
+		for _, chain := range []*record.Chain{testNetwork.Chain, second.Chain} {
+			orders, err := parseOrders(strings.NewReader(text), chain, testSubjects, 0)
+			if len(orders) != 1 || orders[0].IsSealUnchecked != (chain == second.Chain) {
+				t.Errorf("generation %d: orders %+v and error %v, expected one that is marked after the rotation",
+					chain.Generation(), orders, err)
+			}
+		}
+	}
+}

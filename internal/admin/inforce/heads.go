@@ -170,16 +170,27 @@ func (a *Audience) Includes(targets []string) bool {
 	return hasAll
 }
 
-// FindSuccessor returns the first of others that is a higher setpoint or tombstone for every station of order, or nil.
+// FindSuccessor returns a higher setpoint or tombstone of others if those together supersede order at each of its stations, or nil.
 // others are of the same subject, by descending rank. fleet may be nil.
 func FindSuccessor(order *Order, others []*Order, fleet *roster.Roster) *Order {
-	audience := NewAudience(order.Targets, fleet)
+	return findCoveringOrder(order, others, fleet, false)
+}
+
+// FindOutrankingOrder is FindSuccessor with commands too.
+func FindOutrankingOrder(order *Order, others []*Order, fleet *roster.Roster) *Order {
+	return findCoveringOrder(order, others, fleet, true)
+}
+
+func findCoveringOrder(order *Order, others []*Order, fleet *roster.Roster, includesCommands bool) *Order {
+	audience, higher := NewAudience(order.Targets, fleet), Audience{union: targetUnion{fleet: fleet}}
 	for _, other := range others {
 		if !other.Rank.IsAbove(order.Rank) {
 			break
 		}
-		if !other.IsOneShot && audience.MayOverlap(other.Targets) && NewAudience(other.Targets, fleet).Includes(order.Targets) {
-			return other
+		if (includesCommands || !other.IsOneShot) && audience.MayOverlap(other.Targets) {
+			if higher.union.addTargets(other.Targets); higher.Includes(order.Targets) {
+				return other
+			}
 		}
 	}
 	return nil

@@ -20,6 +20,8 @@ type Order struct {
 	IssuedAt, ExpiresAt, DeliveredAt int64
 	IsOneShot, IsTombstone           bool
 	IsExpired                        bool
+	// IsSealUnchecked marks an order of an earlier generation from a file. Removed keys can forge one.
+	IsSealUnchecked bool
 	// Payload is nil for an order of a Log until Verify or Log.LoadPayload has read it.
 	Payload []byte
 	// Unavailable is client.Order.Unavailable.

@@ -237,3 +237,61 @@ func TestMQTTBridgeWaitsForSlowHandout(t *testing.T) {
 	startProcess(t, exec.Command(executable, "consumer", "mqtt", "--data", directory, "--name", "test", "--broker", "mqtt://127.0.0.1:"+b.port))
 	subscriber.waitForOutput("0c18258d")
 }
+
+func TestCommandIsSentAfterTheConnectionHasEndedAtItsDeletion(t *testing.T) {
+	t.Parallel()
+	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
+	proxy, subscriber := startBrokerProxy(t, b), b.subscribe()
+	c.startRawBridge(proxy.broker, "--retain")
+	c.publishCurrentSetpoint("siren", "silence")
+	c.waitForForwarding()
+	proxy.pattern.Store(new("orders/siren"))
+	c.publishCurrentCommand("siren", "sound")
+	requireSuccess(t, proxy.waitForInterception(t).bridge.Close())
+	subscriber.waitForOutput("siren sound")
+	c.waitForResults(0, 0)
+	b.waitForRetainedMessages()
+}
+
+// The subscriber has failed both setpoints, and the station has no witness when the broker returns.
+func TestRestoredBrokerKeepsOnlyTheSetpointThatNoCommandHasFollowed(t *testing.T) {
+	t.Parallel()
+	b, c := startPersistentBroker(t), startCluster(t, 2)
+	bridge := c.startRawBridge(b, "--retain")
+	valve, pump := c.publishCurrentSetpoint("valve", "open"), c.publishCurrentSetpoint("pump", "open")
+	c.waitForForwarding()
+	for _, id := range []record.OrderID{valve.ID, pump.ID} {
+		failure := client.Acknowledgement{ID: id.String(), Result: client.ResultFailed}
+		requireSuccess(t, c.Peers[0].Client.ReportResult(t.Context(), "test", failure))
+	}
+	b.saveState()
+	c.publishCurrentCommand("valve", "close")
+	b.waitForOutput("orders/valve', ... (5 bytes)")
+	c.waitForResults(0, 2)
+	_ = bridge.endWithSignal(syscall.SIGKILL)
+	b.kill()
+	c.Peers[1].Kill()
+	c.restartFirstPeer()
+	b.start().waitForRetainedMessages("pump open", "valve open")
+	c.startRawBridge(b, "--retain")
+	b.waitForRetainedMessages("pump open")
+}
+
+// A subscriber that checks no rank relies on the repetition.
+func TestPlainSubscriberEndsAtTheCurrentOrderAfterEachCrashOfBrokerAndBridge(t *testing.T) {
+	t.Parallel()
+	b, c := startPersistentBroker(t), startCluster(t, 2)
+	bridge := c.startRawBridge(b)
+	c.publishCurrentSetpoint("intake", "open")
+	c.waitForForwarding()
+	b.saveState()
+	c.publishCurrentSetpoint("intake", "close")
+	c.waitForForwarding()
+	for range 2 {
+		_ = bridge.endWithSignal(syscall.SIGKILL)
+		b.kill()
+		subscriber := b.start().subscribe("-c", "-i", "scada", "-C", "2")
+		bridge = c.startRawBridge(b)
+		subscriber.expectMessages("intake open\nintake close\n")
+	}
+}

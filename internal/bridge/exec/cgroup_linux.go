@@ -19,8 +19,13 @@ type cgroup string
 // findOwnCgroup returns "" if there is no version 2 hierarchy at either of systemd's mount points.
 func findOwnCgroup() cgroup {
 	memberships, _ := os.ReadFile("/proc/self/cgroup") // The kernel may lack cgroups.
-	_, path, isMember := strings.Cut("\n"+string(memberships), "\n0::")
-	for _, mountPoint := range []string{"/sys/fs/cgroup", "/sys/fs/cgroup/unified"} {
+	return locateCgroup(string(memberships), "/sys/fs/cgroup", "/sys/fs/cgroup/unified")
+}
+
+// locateCgroup takes the content of /proc/PID/cgroup, whose last line is that of version 2.
+func locateCgroup(memberships string, mountPoints ...string) cgroup {
+	_, path, isMember := strings.Cut("\n"+memberships, "\n0::")
+	for _, mountPoint := range mountPoints {
 		if _, err := os.Stat(filepath.Join(mountPoint, "cgroup.controllers")); err == nil && isMember {
 			return cgroup(filepath.Join(mountPoint, strings.TrimSuffix(path, "\n")))
 		}
@@ -32,7 +37,7 @@ func findOwnCgroup() cgroup {
 // start a process in a child cgroup, as before Linux 5.7.
 func findDelegatedCgroup() (cgroup, error) {
 	own := findOwnCgroup()
-	if !own.isDelegated() {
+	if !own.isDelegated(os.Geteuid(), unix.Getxattr) {
 		return "", nil
 	}
 	probe, err := own.createChild(rand.Text())
@@ -51,15 +56,15 @@ func findDelegatedCgroup() (cgroup, error) {
 
 // isDelegated applies systemd's conventions: it gives the directory to the service's user, and marks it with an
 // extended attribute. Write access does not suffice, since root has that to the cgroups of other managers too.
-func (c cgroup) isDelegated() bool {
+func (c cgroup) isDelegated(userID int, getAttribute func(path, name string, value []byte) (int, error)) bool {
 	for _, attribute := range []string{"user.delegate", "trusted.delegate"} {
 		value := make([]byte, 1)
-		if _, err := unix.Getxattr(string(c), attribute, value); err == nil && value[0] == '1' {
+		if _, err := getAttribute(string(c), attribute, value); err == nil && value[0] == '1' {
 			return true
 		}
 	}
 	var status unix.Stat_t
-	return unix.Stat(string(c), &status) == nil && status.Uid != 0 && int(status.Uid) == os.Geteuid()
+	return unix.Stat(string(c), &status) == nil && status.Uid != 0 && int(status.Uid) == userID
 }
 
 func (c cgroup) createChild(token string) (cgroup, error) {
@@ -91,6 +96,11 @@ func (c cgroup) hasProcess(processID int) bool {
 		return false
 	}
 	memberships, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", processID)) // The process may have ended.
+	return c.isListed(memberships)
+}
+
+// isListed takes the content of /proc/PID/cgroup. A member of a descendant of c counts too.
+func (c cgroup) isListed(memberships []byte) bool {
 	return bytes.Contains(memberships, []byte(c.getLastElement()))
 }
 

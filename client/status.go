@@ -21,8 +21,8 @@ type Status struct {
 	// Witnesses is empty if NeighborsAreWitnesses, which means that none is configured.
 	Witnesses             []Witness `json:"witnesses"`
 	NeighborsAreWitnesses bool      `json:"neighbors_are_witnesses"`
-	// NeedsWitnessFingerprints is true if a witness is configured under several addresses, which a peer that has lost
-	// its disk would count as several witnesses. Setting witness_fingerprints prevents that.
+	// NeedsWitnessFingerprints is true if a witness is configured under several addresses, which a spare would count as
+	// several witnesses. Naming the witnesses in its enrollment, or setting witness_fingerprints, prevents that.
 	NeedsWitnessFingerprints bool `json:"needs_witness_fingerprints,omitempty"`
 	// UnconfirmedCount is the number of published orders that too few other peers are known to have.
 	UnconfirmedCount int `json:"unconfirmed_count"`

@@ -59,6 +59,9 @@ func newDeviceEnrollCommand() *cobra.Command {
 A name and serial that are in the roster keep the region, groups, link class and
 operator flag that you do not state. To clear one, use --group '' or --nat=false.
 
+Give each witness as --bootstrap NAME@HOST:PORT, with its name in the roster or
+the sheet. Without a name, the first enrolled device at that address becomes it.
+
 Keep the roster: coverage, revocation and retiring the enrollment key need it.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runEnroll(command, &options) },
@@ -70,7 +73,7 @@ Keep the roster: coverage, revocation and retiring the enrollment key need it.`,
 	flags.StringVar(&options.dataPath, "data", "", "data `DIR` to create")
 	flags.StringVar(&options.outputPath, "out", "", "`PATH` of the enrollment file, or with --from of the output directory")
 	flags.StringVar(&options.sheetPath, "from", "", "`CSV` sheet of devices, with at least the columns name and serial")
-	flags.StringArrayVar(&options.bootstrap, "bootstrap", nil, "`HOST:PORT` of a peer for the first join (repeatable)")
+	flags.StringArrayVar(&options.bootstrap, "bootstrap", nil, "`[NAME@]HOST:PORT` of a witness, which also serves the first join (repeatable)")
 	flags.Func("witness-fingerprint", "accept only the device with this `FINGERPRINT` as a witness; its status shows it (repeatable)", func(text string) error {
 		var fingerprint record.DeviceFingerprint
 		err := fingerprint.UnmarshalText([]byte(text))

@@ -26,8 +26,8 @@ func (r *report) checkContacts(ctx context.Context, status client.Status) {
 		r.add(checkReachability, LevelWarning, "no bootstrap or pinned address is configured; unless this is the network's first peer, set bootstrap in quorumcast.toml")
 	}
 	if status.NeedsWitnessFingerprints {
-		r.add(checkConfiguration, LevelFail, "a witness is listed under several addresses, so after a loss of this disk, the recovery would wait for too many witnesses; "+
-			"list each witness once, by a host name if it has several addresses, or set witness_fingerprints")
+		r.add(checkConfiguration, LevelWarning, "a witness is listed under several addresses, so a spare could wait for too many witnesses; "+
+			"enroll spares with --bootstrap NAME@HOST:PORT, list each witness once by a host name, or set witness_fingerprints")
 	}
 	probeTimeout := (minProbeTimeout + time.Duration(status.Link.RoundTripMilliseconds)*time.Millisecond).Round(time.Second)
 	reports := make([]report, len(contacts))

@@ -48,8 +48,8 @@ func TestOnlyARecentCheckpointPasses(t *testing.T) {
 	}
 }
 
-func TestWitnessWithSeveralAddressesFailsWithoutFingerprints(t *testing.T) {
+func TestWitnessWithSeveralAddressesIsReportedWithoutFingerprints(t *testing.T) {
 	var r report
 	r.checkContacts(t.Context(), client.Status{NeedsWitnessFingerprints: true})
-	requireOneFinding(t, r, LevelFail, "witness_fingerprints")
+	requireOneFinding(t, r, LevelWarning, "witness_fingerprints")
 }

@@ -68,6 +68,9 @@ func (i *Issuer) EnrollAll(devices []*roster.Device, outputDirectory string, may
 	if err := forEachRow(rows, func(row *bulkRow) error { return i.sign(row.result.Entry) }); err != nil {
 		return nil, err
 	}
+	if err := i.resolveWitnesses(); err != nil {
+		return nil, err
+	}
 	return results, i.commitRows(rows, outputDirectory)
 }
 
@@ -188,6 +191,9 @@ func (i *Issuer) updateDirectory(row *bulkRow) error {
 		if err := row.keyDirectory.Install(i.buildIdentity(row), i.Bootstrap, i.Witnesses...); err != nil {
 			return err
 		}
+	}
+	if err := row.keyDirectory.InstallWitnesses(i.enrolledWitnesses); err != nil {
+		return err
 	}
 	isCurrent, err := row.keyDirectory.UpdateUnusedConfig(i.Bootstrap, i.Witnesses...)
 	row.result.HasOtherSettings = !isCurrent

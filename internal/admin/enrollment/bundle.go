@@ -4,12 +4,14 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -20,6 +22,8 @@ type Bundle struct {
 	Certificate *record.Certificate
 	Bootstrap   []string
 	Witnesses   []record.DeviceFingerprint
+	// EnrolledWitnesses names the devices at some of the Bootstrap addresses.
+	EnrolledWitnesses []witness.Enrolled
 	// IsFirstEnrollment is false for a spare, a reissue, and a file of the first release.
 	IsFirstEnrollment bool
 	// IsRestoredKey is true if the enrollment undoes a replacement.
@@ -31,7 +35,7 @@ type Bundle struct {
 // BuildIdentity returns what the device with key installs.
 func (b Bundle) BuildIdentity(key ed25519.PrivateKey) datadir.Identity {
 	return datadir.Identity{DeviceKey: key, Certificate: b.Certificate, Chain: b.Chain, IsNeverRun: b.IsFirstEnrollment, IsRestoredKey: b.IsRestoredKey,
-		RestorationID: b.RestorationID}
+		RestorationID: b.RestorationID, Witnesses: b.EnrolledWitnesses}
 }
 
 type encodedBundle struct {
@@ -42,12 +46,33 @@ type encodedBundle struct {
 	IsFirstEnrollment bool                       `json:"first_enrollment,omitempty"`
 	IsRestoredKey     bool                       `json:"restored_key,omitempty"`
 	RestorationID     string                     `json:"restoration_id,omitempty"`
+	EnrolledWitnesses []encodedWitness           `json:"witnesses,omitempty"`
+}
+
+type encodedWitness struct {
+	Address     string `json:"address"`
+	Certificate string `json:"certificate"`
+}
+
+func (e *encodedBundle) parseWitnesses() (witnesses []witness.Enrolled, err error) {
+	for _, w := range e.EnrolledWitnesses {
+		certificate, err := record.ParseCertificate([]byte(w.Certificate))
+		if err != nil {
+			return nil, fmt.Errorf("certificate of the witness at %q: %w", w.Address, err)
+		}
+		witnesses = append(witnesses, witness.Enrolled{Address: w.Address, Certificate: certificate})
+	}
+	return witnesses, nil
 }
 
 // Encode returns the enrollment file: JSON with an armored certificate and chain.
 func (b Bundle) Encode() ([]byte, error) {
+	var witnesses []encodedWitness
+	for _, w := range b.EnrolledWitnesses {
+		witnesses = append(witnesses, encodedWitness{w.Address, string(w.Certificate.Armor())})
+	}
 	content, err := json.MarshalIndent(encodedBundle{b.Bootstrap, b.Witnesses, string(b.Certificate.Armor()), string(b.Chain.Armor()),
-		b.IsFirstEnrollment, b.IsRestoredKey, b.RestorationID}, "", "  ")
+		b.IsFirstEnrollment, b.IsRestoredKey, b.RestorationID, witnesses}, "", "  ")
 	return append(content, '\n'), err
 }
 
@@ -63,7 +88,7 @@ func (b *Bundle) inheritFromFile(path string) {
 		return
 	}
 	b.IsFirstEnrollment = b.IsFirstEnrollment || earlier.IsFirstEnrollment
-	if len(b.Bootstrap) > 0 && len(b.Witnesses) >= len(earlier.Witnesses) {
+	if len(b.Bootstrap) > 0 && len(b.Witnesses) >= len(earlier.Witnesses) && len(earlier.EnrolledWitnesses) == 0 {
 		return
 	}
 	if chain, err := record.ParseChain([]byte(earlier.Chain)); err != nil || chain.NetworkID() != b.Chain.NetworkID() {
@@ -75,6 +100,11 @@ func (b *Bundle) inheritFromFile(path string) {
 	if len(b.Witnesses) == 0 {
 		b.Witnesses = earlier.Witnesses
 	}
+	witnesses, _ := earlier.parseWitnesses() // A damaged file passes none on.
+	b.EnrolledWitnesses = slices.Concat(b.EnrolledWitnesses, slices.DeleteFunc(witnesses, func(w witness.Enrolled) bool {
+		isNamedAgain := slices.ContainsFunc(b.EnrolledWitnesses, func(other witness.Enrolled) bool { return other.Address == w.Address })
+		return isNamedAgain || !slices.Contains(b.Bootstrap, w.Address)
+	}))
 }
 
 // ParseBundle parses an enrollment file and verifies its certificate against its chain.
@@ -88,6 +118,9 @@ func ParseBundle(content []byte) (bundle Bundle, err error) {
 	}
 	bundle.Bootstrap, bundle.Witnesses, bundle.IsFirstEnrollment = encoded.Bootstrap, encoded.Witnesses, encoded.IsFirstEnrollment
 	bundle.IsRestoredKey, bundle.RestorationID = encoded.IsRestoredKey, encoded.RestorationID
+	if bundle.EnrolledWitnesses, err = encoded.parseWitnesses(); err != nil {
+		return Bundle{}, err
+	}
 	if bundle.Chain, err = record.ParseChain([]byte(encoded.Chain)); err != nil {
 		return Bundle{}, err
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -13,7 +14,10 @@ func FuzzBundleYieldsOnlyIssuedCertificate(f *testing.F) {
 	issued := network.Enroll(record.Certificate{Name: "pump", Serial: 1}).Certificate
 	foreign := credentials.New(2).Enroll(record.Certificate{Name: "other", Serial: 1}).Certificate
 	for _, certificate := range []*record.Certificate{issued, foreign} {
-		content, err := Bundle{network.Chain, certificate, []string{"192.0.2.1:7450"}, []record.DeviceFingerprint{{1}}, true, false, ""}.Encode()
+		content, err := Bundle{
+			Chain: network.Chain, Certificate: certificate, Bootstrap: []string{"192.0.2.1:7450"}, Witnesses: []record.DeviceFingerprint{{1}},
+			EnrolledWitnesses: []witness.Enrolled{{Address: "192.0.2.1:7450", Certificate: issued}}, IsFirstEnrollment: true,
+		}.Encode()
 		if err != nil {
 			f.Fatal(err)
 		}

@@ -23,6 +23,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -35,8 +36,9 @@ type Config struct {
 	// safe for concurrent use.
 	Signer     ssh.Signer
 	RosterPath string
-	Bootstrap  []string
-	Witnesses  []record.DeviceFingerprint
+	// Bootstrap holds HOST:PORT, or NAME@HOST:PORT for a device of the roster. Open removes the names.
+	Bootstrap []string
+	Witnesses []record.DeviceFingerprint
 	// MayRestoreKey lets a station return to a key that it replaced, which undoes a mistaken replacement.
 	MayRestoreKey bool
 }
@@ -48,6 +50,9 @@ type Issuer struct {
 	roster   *roster.Roster
 	index    rosterIndex
 	lock     io.Closer
+
+	namedAddresses    []namedAddress
+	enrolledWitnesses []witness.Enrolled
 }
 
 // Change is the effect of enrollment on one device.
@@ -91,10 +96,11 @@ func Open(config Config) (*Issuer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := datadir.RenderConfig(config.Bootstrap); err != nil {
+	issuer := &Issuer{Config: config, issuerID: key.IssuerID()}
+	issuer.Bootstrap, issuer.namedAddresses = splitBootstrap(config.Bootstrap)
+	if _, err := datadir.RenderConfig(issuer.Bootstrap); err != nil {
 		return nil, err
 	}
-	issuer := &Issuer{Config: config, issuerID: key.IssuerID()}
 	if issuer.lock, err = safefile.LockDirectory(config.RosterPath); err != nil {
 		return nil, err
 	}
@@ -177,6 +183,9 @@ func (i *Issuer) enrollOne(device roster.Device, prepare func() error, deliver f
 	if err := i.sign(result.Entry); err != nil {
 		return Result{}, err
 	}
+	if err := i.resolveWitnesses(); err != nil {
+		return Result{}, err
+	}
 	if err := prepare(); err != nil {
 		return Result{}, err
 	}
@@ -188,7 +197,7 @@ func (i *Issuer) enrollOne(device roster.Device, prepare func() error, deliver f
 
 func (i *Issuer) buildBundle(result Result) Bundle {
 	return Bundle{Chain: i.Chain, Certificate: result.Entry.Issued, Bootstrap: i.Bootstrap, Witnesses: i.Witnesses, IsFirstEnrollment: result.isFirstEnrollment,
-		IsRestoredKey: result.isRestoredKey, RestorationID: result.Entry.RestorationID}
+		IsRestoredKey: result.isRestoredKey, RestorationID: result.Entry.RestorationID, EnrolledWitnesses: i.enrolledWitnesses}
 }
 
 // encodeBundle returns the enrollment file of result, which replaces those at earlierPaths.

@@ -10,6 +10,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -150,9 +151,14 @@ func (d *Daemon) prepareLog() {
 
 // writeState performs write, and keeps it in failedWrites if it fails.
 func (d *Daemon) writeState(write peer.StateWrite, failedWrites map[string]peer.StateWrite) (err error) {
-	if len(write.Data) == 0 {
+	switch {
+	case write.Name == witness.DirectoryStateName:
+		if err = d.options.Directory.SaveWitnesses(write.Data); err != nil && failedWrites[write.Name].Name == "" {
+			d.options.Logger.Warn("cannot save the keys of the witnesses; the write will be repeated", "error", err)
+		}
+	case len(write.Data) == 0:
 		err = d.store.RemoveState(write.Name)
-	} else {
+	default:
 		err = d.store.WriteState(write.Name, write.Data)
 	}
 	if delete(failedWrites, write.Name); err != nil {

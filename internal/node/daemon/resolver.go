@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -58,11 +59,15 @@ func (h *hostName) isLookupDue(now time.Time, failing []netip.AddrPort, hasNeigh
 
 // listContactEntries returns the addresses of each configured entry. A host name that names lacks has none.
 func (d *Daemon) listContactEntries(names map[string]*hostName) witness.Entries {
+	hostNames := map[netip.AddrPort]string{}
 	listEntries := func(texts []string) (entries [][]netip.AddrPort) {
 		for index, text := range texts {
 			addresses := parseLiteralAddresses([]string{text})
 			if name := names[text]; name != nil {
 				addresses = name.addresses
+				for _, address := range addresses {
+					hostNames[address] = cmp.Or(hostNames[address], text)
+				}
 			}
 			if !slices.Contains(texts[:index], text) {
 				entries = append(entries, addresses)
@@ -70,7 +75,9 @@ func (d *Daemon) listContactEntries(names map[string]*hostName) witness.Entries 
 		}
 		return entries
 	}
-	return witness.Entries{Bootstrap: listEntries(d.options.Config.Bootstrap), Pinned: listEntries(d.options.Config.Pinned)}
+	return witness.Entries{
+		Bootstrap: listEntries(d.options.Config.Bootstrap), Pinned: listEntries(d.options.Config.Pinned), HostNames: hostNames,
+	}
 }
 
 // resolveHostNames keeps the core's bootstrap and pinned addresses current. It

@@ -13,6 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/osutil/ownership"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -35,6 +36,8 @@ type Identity struct {
 	IsRestoredKey bool
 	// RestorationID, unless it is "", replaces IsRestoredKey: it has that meaning in a directory that has not installed it yet.
 	RestorationID string
+	// Witnesses replace the saved ones at their addresses. LoadIdentity does not set it.
+	Witnesses []witness.Enrolled
 }
 
 // Validate checks that the certificate is for the device key, and that the chain verifies it.
@@ -210,6 +213,9 @@ func (d Directory) writeCredentials(identity Identity, write fileWriter) error {
 		if err := write(d.RestorationIDPath(), []byte(identity.RestorationID), publicFileMode); err != nil {
 			return err
 		}
+	}
+	if err := d.writeWitnesses(identity.Witnesses, write); err != nil {
+		return err
 	}
 	if err := write(d.ChainPath(), identity.Chain.Armor(), publicFileMode); err != nil {
 		return err

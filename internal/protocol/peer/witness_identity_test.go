@@ -57,7 +57,7 @@ func TestAnotherDeviceAtTheAddressOfAWitnessConfirmsNothing(t *testing.T) {
 	}
 }
 
-// restoreWithDirectory restarts p with an empty log, and with the certificates of its witnesses from a backup.
+// restoreWithDirectory restarts p with an empty log, and with the certificates of its witnesses, which a wipe of the store keeps.
 func (f *testFleet) restoreWithDirectory(p *testPeer) {
 	p.config.State = map[string][]byte{"witnesses": p.states["witnesses"]}
 	f.restore(p, nil)
@@ -125,7 +125,7 @@ func TestLeafRemembersItsWitnessAcrossARetirement(t *testing.T) {
 	})
 }
 
-// recoverWithRepeatedWitnesses wipes a station that lists three witnesses under two addresses each, while one is down.
+// recoverWithRepeatedWitnesses starts a spare, which knows no witness's key, that lists three witnesses under two addresses each, while one is down.
 func recoverWithRepeatedWitnesses(t *testing.T, hasPins bool) error {
 	f := newTestFleet(t, 1)
 	witnesses, station := f.addRelays(1), f.addStation(cellularClass)

@@ -7,53 +7,26 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
-	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
-const (
-	// DirectoryStateName names the saved certificates of the witnesses. Without it, a peer learns them again.
-	DirectoryStateName = "witnesses"
-
-	directoryVersion = 1
-	// maxUnlistedCount limits the remembered addresses that are not configured now. A configured one is never evicted.
-	maxUnlistedCount = 16
-)
+// maxUnlistedCount limits the remembered addresses that are not configured now. A configured one is never evicted.
+const maxUnlistedCount = 16
 
 // directory holds the device that is the witness at each address, oldest first.
 type directory []rememberedWitness
 
 type rememberedWitness struct {
-	address     netip.AddrPort
+	// address is not valid if enrollment has named the witness for hostName.
+	address netip.AddrPort
+	// hostName is the configured HOST:PORT that led to address, or "" if that is address itself.
+	hostName    string
 	certificate *record.Certificate
 	// isExcluded is the verdict of the chain at the latest HandleCertificatesChanged.
 	isExcluded bool
-	// otherDevice, unless it is nil, has answered at address since the witness last did.
-	otherDevice *record.Certificate
-}
-
-func (d directory) encode() []byte {
-	encoded := []byte{directoryVersion}
-	for _, w := range d {
-		encoded = wire.AppendLengthPrefixed(wire.AppendAddrPort(encoded, w.address), w.certificate.Encode())
-	}
-	return encoded
-}
-
-func decodeDirectory(encoded []byte) (d directory, err error) {
-	reader := wire.NewReader(encoded)
-	if len(encoded) > 0 && reader.Byte() != directoryVersion {
-		reader.Fail()
-	}
-	for reader.Len() > 0 {
-		address := reader.AddrPort()
-		certificate, err := record.DecodeCertificate(reader.LengthPrefixed())
-		if err != nil {
-			return nil, err
-		}
-		d = append(d, rememberedWitness{address: address, certificate: certificate})
-	}
-	return d, reader.Finish()
+	// otherDevice, unless it is nil, has answered at otherAddress in place of the witness.
+	otherDevice  *record.Certificate
+	otherAddress netip.AddrPort
 }
 
 func (s *Service) restoreDirectory(encoded []byte) {
@@ -68,37 +41,64 @@ func IsSameDevice(a, b *record.Certificate) bool {
 	return a != nil && b != nil && a.LinkKey == b.LinkKey && a.DeviceKey == b.DeviceKey
 }
 
-// FindWitness returns the remembered witness at address, or nil if there is none that the chain and the pins still allow.
-func (s *Service) FindWitness(address netip.AddrPort) *record.Certificate {
-	for _, w := range s.directory {
-		if w.address == address && !w.isExcluded && s.IsPermitted(w.certificate) {
-			return w.certificate
+func (s *Service) isAllowed(w *rememberedWitness) bool {
+	return !w.isExcluded && s.IsPermitted(w.certificate)
+}
+
+// listExpected returns the entries whose devices are the only witnesses at address. If it returns none, the next device
+// to answer there becomes one. A host name that has changed its addresses still stands for its earlier devices, until
+// one of them is excluded.
+func (s *Service) listExpected(address netip.AddrPort) (expected []*rememberedWitness) {
+	hostNames := s.config.Entries.HostNames
+	hostName, hasMoved, hasVacancy := hostNames[address], false, false
+	for index := range s.directory {
+		switch w := &s.directory[index]; {
+		case w.address == address && s.isAllowed(w):
+			return []*rememberedWitness{w}
+		case hostName == "" || w.hostName != hostName:
+		case s.isAllowed(w):
+			expected, hasMoved = append(expected, w), hasMoved || hostNames[w.address] != hostName
+		default:
+			hasVacancy = true
 		}
 	}
-	return nil
+	if !hasMoved || hasVacancy {
+		return nil
+	}
+	return expected
+}
+
+// FindWitness returns the remembered witness at address, or nil unless the chain and the pins allow exactly one.
+func (s *Service) FindWitness(address netip.AddrPort) *record.Certificate {
+	expected := s.listExpected(address)
+	isOther := func(w *rememberedWitness) bool { return !IsSameDevice(w.certificate, expected[0].certificate) }
+	if len(expected) == 0 || slices.ContainsFunc(expected, isOther) {
+		return nil
+	}
+	return expected[len(expected)-1].certificate
 }
 
 // AdmitWitness decides whether a device with a valid certificate, which has answered at the address of a witness, is
 // that witness, and if so remembers it. This is the only rule for checkpoints, confirmations, registrations and clocks.
 func (s *Service) AdmitWitness(address netip.AddrPort, certificate *record.Certificate) bool {
-	remembered := s.FindWitness(address)
-	s.setOtherDevice(address, nil)
-	switch {
-	case !s.IsPermitted(certificate), remembered != nil && !s.HasPins() && !IsSameDevice(remembered, certificate):
-		s.setOtherDevice(address, certificate)
-		return false
-	case remembered == nil || !slices.Equal(remembered.Signature, certificate.Signature):
+	expected := s.listExpected(address)
+	isDevice := func(w *rememberedWitness) bool { return IsSameDevice(w.certificate, certificate) }
+	isAdmitted := s.IsPermitted(certificate) && (s.HasPins() || len(expected) == 0 || slices.ContainsFunc(expected, isDevice))
+	isSaved := false
+	for index := range s.directory {
+		w := &s.directory[index]
+		if !isAdmitted && (w.address == address || len(expected) > 0 && w == expected[0]) {
+			w.otherDevice, w.otherAddress = certificate, address
+		} else if w.otherAddress == address {
+			w.otherDevice = nil
+		}
+		isSaved = isSaved || w.address == address && !w.isExcluded && w.hostName == s.config.Entries.HostNames[address] &&
+			slices.Equal(w.certificate.Signature, certificate.Signature)
+	}
+	if isAdmitted && !isSaved {
 		s.rememberWitness(address, certificate)
 	}
-	return true
-}
-
-func (s *Service) setOtherDevice(address netip.AddrPort, certificate *record.Certificate) {
-	for index := range s.directory {
-		if s.directory[index].address == address {
-			s.directory[index].otherDevice = certificate
-		}
-	}
+	return isAdmitted
 }
 
 // Conflict names two devices that have answered at the address of one witness. Only the operator knows which is right.
@@ -113,17 +113,40 @@ func (s *Service) listConflicts() (conflicts []Conflict) {
 	for _, w := range s.directory {
 		isPreferred := s.IsPermitted(w.certificate) && (s.HasPins() || !w.isExcluded)
 		if w.otherDevice != nil && isPreferred && !s.config.Chain.IsRevoked(w.otherDevice.DeviceKey) {
-			conflicts = append(conflicts, Conflict{w.address, w.certificate.Name, w.otherDevice.Name, s.HasPins()})
+			conflicts = append(conflicts, Conflict{w.otherAddress, w.certificate.Name, w.otherDevice.Name, s.HasPins()})
 		}
 	}
 	return conflicts
 }
 
+// fillVacancy makes certificate replace one excluded device of a host name, unless it already is a witness of that name.
+func (s *Service) fillVacancy(hostName string, certificate *record.Certificate) {
+	var replaced *record.Certificate
+	for _, w := range s.directory {
+		if w.hostName == hostName && !s.isAllowed(&w) {
+			replaced = w.certificate
+		} else if w.hostName == hostName && IsSameDevice(w.certificate, certificate) {
+			return
+		}
+	}
+	for index, w := range s.directory {
+		if w.hostName == hostName && !w.address.IsValid() && IsSameDevice(w.certificate, replaced) {
+			s.directory[index] = rememberedWitness{hostName: hostName, certificate: certificate}
+		}
+	}
+	s.directory = slices.DeleteFunc(s.directory, func(w rememberedWitness) bool {
+		return w.hostName == hostName && !s.isAllowed(&w) && IsSameDevice(w.certificate, replaced)
+	})
+}
+
 func (s *Service) rememberWitness(address netip.AddrPort, certificate *record.Certificate) {
-	configured := slices.Concat(s.config.Overlay.ListContacts())
-	kept, unlistedCount := directory{{address: address, certificate: certificate}}, 0
+	configured, hostName := slices.Concat(s.config.Overlay.ListContacts()), s.config.Entries.HostNames[address]
+	if hostName != "" {
+		s.fillVacancy(hostName, certificate)
+	}
+	kept, unlistedCount := directory{{address: address, hostName: hostName, certificate: certificate}}, 0
 	for _, w := range slices.Backward(s.directory) {
-		isListed := slices.ContainsFunc(configured, func(c overlay.Contact) bool { return c.Address == w.address })
+		isListed := !w.address.IsValid() || slices.ContainsFunc(configured, func(c overlay.Contact) bool { return c.Address == w.address })
 		if !isListed {
 			unlistedCount++
 		}

@@ -3,6 +3,7 @@ package witness
 import (
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
@@ -12,7 +13,7 @@ import (
 func FuzzDirectory(f *testing.F) {
 	certificate := credentials.New(1).NewDevice(1, record.LinkClass{UplinkKbit: 100, DownlinkKbit: 100, MTU: 1280}).Certificate
 	f.Add(directory{{address: netip.MustParseAddrPort("192.0.2.1:7450"), certificate: certificate}}.encode())
-	f.Add([]byte{directoryVersion, 4, 10, 0, 0, 1, 0, 1, 1, 0})
+	f.Add([]byte{firstDirectoryVersion, 4, 10, 0, 0, 1, 0, 1, 1, 0})
 	f.Fuzz(func(t *testing.T, body []byte) {
 		d, err := decodeDirectory(body)
 		if err != nil {
@@ -41,6 +42,21 @@ func TestEntriesCountAsOneWitnessOnlyOnEvidence(t *testing.T) {
 	} {
 		if count := countDevices(test.entries, test.devices); count != test.expected {
 			t.Errorf("%s: count %d, expected %d", name, count, test.expected)
+		}
+	}
+}
+
+func TestDamagedDirectoryNamesNoWitness(t *testing.T) {
+	certificate := credentials.New(1).NewDevice(1, record.LinkClass{UplinkKbit: 100, DownlinkKbit: 100, MTU: 1280}).Certificate
+	encoded := AddEnrolled(nil, []Enrolled{{"192.0.2.1:7450", certificate}, {"witness.example:7450", certificate}})
+	if d, err := decodeDirectory(encoded); err != nil || len(d) != 2 {
+		t.Fatalf("%d witnesses with error %v, expected 2", len(d), err)
+	}
+	for bitIndex := range 8 * len(encoded) {
+		damaged := slices.Clone(encoded)
+		damaged[bitIndex/8] ^= 1 << (bitIndex % 8)
+		if d, err := decodeDirectory(damaged); err == nil || d != nil {
+			t.Errorf("bit %d: %d witnesses with error %v, expected only an error", bitIndex, len(d), err)
 		}
 	}
 }

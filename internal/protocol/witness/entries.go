@@ -10,7 +10,11 @@ import (
 
 // Entries holds the addresses of each entry of the bootstrap and pinned lists. A host name has none until it resolves.
 // A nil list stands for one entry for each address.
-type Entries struct{ Bootstrap, Pinned [][]netip.AddrPort }
+type Entries struct {
+	Bootstrap, Pinned [][]netip.AddrPort
+	// HostNames holds the configured HOST:PORT of each address that a lookup has returned.
+	HostNames map[netip.AddrPort]string
+}
 
 // SetEntries follows a lookup of a host name.
 func (s *Service) SetEntries(entries Entries) { s.config.Entries = entries }
@@ -69,7 +73,7 @@ func (s *Service) countWitnesses() int {
 	return count
 }
 
-// needsPins reports whether the majority would be too large after a loss of the directory, because a
+// needsPins reports whether the majority would be too large at a spare that lacks the directory, because a
 // witness has several entries.
 func (s *Service) needsPins() bool {
 	return !s.HasPins() && !s.contacts.usesNeighbors() &&

@@ -32,7 +32,7 @@ type Status struct {
 	// UsesNeighbors means that no witness is configured, so Witnesses is empty.
 	UsesNeighbors bool
 	Witnesses     []Description
-	// NeedsPins means that a witness has several entries, which would raise the quorum after a loss of the disk.
+	// NeedsPins means that a witness has several entries, which would raise the quorum at a spare.
 	NeedsPins bool
 	Conflicts []Conflict
 	// UnconfirmedCount is the number of orders that too few other peers are known to have.

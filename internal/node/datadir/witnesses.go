@@ -1,0 +1,44 @@
+package datadir
+
+import (
+	"errors"
+	"io/fs"
+
+	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// WitnessesPath holds the witnesses' certificates, as enrollment named them or the daemon first met them. It is outside
+// StorePath so that it survives a wipe.
+func (d Directory) WitnessesPath() string { return d.join("witnesses") }
+
+// LoadWitnesses returns the content of WitnessesPath, which is empty if there is no such file.
+func (d Directory) LoadWitnesses() ([]byte, error) {
+	content, err := safefile.Read(d.WitnessesPath(), record.MaxFileSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return content, err
+}
+
+// SaveWitnesses durably replaces the content of WitnessesPath.
+func (d Directory) SaveWitnesses(content []byte) error {
+	return safefile.Replace(d.WitnessesPath(), content, publicFileMode)
+}
+
+// InstallWitnesses durably makes enrolled the only witnesses at their addresses.
+func (d Directory) InstallWitnesses(enrolled []witness.Enrolled) error {
+	return d.writeWitnesses(enrolled, safefile.Replace)
+}
+
+func (d Directory) writeWitnesses(enrolled []witness.Enrolled, write fileWriter) error {
+	if len(enrolled) == 0 {
+		return nil
+	}
+	saved, err := d.LoadWitnesses()
+	if err != nil {
+		return err
+	}
+	return write(d.WitnessesPath(), witness.AddEnrolled(saved, enrolled), publicFileMode)
+}

@@ -2,9 +2,11 @@ package peer
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 )
 
@@ -24,6 +26,9 @@ func (f *testFleet) resolveHostName(p *testPeer, hosts ...*testPeer) {
 	entries := witness.Entries{Bootstrap: [][]netip.AddrPort{nil}, HostNames: map[netip.AddrPort]string{}}
 	for _, host := range hosts {
 		entries.Bootstrap[0], entries.HostNames[host.host.Address] = append(entries.Bootstrap[0], host.host.Address), witnessHostName
+	}
+	for _, address := range p.config.Pinned {
+		entries.Pinned = append(entries.Pinned, []netip.AddrPort{address})
 	}
 	p.SetContactEntries(f.Now(), entries)
 	f.settle()
@@ -105,10 +110,30 @@ func TestRecoveryCountsEachEnrolledWitnessOnce(t *testing.T) {
 		station.enrollWitness(silentAddress.String(), w)
 	}
 	setOffline(true, witnesses[1:]...)
-	f.restoreWithDirectory(station)
+	station.config.State = map[string][]byte{witness.DirectoryStateName: station.states[witness.DirectoryStateName]}
+	f.restore(station, nil, witnesses...)
 	if f.settle(); !station.GetEvidence(f.Now()).IsFenceOpen {
 		t.Fatal("one of three witnesses has closed the fence")
 	}
 	setOffline(false, witnesses[1])
 	f.requireEndOfRecovery(2*time.Minute, station)
+}
+
+// Regression: the links of both devices took turns in one contact, and each turn set the timer to the present.
+func TestNeighborThatIsReplacedAtItsAddressCausesNoTimerLoop(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	first := f.addPeer(wiredClass)
+	replaced := f.addPeer(wiredClass, first)
+	f.settle()
+	f.replaceDevice(replaced, first)
+	hasBothLinks := func() bool {
+		return len(slices.DeleteFunc(slices.Collect(first.endpoint.Links()), func(l *link.Link) bool { return !first.overlay.IsNeighbor(l) })) == 2
+	}
+	if !f.RunUntil(time.Minute, hasBothLinks) {
+		t.Fatal("the link of the replaced device closed before that of its successor opened")
+	}
+	if links := first.witnesses.ListWitnessLinks(); len(links) != 1 || links[0].Certificate().Serial != replaced.getSerial() {
+		t.Errorf("%d witness links, expected only that of the new device", len(links))
+	}
 }

@@ -133,8 +133,15 @@ func (s *Service) listCurrentContacts() (current []overlay.Contact, entries [][]
 		return current, entries
 	}
 	for l := range s.config.Endpoint.Links() {
-		if s.config.Overlay.IsNeighbor(l) && len(current) < maxNeighborWitnessCount && s.IsPermitted(l.Certificate()) {
+		if !s.config.Overlay.IsNeighbor(l) || !s.IsPermitted(l.Certificate()) {
+			continue
+		}
+		// The link of a replaced device outlives it. Two links would otherwise take turns in one contact without end.
+		index := slices.IndexFunc(current, func(c overlay.Contact) bool { return c.Address == l.Address() })
+		if index < 0 && len(current) < maxNeighborWitnessCount {
 			current = append(current, overlay.Contact{Address: l.Address(), Link: l})
+		} else if index >= 0 && l.LastHeard() > current[index].Link.LastHeard() {
+			current[index].Link = l
 		}
 	}
 	return current, nil

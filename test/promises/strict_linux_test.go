@@ -60,9 +60,6 @@ func (r *run) returnBesideAttacker(random *rand.Rand, station *peer) {
 func TestStaleStationRefusesRemovedKeysAndGetsTheSealedOrder(t *testing.T) {
 	t.Parallel()
 	staleRun := &run{executable: prepareExecutable(t), peerCount: witnessCount + 1}
-	staleRun.filterVerdict = func(result *verdict) {
-		knownbug.AllowFailure(t, "K38", result.extractViolations(ruleFlags, ruleSkipped, ruleArrival))
-	}
 	checkRun(t, staleRun, *firstSeed, func(r *run, random *rand.Rand) {
 		r.startNetwork()
 		r.returnBesideAttacker(random, r.peers[3])

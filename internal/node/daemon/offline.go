@@ -82,11 +82,15 @@ func (c *offlineCore) Actuators() *actuator.Set                    { return c.ac
 func (c *offlineCore) GetEvidence(time.Duration) decision.Evidence { return c.evidence }
 func (c *offlineCore) DateStart(time.Duration) (int64, bool)       { return 0, false }
 
-// Only a consumer needs the next four methods.
+// Only a consumer needs the next five methods.
 func (c *offlineCore) ListSubjects(bool) []string                            { return nil }
 func (c *offlineCore) ListCommands(string, []string, int64) []actuator.Order { return nil }
 func (c *offlineCore) IsAbandoned(record.OrderID) bool                       { return false }
 func (c *offlineCore) IsCursorInvalid(record.Rank, []string) bool            { return false }
+
+func (c *offlineCore) FindUnsealedOrder(string, []string) (actuator.Order, bool) {
+	return actuator.Order{}, false
+}
 
 func (c *offlineCore) ListOrders(subject string, targets []string, floor record.Rank) (orders []actuator.Order) {
 	for _, entry := range c.snapshot.index.ListCurrent(orderset.NewSubject(subject), targets, floor, c.snapshot.Authority.GetValidity) {

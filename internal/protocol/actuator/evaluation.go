@@ -156,6 +156,11 @@ func (s *Set) evaluateSubject(a *actuator, subject string, selected scope) evalu
 	if cursor.Rank != (record.Rank{}) {
 		e.IsCursorVoid = s.includeOrder(a, &e, cursor.Rank) && !cursor.IsCommand || device.IsCursorInvalid(cursor.Rank, a.View.Targets)
 	}
+	if fence := e.evidence.Fence; fence.Time != 0 && !fence.IsFirst {
+		if order, isFound := device.FindUnsealedOrder(subject, a.View.Targets); isFound {
+			e.UnsealedOrder = order.Order
+		}
+	}
 	for _, id := range selected.ids {
 		s.includeOrder(a, &e, record.Rank{ID: id})
 	}

@@ -386,6 +386,24 @@ func TestOrderThatASealOmitsLeavesItsPredecessorReported(t *testing.T) {
 	}
 }
 
+func TestNewNameDoesNotUndoAnOrderThatASealOmits(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	sealed, omitted := d.publish("gate", "sealed"), d.publish("gate", "omitted")
+	d.requireActions("a", "omitted")
+	d.invalid[omitted.Rank.ID] = true
+	d.HandleAllSubjectsChanged()
+	d.advance(time.Second)
+	d.remove("a")
+	d.open("b", Options{})
+	d.requireActions("b")
+	d.requireReports("b", "sealed: fenced")
+	d.requireReceipt(sealed, survey.StateSkipped, ReasonFenced)
+	d.invalid[omitted.Rank.ID] = false
+	d.HandleAllSubjectsChanged()
+	d.requireActions("b", "omitted#2")
+	d.requireReports("b")
+}
+
 func TestNameThatIsCreatedAfterAnObserverIsNotFenced(t *testing.T) {
 	d := newTestDevice(t)
 	command := d.publish("gate", "flush", asCommand)

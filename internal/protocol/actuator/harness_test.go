@@ -115,6 +115,15 @@ func (d *testDevice) FindOrder(id record.OrderID) (order Order, isFound bool) {
 	return order, isFound
 }
 
+func (d *testDevice) FindUnsealedOrder(subject string, targets []string) (Order, bool) {
+	for _, order := range slices.Backward(d.orders[subject]) {
+		if order.IsComplete && order.Targets.Matches(targets) {
+			return *order, d.invalid[order.Rank.ID] && d.byID[order.Rank.ID] != nil
+		}
+	}
+	return Order{}, false
+}
+
 func (d *testDevice) IsAbandoned(record.OrderID) bool { return false }
 
 // IsCursorInvalid is true for an order that is invalid and no longer known, as after a pin.

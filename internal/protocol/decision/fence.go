@@ -12,6 +12,9 @@ func (e *evaluation) applyFences() {
 	if index := findLastIndex(e.Orders, e.isFencedCommand); index >= 0 && e.Orders[index].Rank.IsAbove(e.Cursor.Rank) {
 		e.fenceCursorAt(&e.Orders[index])
 	}
+	if order := &e.UnsealedOrder; order.Rank.IsAbove(e.Cursor.Rank) && e.mayHaveRun(order) {
+		e.fenceCursorAt(order)
+	}
 }
 
 // lowerCursor fences one subject now, and moves its cursor to the highest remaining order below it.

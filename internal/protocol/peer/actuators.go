@@ -82,6 +82,14 @@ func (d actuatorDevice) ListCommands(subject string, targets []string, lowestVer
 	return convertOrders(d.describeOrders(d.orderSet.Index().ListCommands(orderset.NewSubject(subject), targets, lowestVersion)))
 }
 
+func (d actuatorDevice) FindUnsealedOrder(subject string, targets []string) (actuator.Order, bool) {
+	entries := d.orderSet.Index().ListCurrent(orderset.NewSubject(subject), targets, record.MaxRank, nil)
+	if len(entries) == 0 || d.chain.GetValidity(entries[len(entries)-1]) != orderset.Invalid {
+		return actuator.Order{}, false
+	}
+	return d.FindOrder(entries[len(entries)-1].ID)
+}
+
 func (d actuatorDevice) FindOrder(id record.OrderID) (actuator.Order, bool) {
 	order, isKnown := d.Peer.FindOrder(id)
 	if !isKnown {

@@ -486,3 +486,20 @@ func TestFailingDiskDelaysACommandAndRunsItOnce(t *testing.T) {
 		f.requireOutcome([]string{"flush"})
 	})
 }
+
+func TestNewNameDoesNotUndoAnOrderThatASealOmits(t *testing.T) {
+	runPlantTest(t, cellularClass, func(f *plantFleet) {
+		sealed, omitted := f.issue("open", plainSetpoint), f.signPlantOrder("close", 0, plainSetpoint)
+		setOffline(true, f.witnesses[2])
+		f.spread(omitted)
+		f.rotateAt(f.witnesses[2], sealed)
+		setOffline(false, f.witnesses[2])
+		f.Run(2 * time.Minute)
+		f.openConsumer("renamed", actuator.Options{})
+		f.takeOrder("renamed", "")
+		f.requireReports("renamed", "open: fenced")
+		f.requirePublication(f.witnesses[2], f.keys.Adopt(omitted.ID), nil)
+		f.settle()
+		f.takeOrder("renamed", "close")
+	})
+}

@@ -29,6 +29,8 @@ type ObserverState struct {
 	// Pending has the examined entries that are held, in progress or await a retry, by ascending sequence.
 	Pending  []PendingEntry    `json:"pending,omitempty"`
 	Counters actuator.Counters `json:"counters"`
+	// FenceTime is that of the latest fence that has ended the running attempts.
+	FenceTime int64 `json:"fence_time,omitempty"`
 }
 
 // PendingEntry is an entry that an observer has neither acknowledged nor skipped.
@@ -93,10 +95,14 @@ func (c *Consumers) openObserver(now time.Duration, core *peer.Peer, name string
 			}
 		}
 	}
-	for index := range r.Pending {
-		r.Pending[index].IsRunning = false
-	}
+	r.endRunningAttempts()
 	r.save(func(error) {})
+}
+
+func (o *observer) endRunningAttempts() {
+	for index := range o.Pending {
+		o.Pending[index].IsRunning = false
+	}
 }
 
 func (c *Consumers) deleteObserver(core *peer.Peer, name string) {
@@ -146,6 +152,7 @@ func (r *observerRequest) save(onDone func(error)) {
 // takeNext is actuator.Set.TakeNext for an observer. It returns the time at which to ask again if no order is due.
 func (r *observerRequest) takeNext(busySubjects []string, onDone func(*actuator.Handout, error)) time.Duration {
 	evidence := r.core.GetEvidence(r.now)
+	r.applyFence(evidence.Fence)
 	if !evidence.IsStartAwaited {
 		for index := 0; index < len(r.Pending) || r.appendNextEntry(); index++ {
 			entry, _ := r.log.store.GetEntry(r.Pending[index].Sequence)
@@ -171,6 +178,14 @@ func (r *observerRequest) takeNext(busySubjects []string, onDone func(*actuator.
 	}
 	onDone(nil, nil)
 	return r.reviewAt
+}
+
+// applyFence ends the running attempts of a restored journal, whose results may have been lost with the disk.
+func (r *observerRequest) applyFence(fence decision.Fence) {
+	if !fence.IsFirst && fence.Time != decision.Undated && fence.Time != r.FenceTime {
+		r.FenceTime, r.isChanged = fence.Time, true
+		r.endRunningAttempts()
+	}
 }
 
 // appendNextEntry moves the next entry that matches the filters to Pending, and reports whether there was one.

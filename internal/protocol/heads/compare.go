@@ -324,7 +324,7 @@ func (c *Comparer) requestPage(now time.Duration, l *link.Link, comparison *comp
 			request.Fingerprint = computeFingerprint(request.Salt, selectBelow(c.getOwnHeads(now, comparison), request.Bound))
 			comparison.isRequested, comparison.retryInterval = true, 0
 		}
-		l.Send(link.Message{Kind: KindRequest, Priority: link.PriorityOrder, Body: request.Encode()})
+		l.Send(link.Message{Kind: KindRequest, Priority: link.PriorityOrder, Body: request.Encode(), Copies: l.ComputeCopies(len(request.Encode()))})
 		comparison.requestAt = now + comparison.extendRetryInterval(l)
 	}
 	c.wakeAt(comparison.requestAt)

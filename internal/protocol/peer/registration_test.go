@@ -267,8 +267,9 @@ func TestSlowStationVisitsOneWitnessAtATimeAndWithinItsBudget(t *testing.T) {
 			t.Errorf("%d of the visits at %v overlapped the previous one, expected at most 1", concurrentCount, f.visitTimes)
 		}
 	}
-	if f.register(90 * time.Second); len(f.visitTimes) > 0 {
-		t.Errorf("a fourth round made visits at %v, expected none until the budget of 3 rounds has refilled", f.visitTimes)
+	// The round also uses a link that the overlay opens for its own query.
+	if holderCount := f.register(90 * time.Second); holderCount > 0 || len(f.visitTimes) > 1 {
+		t.Errorf("a fourth round has %d holders after visits at %v, expected none until the budget has refilled", holderCount, f.visitTimes)
 	}
 }
 

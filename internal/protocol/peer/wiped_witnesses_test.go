@@ -2,6 +2,7 @@ package peer
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -139,6 +140,31 @@ func TestWitnessesThatCrashRepeatedlyRecoverFromEachOther(t *testing.T) {
 		}
 		s.requireEndOfRecovery(2*time.Minute, s.witnesses...)
 		s.requireServing(s.witnesses...)
+	})
+}
+
+// Regression: the second witness had read the first before its wipe, and then waited for its heads without asking again.
+// So the first never learned that it is a witness, and waited for the second.
+func TestWitnessIsWipedWhileAnotherCopiesFromIt(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		first, second := s.witnesses[0], s.witnesses[1]
+		s.publishSetpoint("open")
+		setOffline(true, s.relay, s.station)
+		s.witnesses[2].filterOutgoing = func(l *link.Link, message *link.Message) bool {
+			return message.Kind != registration.KindRequest || l.Certificate().Serial != first.getSerial()
+		}
+		first.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != registration.KindPage }
+		for _, w := range []*testPeer{first, second} { // Only a request can tell them that they are witnesses.
+			w.config.Bootstrap = slices.DeleteFunc(w.config.Bootstrap, func(address netip.AddrPort) bool { return address == w.host.Address })
+		}
+		s.restore(second, nil)
+		s.restart(s.witnesses[2])
+		if s.Run(4 * time.Second); second.canServeHeads() {
+			t.Fatal("the second witness serves without the tokens of the first")
+		}
+		first.filterOutgoing = nil
+		s.restore(first, nil)
+		s.requireServing(first, second)
 	})
 }
 

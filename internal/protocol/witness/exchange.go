@@ -37,6 +37,9 @@ type exchange struct {
 	// comparedLink carries the comparison of the heads for start.scope, and answer is its progress.
 	comparedLink *link.Link
 	answer       fence.Answer
+	progressAt   time.Duration
+	// isAccepted means that the witness has accepted the registration since the scope began.
+	isAccepted bool
 	// nextSerial is that of the next page of tokens.
 	nextSerial uint32
 	hasTokens  bool
@@ -46,6 +49,11 @@ func newExchange() exchange {
 	return exchange{
 		contactedAt: wire.Never, keptUntil: wire.Past, answer: fence.Answer{PassedRank: record.MaxRank},
 	}
+}
+
+func (e *exchange) discardHeads() {
+	e.comparedLink, e.answer, e.isAccepted = nil, fence.Answer{PassedRank: record.MaxRank}, false
+	e.nextSerial, e.hasTokens, e.pageRequest = 0, false, request{}
 }
 
 func (e *exchange) resetRequests() {
@@ -72,7 +80,7 @@ func (s *Service) askWitnesses(now time.Duration, witnesses fence.Witnesses, dis
 	st.maxRetryDelay = s.getMaxRetryDelay(headCount > 0)
 	st.isActive = needsTime || tokenCount > 0 || headCount > 0 || st.tracker.IsRecovering() || st.isComparing
 	for _, w := range distinct {
-		if w.exchange.answer.IsDone && headCount > 1 {
+		if w.exchange.answer.IsDone && w.exchange.isAccepted && headCount > 1 {
 			headCount--
 		}
 		if w.Link != nil {
@@ -180,7 +188,9 @@ func (s *Service) handleTokenAnswer(now time.Duration, l *link.Link, body []byte
 	e := &w.exchange
 	e.status, e.tokenRequest, e.contactedAt = answer.Status, request{}, now
 	if answer.Status.IsRefusal() {
-		e.comparedLink = nil // It has ignored the request for heads too.
+		if e.comparedLink = nil; !e.isAccepted {
+			e.discardHeads()
+		}
 		e.refusals.addFailure(now, s.config.Random, 2, s.start.maxRetryDelay)
 	} else {
 		e.refusals, s.start.tokenProgressAt = backoff{}, now

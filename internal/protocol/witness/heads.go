@@ -36,9 +36,7 @@ func (s *Service) applyScope(now time.Duration) {
 	}
 	st.headsProgressAt, st.fleet = now, fleetCopy{}
 	for _, w := range s.contacts.list {
-		e := &w.exchange
-		e.comparedLink, e.answer = nil, fence.Answer{PassedRank: record.MaxRank}
-		e.nextSerial, e.hasTokens, e.pageRequest = 0, false, request{}
+		w.exchange.discardHeads()
 	}
 }
 
@@ -50,11 +48,12 @@ func (s *Service) requestHeads(now time.Duration, w *contact) {
 		return
 	}
 	if e.comparedLink != w.Link {
-		e.comparedLink, e.keptUntil = w.Link, now+linkRetention
+		e.comparedLink, e.keptUntil, e.progressAt = w.Link, now+linkRetention, now
 		s.config.CompareHeads(now, w.Link, st.scope)
 		s.wakeAt(now)
 	}
-	if !st.scope.IsFleet {
+	s.repeatReadAfterStall(now, w)
+	if !st.scope.IsFleet || !st.registrar.HasRead(w.key) {
 		return
 	} else if e.hasTokens = e.hasTokens || s.isCostlyGateway(now); e.hasTokens {
 		return
@@ -66,6 +65,22 @@ func (s *Service) requestHeads(now time.Duration, w *contact) {
 		r.sentCount, r.retryAt = r.sentCount+1, now+pageTimeout+2*w.Link.GetEstimate().Timeout
 	}
 	s.wakeAt(e.pageRequest.retryAt)
+}
+
+// repeatReadAfterStall asks a witness for its status again if it has stopped supplying what a fence or a copy needs.
+// It may have lost its disk since its answer, and wait for this peer in turn.
+func (s *Service) repeatReadAfterStall(now time.Duration, w *contact) {
+	st, e := &s.start, &w.exchange
+	if !st.tracker.IsRecovering() && !st.tracker.IsCopying() {
+		return
+	}
+	timeout := pageTimeout + 4*w.Link.GetEstimate().Timeout
+	if now >= e.progressAt+timeout {
+		st.registrar.RetainAnswers(func(key linkKey) bool { return key != w.key })
+		e.progressAt = now
+		s.wakeAt(now)
+	}
+	s.wakeAt(e.progressAt + timeout)
 }
 
 // isCostlyGateway reports whether this peer is enrolled as slow or metered, and is not among its own bootstrap peers.
@@ -96,7 +111,8 @@ func (s *Service) visitForHeads(now time.Duration) {
 	}
 }
 
-// updateAnswer returns what a witness has supplied for the current scope.
+// updateAnswer returns what a witness has supplied for the current scope. That counts only once it has accepted the
+// registration, from which a wiped peer may first learn that it is a witness and lacks the fleet's heads.
 func (s *Service) updateAnswer(now time.Duration, w *contact) (answer fence.Answer, hasAnswered bool) {
 	e := &w.exchange
 	if e.comparedLink != nil && e.comparedLink.IsOpen() && !e.answer.IsDone {
@@ -105,7 +121,7 @@ func (s *Service) updateAnswer(now time.Duration, w *contact) (answer fence.Answ
 			passedRank = record.Rank{}
 		}
 		if e.answer.PassedRank.IsAbove(passedRank) {
-			e.answer.PassedRank, e.keptUntil, s.start.headsProgressAt = passedRank, now+linkRetention, now
+			e.answer.PassedRank, e.keptUntil, e.progressAt, s.start.headsProgressAt = passedRank, now+linkRetention, now, now
 		}
 		e.answer.IsDone = hasHeads && (e.hasTokens || !s.start.scope.IsFleet)
 		if e.answer.IsDone && e.status == registration.StatusStored {
@@ -114,7 +130,10 @@ func (s *Service) updateAnswer(now time.Duration, w *contact) (answer fence.Answ
 		s.start.isComparing = s.start.isComparing || !e.answer.IsDone
 	}
 	e.answer.IsRecovering = e.status == registration.StatusRecovering
-	return e.answer, e.answer.IsRecovering || e.comparedLink != nil
+	if e.isAccepted = e.isAccepted || s.start.registrar.HasRead(w.key); !e.isAccepted {
+		return fence.Answer{PassedRank: record.MaxRank, IsRecovering: e.answer.IsRecovering}, e.answer.IsRecovering
+	}
+	return e.answer, true
 }
 
 func (s *Service) handlePage(now time.Duration, l *link.Link, body []byte) error {
@@ -128,7 +147,7 @@ func (s *Service) handlePage(now time.Duration, l *link.Link, body []byte) error
 	if w := s.contacts.findByLink(l); w != nil && w.exchange.pageRequest.sentCount > 0 && page.FirstSerial == w.exchange.nextSerial {
 		s.server.tokens.MergePage(page)
 		w.exchange.nextSerial, w.exchange.hasTokens, w.exchange.pageRequest = page.NextSerial, page.IsLast, request{}
-		s.start.headsProgressAt = now
+		w.exchange.progressAt, s.start.headsProgressAt = now, now
 		s.wakeAt(now)
 	}
 	return nil

@@ -225,6 +225,9 @@ func (s *Service) describeWitnesses(distinct []*contact) fence.Witnesses {
 func (s *Service) advanceStart(now time.Duration) {
 	st, distinct := &s.start, s.contacts.listDistinct()
 	witnesses := s.describeWitnesses(distinct)
+	if st.tracker.IsRecovering() && !s.IsNamed() && !s.config.HasDiskCap && s.GetWitnessContact(now).IsListed {
+		st.tracker.HandleNamed(now)
+	}
 	st.usesNeighbors, st.isComparing = witnesses.AreNeighbors, false
 	st.clock.SetWitnesses(now, knowntime.Witnesses{
 		Count: s.contacts.count(), AreNeighbors: witnesses.AreNeighbors, AreCostly: s.isLinkCostly(),

@@ -394,7 +394,8 @@ func TestWipedStationActsOnNoOrderOfRemovedKeys(t *testing.T) {
 		s.restore(s.station, nil, thief)
 		s.expectActions(2*time.Minute, "close")
 		s.hideWitnesses()
-		s.expectActions(3*time.Minute, "close", "close again")
+		s.expectActions(3*time.Minute, "close")
+		s.requireFencedReport(sealed) // The omitted order looks like a genuine one that the lost disk has run.
 	})
 }
 

@@ -28,6 +28,10 @@ type Status struct {
 	UnconfirmedCount int `json:"unconfirmed_count"`
 	// OverdueOrders lists orders for this device whose headers were verified over 30 s ago, and that are not in the log.
 	OverdueOrders []string `json:"overdue_orders,omitempty"`
+	// ReadmittedDeviceCount device keys were revoked on a branch that a pin has left, and are admitted now.
+	// ReadmittedDevices lists up to 1,024 of them.
+	ReadmittedDeviceCount int      `json:"readmitted_device_count,omitempty"`
+	ReadmittedDevices     []string `json:"readmitted_devices,omitempty"`
 	// ComparingChain is true while delivery waits for the neighbors' chain heads,
 	// or for a new rotation to reach the disk.
 	ComparingChain bool `json:"comparing_chain"`
@@ -112,6 +116,7 @@ const (
 	ProblemDiskCapExceeded    ProblemCode = "disk_cap_exceeded"
 	ProblemPinDamaged         ProblemCode = "pin_damaged"
 	ProblemWitnessConflict    ProblemCode = "witness_conflict"
+	ProblemUploadExcessive    ProblemCode = "upload_excessive"
 	ProblemListenFailed       ProblemCode = "listen_failed"
 	ProblemNoNeighbors        ProblemCode = "no_neighbors"
 	ProblemNotCurrent         ProblemCode = "not_current"
@@ -197,7 +202,7 @@ type Neighbor struct {
 	Serial   uint32 `json:"serial"`
 	Address  string `json:"address"`
 	Outbound bool   `json:"outbound"`
-	// Generation is the neighbor's claim, or 0 if its head is not in this peer's chain.
+	// Generation is the one that the neighbor claims to have on disk, or 0 if its head is not in this peer's chain.
 	Generation uint32 `json:"generation"`
 	// Responsive is false while several packets in a row have gone unanswered.
 	Responsive            bool    `json:"responsive"`

@@ -43,6 +43,13 @@ file. A chain that the peer already contains only clears the alarm.`,
 				return err
 			}
 			fmt.Fprintf(output, "Pinned. The peer is at generation %d, head %s\n", status.Generation, status.ChainHead)
+			if status.ReadmittedDeviceCount > 0 {
+				fmt.Fprintf(output, "WARNING: the abandoned branch had revoked %s that this peer now admits; "+
+					"revoke again those that the administrators had revoked:\n", formatCount(status.ReadmittedDeviceCount, "device key"))
+			}
+			for _, key := range status.ReadmittedDevices {
+				fmt.Fprintf(output, "  %s\n", key)
+			}
 			return nil
 		},
 	}

@@ -147,6 +147,9 @@ func signDocuments(command *cobra.Command, chain *record.Chain, documents []docu
 	if err := reviewDocuments(command.OutOrStdout(), chain, documents, options); err != nil {
 		return err
 	}
+	if len(revocations) > 0 {
+		warnOfSignedSuccessor(command.ErrOrStderr(), chain, history)
+	}
 	if !options.isConfirmed {
 		if err := prompts.confirm(fmt.Sprintf("Sign %s with key %s?", formatCount(len(items), "record"), publicKey.Fingerprint())); err != nil {
 			return err
@@ -203,6 +206,17 @@ func findSuccessor(chain *record.Chain, items []recordItem, key record.PublicKey
 		successor = item.file
 	}
 	return successor, nil
+}
+
+// warnOfSignedSuccessor precedes the signing of a revocation. A peer that has a rotation cannot tell a revocation by the
+// outgoing keys from a forgery. Any two thresholds share a key, so one signer gets this warning.
+func warnOfSignedSuccessor(output io.Writer, chain *record.Chain, history ceremony.Histories) {
+	successors, _ := history.ListSuccessors() // An unreadable history must not delay a revocation.
+	isPending := func(s ceremony.Successor) bool { return s.Parent == chain.HeadHash() && !s.IsAbandoned }
+	if index := slices.IndexFunc(successors, isPending); index >= 0 {
+		fmt.Fprintf(output, "Warning: this key has signed rotation %s, and peers that get it first will ignore a revocation by generation %d; "+
+			"repeat it with the new keys: quorumcast revocation create --rotation FILE\n", successors[index].Rotation, chain.Generation())
+	}
 }
 
 // checkCarriedOver covers the revocations of the same call, which are not in the key's history yet.

@@ -67,6 +67,7 @@ var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemPinDamaged:         checkDisk,
 	client.ProblemWitnessConflict:    checkCheckpoint,
 	client.ProblemOrdersUnavailable:  checkBacklog,
+	client.ProblemUploadExcessive:    checkLink,
 	client.ProblemListenFailed:       checkDaemon,
 	client.ProblemLogDamaged:         checkDisk,
 	client.ProblemNoNeighbors:        checkReachability,

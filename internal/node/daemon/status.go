@@ -12,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/version"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -52,6 +53,7 @@ func (d *Daemon) GetStatus() client.Status {
 	status.Synchronized = d.isSynchronized(&core)
 	status.Problems = append(status.Problems, listCheckpointProblems(&core, uptime)...)
 	status.Problems = append(status.Problems, listCatchUpProblems(core.CatchUp)...)
+	status.Problems = append(status.Problems, listUploadProblems(core.ExcessiveClients)...)
 	status.Problems = append(status.Problems, d.listStartProblems()...)
 	status.Problems = append(status.Problems, delivery.ListProblems(consumers)...)
 	d.addUnsealedReports(&status, core.Chain.Reports)
@@ -61,6 +63,10 @@ func (d *Daemon) GetStatus() client.Status {
 	}
 	for _, id := range core.Chain.UnsealedOrders {
 		status.UnsealedOrders = append(status.UnsealedOrders, id.String())
+	}
+	status.ReadmittedDeviceCount = len(core.Chain.ReadmittedDevices)
+	for _, key := range core.Chain.ReadmittedDevices[:min(status.ReadmittedDeviceCount, record.MaxListLength)] {
+		status.ReadmittedDevices = append(status.ReadmittedDevices, key.String())
 	}
 	for index, neighbor := range core.Neighbors {
 		status.Neighbors[index] = client.Neighbor{
@@ -121,6 +127,15 @@ func listCatchUpProblems(progress reconcile.Status) []client.Problem {
 	}
 	return []client.Problem{{Code: client.ProblemOrdersUnavailable, Message: fmt.Sprintf(
 		"this peer lacks at least %d orders that its witnesses or neighbors have pruned or do not serve; pin a peer that has them, or publish their files again", progress.UnavailableCount)}}
+}
+
+func listUploadProblems(clients []transfer.ExcessiveClient) (problems []client.Problem) {
+	for _, c := range clients {
+		problems = append(problems, client.Problem{Code: client.ProblemUploadExcessive, Message: fmt.Sprintf(
+			"%q has fetched at least %d bytes of old orders over this metered link, which is more than twice the log; "+
+				"unless it keeps losing its disk, revoke it", c.Name, c.ByteCount)})
+	}
+	return problems
 }
 
 // listStartProblems returns the faults in spite of which the daemon has started.

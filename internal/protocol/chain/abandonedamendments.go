@@ -67,3 +67,14 @@ func (s *Synchronizer) restoreAmendments() {
 		}
 	}
 }
+
+func (s *Synchronizer) listReadmittedDevices() (devices []record.DeviceKey) {
+	var keys [][32]byte
+	for _, entry := range s.abandonedAmendments {
+		keys = append(keys, slices.DeleteFunc(listPageValues(entry.revokedKeys), s.amendments.revoked.keys.Contains)...)
+	}
+	for _, key := range listPageValues(record.NewPage(keys)) {
+		devices = append(devices, key)
+	}
+	return devices
+}

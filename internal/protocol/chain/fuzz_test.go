@@ -51,6 +51,7 @@ func FuzzMessages(f *testing.F) {
 
 func FuzzHead(f *testing.F) {
 	f.Add(Head{Generation: 1}.Encode())
+	f.Add(Head{Generation: 3, unsavedCount: 2}.Encode())
 	f.Add(Head{Generation: 2, AmendmentCount: 1, AmendmentDigest: 7, RevocationDigest: 7, isConfirmed: true}.Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		head, err := decodeHead(encoded)

@@ -18,6 +18,9 @@ const (
 	largeRotationFlag
 )
 
+// The other bits of that byte hold Head.unsavedCount, since a hello has no room for a further one.
+const unsavedCountShift, maxUnsavedCount = 3, 31
+
 // Head is what a peer claims about its chain. It travels as the hello and in KindHead.
 type Head struct {
 	Generation uint32
@@ -35,6 +38,9 @@ type Head struct {
 	isConfirmed, isUnconfirmed bool
 	// isRotationLarge means that the rotation to Generation exceeds maxUnpacedSize, as a large roster's retirement does.
 	isRotationLarge bool
+	// unsavedCount is the number of the latest rotations that the sender relays, but has failed to save.
+	// It stops at maxUnsavedCount.
+	unsavedCount uint8
 }
 
 // NewHead returns the head of a peer that has chain and no amendments.
@@ -50,7 +56,7 @@ func (h Head) Encode() []byte {
 	if h.AmendmentCount > 0 {
 		encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(encoded, h.AmendmentDigest), h.RevocationDigest)
 	}
-	if flags := wire.EncodeFlags(h.isUnconfirmed, h.isConfirmed, h.isRotationLarge); flags != 0 {
+	if flags := wire.EncodeFlags(h.isUnconfirmed, h.isConfirmed, h.isRotationLarge) | h.unsavedCount<<unsavedCountShift; flags != 0 {
 		encoded = append(encoded, flags)
 	}
 	return encoded
@@ -71,7 +77,7 @@ func decodeHead(encoded []byte) (head Head, err error) {
 	if reader.Len() > 0 {
 		flags := reader.Byte()
 		head.isConfirmed, head.isUnconfirmed = flags&confirmedHeadFlag != 0, flags&unconfirmedHeadFlag != 0
-		head.isRotationLarge = flags&largeRotationFlag != 0
+		head.isRotationLarge, head.unsavedCount = flags&largeRotationFlag != 0, flags>>unsavedCountShift
 	}
 	if head.Generation == 0 {
 		reader.Fail()
@@ -90,6 +96,7 @@ func (s *Synchronizer) BuildHello() []byte {
 	head.AmendmentCount = min(len(s.amendments.current), maxAmendmentCount)
 	head.AmendmentDigest, head.RevocationDigest = s.amendments.digest, s.amendments.revocationDigest
 	head.isRotationLarge = head.Generation > 1 && len(s.chain.Head().Encode()) > maxUnpacedSize
+	head.unsavedCount = uint8(min(head.Generation-min(s.GetSavedChain().Generation(), head.Generation), maxUnsavedCount))
 	if s.statesConfirmation() {
 		head.isConfirmed = s.isHeadConfirmed()
 		head.isUnconfirmed = !head.isConfirmed && (s.IsHeadUnconfirmed() || s.config.GetWitnessContact(s.now).IsConfigured)
@@ -119,6 +126,10 @@ func (s *Synchronizer) handleHead(state *linkState, body []byte) error {
 	head, err := decodeHead(body)
 	if err != nil {
 		return err
+	}
+	if head.Generation == state.head.Generation {
+		head.unsavedCount = min(head.unsavedCount, state.head.unsavedCount)
+		state.head.unsavedCount = head.unsavedCount
 	}
 	switch {
 	case head.Generation > state.head.Generation:

@@ -103,6 +103,14 @@ func TestPinKeepsTheTrueRevocationsOfAStateWithoutGenerations(t *testing.T) {
 	if f.waitUntil("the pin", n.IsSaved); !n.IsRevoked(stolenKey) {
 		violation = errors.New("the pin has ended a revocation of generation 1")
 	}
+	n.restart()
+	if devices := n.Status().ReadmittedDevices; !n.IsRevoked(stolenKey) && !slices.Equal(devices, []record.DeviceKey{stolenKey}) {
+		t.Errorf("readmitted devices %v, expected %s", devices, stolenKey)
+	}
+	n.publish(rotateKeys(f.genesis, 1, "").Revoke(stolenKey))
+	if devices := n.Status().ReadmittedDevices; len(devices) > 0 {
+		t.Errorf("readmitted devices %v after a new revocation, expected none", devices)
+	}
 	knownbug.ExpectFailure(t, "M2", violation)
 }
 

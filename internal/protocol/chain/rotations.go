@@ -225,6 +225,8 @@ func (s *Synchronizer) saveChain(chain *record.Chain) {
 	s.saver.add(save{name: chainStateName, encode: func() []byte { return s.config.Intern(chain.Encode()) }, onSaved: func() {
 		if s.saving == chain {
 			s.adoptSavedChain()
+		} else { // It was announced as unsaved.
+			s.announceHead()
 		}
 	}})
 }

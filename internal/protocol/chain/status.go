@@ -30,6 +30,8 @@ type Status struct {
 	// UncommittedRevocationCount devices were revoked in an earlier generation, but the rotation omitted
 	// them. They stay revoked here; peers that missed the revocation need a new one.
 	UncommittedRevocationCount int
+	// ReadmittedDevices were revoked on a branch that a pin has left, and are not known to be revoked on this one.
+	ReadmittedDevices []record.DeviceKey
 	// CertificateError says why other peers refuse this device, or is nil.
 	CertificateError error
 	// SaveError is the failure of the latest state write, or nil.
@@ -55,6 +57,7 @@ func (s *Synchronizer) Status() Status {
 		Generation: s.GetSavedChain().Generation(), HeadHash: s.GetSavedChain().HeadHash(), IsComparing: s.IsDeliveryHeld() && !s.forks.isUndecided(),
 		UnsealedOrders: s.listNewestUnsealedOrders(record.MaxListLength), Reports: s.listReports(), AdoptedOrders: s.amendments.listAdoptedOrders(), SaveError: s.saver.failure,
 	}
+	status.ReadmittedDevices = s.listReadmittedDevices()
 	if s.forks.alarm != nil {
 		status.Fork = new(*s.forks.alarm)
 	}
@@ -83,12 +86,24 @@ func (s *Synchronizer) HasForkAlarm() bool { return s.forks.alarm != nil }
 // HasUnsealedOrders reports whether Status.UnsealedOrders is not empty.
 func (s *Synchronizer) HasUnsealedOrders() bool { return len(s.ListUnsealedOrders()) > 0 }
 
-// GetRemoteGeneration returns the generation that l claims to have on disk, or 0 if its head is not in this peer's chain.
+// GetRemoteGeneration returns the generation that l claims to use, or 0 if its head is not in this peer's chain.
 func (s *Synchronizer) GetRemoteGeneration(l *link.Link) uint32 {
 	if state := s.links.Get(l); state != nil && state.head.isIn(s.chain) {
 		return state.head.Generation
 	}
 	return 0
+}
+
+// GetRemoteSavedGeneration is GetRemoteGeneration without the rotations that l has failed to save. It is a lower bound.
+func (s *Synchronizer) GetRemoteSavedGeneration(l *link.Link) uint32 {
+	generation := s.GetRemoteGeneration(l)
+	if generation == 0 {
+		return 0
+	}
+	if unsavedCount := uint32(s.links.Get(l).head.unsavedCount); unsavedCount < min(generation, maxUnsavedCount) {
+		return generation - unsavedCount
+	}
+	return 1
 }
 
 func (s *Synchronizer) isUncommitted(key record.DeviceKey) bool {

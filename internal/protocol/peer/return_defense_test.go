@@ -102,6 +102,45 @@ func TestSubscribedRelayDrawsOnlyItsQuotaFromALeaf(t *testing.T) {
 	requireBoundedUpload(t, cellularClass, true, 5, 3*32*record.MaxPayloadSize) // Refills, losses and headers double the quota.
 }
 
+// Each catch-up is served, since a station that keeps losing its disk sends the same packets as a hostile one.
+func TestMeteredLeafNamesTheNeighborThatKeepsFetchingItsLog(t *testing.T) {
+	t.Parallel()
+	slowClass := narrowbandClass
+	slowClass.DownlinkKbit = 99
+	for _, clientClass := range []record.LinkClass{cellularClass, slowClass} {
+		f := newTestFleet(t, 1)
+		relays, class := f.addRelays(0), meteredClass
+		class.NAT = false
+		leaf := f.addPeer(class, relays...)
+		f.settle()
+		const orderCount = 16
+		for range orderCount {
+			order := f.newOrder(64 << 10)
+			f.publishAt(order, relays[0])
+			f.requireDelivery(order, time.Minute, leaf)
+		}
+		client := f.addPeer(clientClass, leaf)
+		for catchUpCount := 1; catchUpCount <= 4; catchUpCount++ {
+			if f.Run(time.Hour); client.orderSet.Count() != orderCount {
+				t.Fatalf("catch-up %d: %d orders, expected %d", catchUpCount, client.orderSet.Count(), orderCount)
+			}
+			if clients := leaf.Status(f.Now()).ExcessiveClients; catchUpCount <= 2 && len(clients) > 0 {
+				t.Errorf("catch-up %d: excessive clients %+v, expected none", catchUpCount, clients)
+			}
+			setOffline(true, client)
+			f.Run(time.Hour)
+			setOffline(catchUpCount == 4, client)
+			f.restore(client, nil, leaf)
+		}
+		if clients := leaf.Status(f.Now()).ExcessiveClients; len(clients) != 1 || clients[0].Name != client.config.Certificate.Name {
+			t.Errorf("excessive clients %+v, expected %q", clients, client.config.Certificate.Name)
+		}
+		if clients := leaf.transfer.ListExcessiveClients(f.Now() + 24*time.Hour); len(clients) > 0 {
+			t.Errorf("excessive clients %+v a day later, expected none", clients)
+		}
+	}
+}
+
 // requireBoundedUpload lets a peer of hostileClass request all 32 old bodies of a metered leaf 2*roundCount times in 21 minutes,
 // and returns the bytes that the leaf has sent.
 func requireBoundedUpload(t *testing.T, hostileClass record.LinkClass, isSubscribed bool, roundCount, maxBytes int) int {

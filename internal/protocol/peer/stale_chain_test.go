@@ -77,5 +77,9 @@ func TestRevocationSurvivesARotationInAnotherPartition(t *testing.T) {
 	if !offline.chain.IsRevoked(stolenKey) {
 		violation = fmt.Errorf("peer %d admits the revoked device", offline.getSerial())
 	}
+	f.requirePublication(witness, f.keys.Revoke(stolenKey), nil)
+	if f.settle(); !offline.chain.IsRevoked(stolenKey) || witness.Status(f.Now()).Chain.UncommittedRevocationCount != 0 {
+		t.Error("a revocation by the current keys has not reached every peer, or has not ended the report")
+	}
 	knownbug.ExpectFailure(t, "T10", violation)
 }

@@ -237,3 +237,29 @@ func checkSuspendedSite(t *testing.T, isLinkedBeforeFirstOrder bool) {
 		t.Errorf("deliveries %v at generation %d, expected only %s at 2", station.deliveries, station.Chain().Generation(), sealed.ID)
 	}
 }
+
+// An outage without a failed link looks like a quiet network, so the station learns of the rotation from its neighbors.
+func TestStationRefusesRemovedKeysSoonAfterAnUnnoticedOutage(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		f := newTestFleet(t, seed)
+		f.LossRate = 0
+		witnesses, sealed := f.addListedWitnesses(3)
+		relays, station := f.addPeers(4, wiredClass, witnesses...), f.addPeer(meteredClass)
+		station.setWitnesses(witnesses...)
+		f.restart(station, relays[0])
+		forged := f.newOrder(100)
+		f.Run(3*time.Minute + time.Duration(seed)*7*time.Second)
+		setOffline(true, station, relays[0])
+		f.rotateAt(witnesses[0], sealed)
+		f.Run(45 * time.Second)
+		setOffline(false, station)
+		if !f.RunUntil(liveDeadline, func() bool { return station.Chain().Generation() == 2 }) {
+			t.Errorf("seed %d: the station lacks the rotation %v after its outage", seed, liveDeadline)
+		}
+		setOffline(false, relays[0])
+		if f.pushUntil(7*time.Second, forged, station, relays[:1]); slices.Contains(station.deliveries, forged.ID) {
+			t.Errorf("seed %d: the station delivered a forged order", seed)
+		}
+	}
+}

@@ -160,3 +160,26 @@ func TestPublicationThatAwaitsARotationAlsoAwaitsItsRevocation(t *testing.T) {
 		t.Errorf("the revoked device got %v", revoked.deliveries)
 	}
 }
+
+// The peer cannot tell the excluded neighbor from a listed one until the page arrives.
+func TestLatePageEndsTheOrdersOfAnExcludedCertificate(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	witness := f.addListedPeer(wiredClass)
+	online := f.addListedPeer(cellularClass, witness)
+	excluded := f.addListedPeer(cellularClass, online)
+	f.Run(2 * time.Minute)
+	online.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != chain.KindPages }
+	f.peers = f.peers[:2]
+	f.retireEnrollmentKeyAt(witness, 5000)
+	f.peers = append(f.peers, excluded)
+	if f.Run(3 * time.Minute); !online.Status(f.Now()).ArePagesOverdue {
+		t.Error("the peer does not report the missing page")
+	}
+	online.filterIncoming = nil
+	f.settle()
+	f.requireDelivery(f.publishNewOrder(witness), liveDeadline, online)
+	if f.settle(); hasLink(online, excluded) || len(excluded.deliveries) > 0 {
+		t.Errorf("the excluded device has a link (%t) or the orders %v, expected neither", hasLink(online, excluded), excluded.deliveries)
+	}
+}

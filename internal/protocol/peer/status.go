@@ -12,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -42,6 +43,9 @@ type Status struct {
 	// ArePagesOverdue means that no neighbor supplies the missing pages of a rotation.
 	ArePagesOverdue bool
 
+	// ExcessiveClients keep fetching old orders from this peer, which is metered.
+	ExcessiveClients []transfer.ExcessiveClient
+
 	Chain      chain.Status
 	CatchUp    reconcile.Status
 	Witnesses  witness.Status
@@ -56,7 +60,7 @@ type NeighborStatus struct {
 	Certificate *record.Certificate
 	Address     netip.AddrPort
 	Outbound    bool
-	// Generation is the neighbor's claim, or 0 if its head is not in this peer's chain.
+	// Generation is the one that the neighbor claims to have on disk, or 0 if its head is not in this peer's chain.
 	Generation uint32
 	// Responsive is false while several packets in a row have gone unanswered.
 	Responsive bool
@@ -89,12 +93,13 @@ func (p *Peer) Status(now time.Duration) Status {
 		}
 		status.Neighbors = append(status.Neighbors, NeighborStatus{
 			Certificate: l.Certificate(), Address: l.Address(), Outbound: l.IsInitiator(), Responsive: l.IsResponsive(),
-			RoundTrip: l.RoundTrip(), LossRate: l.LossRate(), PathMTU: l.GetPathMTU(), Generation: p.chain.GetRemoteGeneration(l),
+			RoundTrip: l.RoundTrip(), LossRate: l.LossRate(), PathMTU: l.GetPathMTU(), Generation: p.chain.GetRemoteSavedGeneration(l),
 		})
 		if l.IsResponsive() {
 			status.NeighborCount++
 		}
 	}
+	status.ExcessiveClients = p.transfer.ListExcessiveClients(now)
 	status.ArePagesOverdue = p.chain.ArePagesOverdue(now)
 	status.IsConfinedToLAN = p.overlay.HasOnlyDiscoveredLANNeighbors()
 	status.Checkpoint = p.checkpoints.GetStatus(now)

@@ -84,10 +84,12 @@ type client struct {
 
 // usage is the part of its quota that one identity has drawn.
 type usage struct {
-	linkKey     [32]byte // A replacement shares the serial number of a stolen device.
-	servedBytes float64
-	updatedAt   time.Duration
-	reads       timeBudget
+	linkKey [32]byte // A replacement shares the serial number of a stolen device.
+	name    string
+	// servedBytes and longTermBytes are as of updatedAt.
+	servedBytes, longTermBytes float64
+	updatedAt                  time.Duration
+	reads                      timeBudget
 	// renewal is in debt for quotaPeriod after servedBytes has been reset.
 	renewal   timeBudget
 	liveBytes int64 // client.liveBytes when its last link closed
@@ -141,7 +143,7 @@ func (s *server) addLiveOrder(order *record.VerifiedOrder) {
 
 func (s *server) admitClient(now time.Duration, l *link.Link, quota float64) client {
 	c := client{itemBudget: wire.NewBudget(itemRate, 2*itemRate), liveBytes: s.liveBytes - int64(min(initialLiveCredit, quota))}
-	c.usage = usage{linkKey: l.Certificate().LinkKey, updatedAt: now, renewal: timeBudget{now}}
+	c.usage = usage{linkKey: l.Certificate().LinkKey, name: l.Certificate().Name, updatedAt: now, renewal: timeBudget{now}}
 	if index := slices.IndexFunc(s.formerClients, func(u usage) bool { return u.linkKey == c.usage.linkKey }); index >= 0 {
 		c.usage = s.formerClients[index]
 		c.liveBytes = max(c.liveBytes, c.usage.liveBytes)
@@ -154,7 +156,7 @@ func (s *server) admitClient(now time.Duration, l *link.Link, quota float64) cli
 func (s *server) dismissClient(now time.Duration, n *neighbor, quota float64) {
 	n.usage.liveBytes = n.liveBytes
 	hasLiveCredit := s.liveBytes-n.liveBytes > int64(min(initialLiveCredit, quota))-minSavedUsageBytes
-	if hasLiveCredit && n.usage.getServedBytes(now, quota) < minSavedUsageBytes && n.usage.reads.getDebt(now) < readPeriod/4 &&
+	if hasLiveCredit && n.usage.getLongTermBytes(now, quota) < minSavedUsageBytes && n.usage.reads.getDebt(now) < readPeriod/4 &&
 		n.usage.renewal.getDebt(now) == 0 {
 		return
 	}
@@ -253,6 +255,7 @@ func (t *Transfer) refundExpired(n *neighbor) {
 	n.liveBytes -= int64(n.link.TakeDiscardedBytes(link.PriorityBody))
 	byteCount := n.deductLosses(n.link.TakeDiscardedBytes(link.PriorityCatchUp))
 	n.usage.servedBytes -= float64(byteCount)
+	n.usage.longTermBytes -= float64(byteCount)
 	t.server.servedBytes -= int64(byteCount)
 }
 
@@ -281,5 +284,7 @@ func (t *Transfer) chargeJob(now time.Duration, j *job, size int) {
 	}
 	size = n.deductLosses(size)
 	t.server.servedBytes += int64(size)
-	n.usage.servedBytes, n.usage.updatedAt = n.usage.getServedBytes(now, t.computeQuota())+float64(size), now
+	quota := t.computeQuota()
+	n.usage.longTermBytes = n.usage.getLongTermBytes(now, quota) + float64(size)
+	n.usage.servedBytes, n.usage.updatedAt = n.usage.getServedBytes(now, quota)+float64(size), now
 }

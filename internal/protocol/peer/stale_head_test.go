@@ -177,7 +177,9 @@ func TestLatePageEndsTheOrdersOfAnExcludedCertificate(t *testing.T) {
 		t.Error("the peer does not report the missing page")
 	}
 	online.filterIncoming = nil
-	f.settle()
+	if !f.RunUntil(6*time.Minute, func() bool { return online.Status(f.Now()).Chain.MissingPageCount == 0 }) {
+		t.Fatal("the page has not arrived within twice the time of its backoff")
+	}
 	f.requireDelivery(f.publishNewOrder(witness), liveDeadline, online)
 	if f.settle(); hasLink(online, excluded) || len(excluded.deliveries) > 0 {
 		t.Errorf("the excluded device has a link (%t) or the orders %v, expected neither", hasLink(online, excluded), excluded.deliveries)

@@ -41,7 +41,7 @@ linters:
     rules:
       # Add each package to this list when it is rewritten.
       - linters: [gocognit, lll]
-        path-except: internal/protocol/(actuator|transfer|link|reconcile|checkpoint)/
+        path-except: internal/protocol/(actuator|heads|transfer|link|reconcile|checkpoint)/
       - linters: [gocognit, lll]
         path: internal/protocol/reconcile/.*_test\.go
 formatters:

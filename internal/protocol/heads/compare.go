@@ -17,9 +17,11 @@ const (
 	minPageLength = 10
 	// maxOfferLength heads are offered with each page.
 	maxOfferLength = 128
-	// The interval at which a request is repeated, or the missing heads are listed again, doubles up to maxRetryInterval.
-	minRetryInterval = time.Second
-	maxRetryInterval = 30 * time.Second
+	// The interval at which a request is repeated, or the missing heads are listed again, doubles up to stallTimeout.
+	// It then grows with the time without progress, since a witness with a disk cap never answers.
+	minRetryInterval    = time.Second
+	maxRetryInterval    = time.Hour
+	stalledRetryDivisor = 4
 	// stallTimeout without progress, a comparison no longer keeps a visit open.
 	stallTimeout = 30 * time.Second
 	// comparisonInterval after the last comparison, a peer compares again at its next contact with a witness. That covers
@@ -56,7 +58,7 @@ type comparison struct {
 
 // Compare starts a comparison with the witness on l, in place of an earlier one. It goes on while l is open.
 func (c *Comparer) Compare(now time.Duration, l *link.Link, scope Scope) {
-	c.startedAt = now
+	c.startedAt, c.isRequested = now, false
 	c.restartComparison(now, c.comparisons.Add(l), scope)
 	c.config.OnStarted()
 }
@@ -86,7 +88,8 @@ func (c *Comparer) GetRoutineScope(now time.Duration, isFleet bool) Scope {
 
 func (c *Comparer) hasPrunedHeadInWindow() bool {
 	orders := c.config.OrderSet
-	for entry := range orders.Index().Descending(orderset.Range{From: orderset.Key{IssuedAt: orders.WindowStart()}, To: orderset.MaxKey}) {
+	window := orderset.Range{From: orderset.Key{IssuedAt: orders.WindowStart()}, To: orderset.MaxKey}
+	for entry := range orders.Index().Descending(window) {
 		if entry.Pruned && orders.IsKept(entry) {
 			return true
 		}
@@ -108,13 +111,13 @@ func (c *Comparer) IsCompared() bool { return c.comparedChain == c.config.Chain.
 
 // RequestComparison makes IsDue true.
 func (c *Comparer) RequestComparison() {
-	c.repairedAt = wire.Past
+	c.repairedAt, c.isRequested = wire.Past, true
 	c.wakeAt(wire.Past)
 }
 
 // IsDue reports whether this peer should compare its heads, which it does as soon as it has a link to a witness.
 func (c *Comparer) IsDue(now time.Duration) bool {
-	return now >= c.repairedAt+comparisonInterval || c.needsFleetHeads() && !c.hasFleetHeads
+	return c.isRequested || now >= c.repairedAt+comparisonInterval || c.needsFleetHeads() && !c.hasFleetHeads
 }
 
 func (c *Comparer) needsFleetHeads() bool {
@@ -140,7 +143,9 @@ func (c *Comparer) startDueComparison(now time.Duration) {
 	if len(links) == 0 {
 		return
 	}
-	if dueAt := c.startedAt + minComparisonInterval; now < dueAt && (!c.needsFleetHeads() || c.hasFleetHeads || c.repairedAt < c.startedAt) {
+	// The first comparison of all heads follows that of a start at once.
+	followsStart := c.needsFleetHeads() && !c.hasFleetHeads && c.repairedAt >= c.startedAt
+	if dueAt := c.startedAt + minComparisonInterval; now < dueAt && !followsStart {
 		c.wakeAt(dueAt)
 		return
 	}
@@ -154,12 +159,14 @@ func (c *Comparer) startDueComparison(now time.Duration) {
 func (c *Comparer) handlePage(now time.Duration, l *link.Link, body []byte) error {
 	page, err := DecodePage(body)
 	comparison := c.comparisons.Get(l)
-	if err != nil || comparison == nil || !comparison.isRequested || page.Salt != comparison.request.Salt || c.config.Chain.IsBlocked(l) {
+	if err != nil || comparison == nil || !comparison.isRequested || page.Salt != comparison.request.Salt ||
+		c.config.Chain.IsBlocked(l) {
 		return err
 	}
 	request := &comparison.request
 	if len(page.Heads) > request.Limit || len(page.Heads) > 0 && !request.Bound.IsAbove(page.Heads[0].Rank) {
-		return fmt.Errorf("%w: page has %d heads, expected at most %d below rank %s", wire.ErrMalformed, len(page.Heads), request.Limit, request.Bound)
+		return fmt.Errorf("%w: page has %d heads, expected at most %d below rank %s",
+			wire.ErrMalformed, len(page.Heads), request.Limit, request.Bound)
 	}
 	if request.Bound != record.MaxRank && page.Checksum != comparison.checksum && !comparison.isDone {
 		c.restartComparison(now, comparison, request.Scope)
@@ -172,8 +179,8 @@ func (c *Comparer) handlePage(now time.Duration, l *link.Link, body []byte) erro
 	}
 	comparison.page, comparison.checksum, comparison.isRequested = &page, page.Checksum, false
 	// The previous page overlaps this one if it has been cut short for the offers.
-	isListed := func(head Head) bool { return !request.Bound.IsAbove(head.Rank) }
-	comparison.missing = append(slices.DeleteFunc(comparison.missing, func(head Head) bool { return !isListed(head) }), page.Heads...)
+	isListedAgain := func(head Head) bool { return request.Bound.IsAbove(head.Rank) }
+	comparison.missing = append(slices.DeleteFunc(comparison.missing, isListedAgain), page.Heads...)
 	// The neighbors have the orders of the retention window, so this witness is asked for those only after they have had their time.
 	c.fetchHeads(now, l, page.Heads, func(head *Head) bool { return head.IssuedAt >= c.config.OrderSet.WindowStart() })
 	comparison.recordProgress(now, l)
@@ -219,7 +226,7 @@ func (c *Comparer) advanceComparison(now time.Duration, l *link.Link, comparison
 		comparison.missing, comparison.fetchAt = nil, wire.Never
 	} else if now >= comparison.fetchAt {
 		c.fetchHeads(now, l, comparison.missing, func(*Head) bool { return false })
-		comparison.fetchAt = now + comparison.extendRetryInterval(l)
+		comparison.fetchAt = now + comparison.extendRetryInterval(now, l)
 	}
 	c.wakeAt(comparison.fetchAt)
 	switch {
@@ -236,8 +243,9 @@ func (c *Comparer) advanceComparison(now time.Duration, l *link.Link, comparison
 	}
 }
 
-func (comparison *comparison) extendRetryInterval(l *link.Link) time.Duration {
-	comparison.retryInterval = min(max(2*comparison.retryInterval, minRetryInterval+4*l.RetransmitTimeout()), maxRetryInterval)
+func (comparison *comparison) extendRetryInterval(now time.Duration, l *link.Link) time.Duration {
+	limit := min(max((now-comparison.busyUntil)/stalledRetryDivisor, stallTimeout), maxRetryInterval)
+	comparison.retryInterval = min(max(2*comparison.retryInterval, minRetryInterval+4*l.RetransmitTimeout()), limit)
 	return comparison.retryInterval
 }
 
@@ -268,42 +276,50 @@ func (c *Comparer) passHeads(now time.Duration, l *link.Link, comparison *compar
 
 // endPage offers this peer's heads that the page lacks, and moves the bound below what both ends have now listed.
 func (c *Comparer) endPage(now time.Duration, l *link.Link, comparison *comparison) {
-	page, floor := comparison.page, record.Rank{}
-	if comparison.page, comparison.requestAt = nil, now; page.Outcome == OutcomeTruncated {
-		floor = page.Heads[len(page.Heads)-1].Rank
-	}
-	var offered []Head
-	if page.Outcome != OutcomeEqual {
-		listed := page.Heads
-		for _, head := range selectBelow(c.getOwnHeads(now, comparison), comparison.request.Bound) {
-			if len(offered) == maxOfferLength {
-				floor = offered[len(offered)-1].Rank
-			}
-			if floor.IsAbove(head.Rank) {
-				break
-			}
-			_, isListed := slices.BinarySearchFunc(listed, head.Rank, func(other Head, rank record.Rank) int { return rank.Compare(other.Rank) })
-			if !isListed && c.config.OrderSet.IsStored(head.Rank.ID) {
-				offered = append(offered, head)
-			}
-		}
-	}
+	offered, floor := c.selectOffers(now, comparison)
+	comparison.page, comparison.requestAt = nil, now
 	comparison.request.Bound, comparison.isFinished = floor, floor == record.Rank{}
-	// A witness drops the offers that exceed its limits, so another pass follows as long as it takes some.
-	comparison.offeredCount += len(offered)
-	if count, previous := comparison.offeredCount, comparison.previousOfferedCount; comparison.isFinished && count > 0 && (previous == 0 || count < previous) {
-		comparison.request.Bound, comparison.isFinished, comparison.requestAt = record.MaxRank, false, computeBusyUntil(now, l)
-		comparison.offeredCount, comparison.previousOfferedCount = 0, count
-	}
 	if len(offered) > 0 && !c.config.Chain.IsPageAwaited(l) {
 		l.Send(link.Message{Kind: KindOffer, Priority: link.PriorityBody, Body: AppendHeads(nil, offered)})
 	}
+	// A witness drops the offers that exceed its limits, so another pass follows as long as it takes some.
+	comparison.offeredCount += len(offered)
+	count, previousCount := comparison.offeredCount, comparison.previousOfferedCount
+	if comparison.isFinished && count > 0 && (previousCount == 0 || count < previousCount) {
+		comparison.request.Bound, comparison.isFinished, comparison.requestAt = record.MaxRank, false, computeBusyUntil(now, l)
+		comparison.offeredCount, comparison.previousOfferedCount = 0, count
+	}
+}
+
+// selectOffers returns the stored heads that the page lacks, down to floor.
+func (c *Comparer) selectOffers(now time.Duration, comparison *comparison) (offered []Head, floor record.Rank) {
+	listed := comparison.page.Heads
+	switch comparison.page.Outcome {
+	case OutcomeEqual:
+		return nil, floor
+	case OutcomeTruncated:
+		floor = listed[len(listed)-1].Rank
+	}
+	for _, head := range selectBelow(c.getOwnHeads(now, comparison), comparison.request.Bound) {
+		if floor.IsAbove(head.Rank) {
+			break
+		}
+		index := len(listed) - len(selectBelow(listed, head.Rank)) - 1
+		if index >= 0 && listed[index].Rank == head.Rank || !c.config.OrderSet.IsStored(head.Rank.ID) {
+			continue
+		}
+		if offered = append(offered, head); len(offered) == maxOfferLength {
+			return offered, head.Rank
+		}
+	}
+	return offered, floor
 }
 
 // getOwnHeads includes the heads that a disk cap has pruned and that no actuator needs, so that the fingerprints can match.
 func (c *Comparer) getOwnHeads(now time.Duration, comparison *comparison) []Head {
 	if now >= comparison.own.expiresAt {
-		comparison.own = c.listHeads(now, orderset.Scope{Targets: c.config.Targets}, comparison.request.Scope, func(entry *orderset.Entry) bool {
+		devices := orderset.Scope{Targets: c.config.Targets}
+		comparison.own = c.listHeads(now, devices, comparison.request.Scope, func(entry *orderset.Entry) bool {
 			return !entry.Damaged && (!entry.Pruned || c.config.HasDiskCap) && c.config.Successors.IsHeaderDurable(entry.ID.Prefix())
 		})
 	}
@@ -320,12 +336,14 @@ func (c *Comparer) requestPage(now time.Duration, l *link.Link, comparison *comp
 	default:
 		if !comparison.isRequested {
 			rate := min(c.config.Endpoint.GetAccessEstimate().Downlink, l.GetRemoteAccess().Uplink)
-			request.Salt, request.Limit = c.config.Random.Uint32(), min(max(rate.ComputeBytesIn(pageTime)/headSize, minPageLength), allowance, MaxPageLength)
+			request.Salt = c.config.Random.Uint32()
+			request.Limit = min(max(rate.ComputeBytesIn(pageTime)/headSize, minPageLength), allowance, MaxPageLength)
 			request.Fingerprint = computeFingerprint(request.Salt, selectBelow(c.getOwnHeads(now, comparison), request.Bound))
 			comparison.isRequested, comparison.retryInterval = true, 0
 		}
-		l.Send(link.Message{Kind: KindRequest, Priority: link.PriorityOrder, Body: request.Encode(), Copies: l.ComputeCopies(len(request.Encode()))})
-		comparison.requestAt = now + comparison.extendRetryInterval(l)
+		body := request.Encode()
+		l.Send(link.Message{Kind: KindRequest, Priority: link.PriorityOrder, Body: body, Copies: l.ComputeCopies(len(body))})
+		comparison.requestAt = now + comparison.extendRetryInterval(now, l)
 	}
 	c.wakeAt(comparison.requestAt)
 }

@@ -74,7 +74,9 @@ type Comparer struct {
 	keepsAll bool
 	// startedAt is the time of the last Compare.
 	startedAt time.Duration
-	deadline  time.Duration
+	// isRequested means that RequestComparison was called since, which a comparison in progress may not cover.
+	isRequested bool
+	deadline    time.Duration
 }
 
 // New returns a Comparer.
@@ -146,7 +148,9 @@ type headList struct {
 }
 
 // listHeads omits the heads that no other peer would accept, and those for which isIncluded is false.
-func (c *Comparer) listHeads(now time.Duration, devices orderset.Scope, scope Scope, isIncluded func(*orderset.Entry) bool) headList {
+func (c *Comparer) listHeads(
+	now time.Duration, devices orderset.Scope, scope Scope, isIncluded func(*orderset.Entry) bool,
+) headList {
 	orders, times := c.config.OrderSet, []int64{scope.Before}
 	if scope.Before == 0 || !scope.IsBeforeOnly && scope.Before > orders.FindHighestIssuedAt() {
 		times = nil
@@ -165,7 +169,8 @@ func (c *Comparer) listHeads(now time.Duration, devices orderset.Scope, scope Sc
 	if len(times) > 1 {
 		slices.SortFunc(entries, orderset.CompareRanks)
 	}
-	list := headList{heads: make([]Head, 0, len(entries)), scope: scope, expiresAt: now + time.Duration(len(entries))*listLifetimePerHead}
+	list := headList{heads: make([]Head, 0, len(entries)), scope: scope}
+	list.expiresAt = now + time.Duration(len(entries))*listLifetimePerHead
 	for _, entry := range slices.Backward(slices.Compact(entries)) {
 		if isIncluded(entry) && !c.config.Chain.IsUnlisted(entry) {
 			list.heads = append(list.heads, Head{entry.Rank(), entry.IssuedAt, int(entry.PayloadSize)})
@@ -183,12 +188,14 @@ func (c *Comparer) fetchHeads(now time.Duration, l *link.Link, heads []Head, isF
 	}
 	var prunedIDs []record.OrderID
 	for _, head := range heads {
-		if entry, _ := orders.Index().Find(head.Rank.ID); entry.Pruned && !c.config.HasDiskCap && (orders.IsKept(&entry) || entry.IssuedAt >= orders.WindowStart()) {
+		entry, _ := orders.Index().Find(head.Rank.ID)
+		if entry.Pruned && !c.config.HasDiskCap && (orders.IsKept(&entry) || entry.IssuedAt >= orders.WindowStart()) {
 			prunedIDs = append(prunedIDs, entry.ID)
 		}
 	}
 	orders.RefetchPruned(prunedIDs)
 	for index, head := range heads {
-		c.config.Transfer.FetchHead(now, l, transfer.Listing{ID: head.Rank.ID, IssuedAt: head.IssuedAt, PayloadSize: head.PayloadSize}, isFallback(&heads[index]))
+		listing := transfer.Listing{ID: head.Rank.ID, IssuedAt: head.IssuedAt, PayloadSize: head.PayloadSize}
+		c.config.Transfer.FetchHead(now, l, listing, isFallback(&heads[index]))
 	}
 }

@@ -10,7 +10,8 @@ import (
 
 func buildHeads(count int) (heads []Head) {
 	for number := count; number > 0; number-- {
-		heads = append(heads, Head{record.Rank{Generation: 1, Version: int64(2 * number), ID: record.OrderID{byte(number)}}, int64(number), number})
+		rank := record.Rank{Generation: 1, Version: int64(2 * number), ID: record.OrderID{byte(number)}}
+		heads = append(heads, Head{rank, int64(number), number})
 	}
 	return heads
 }

@@ -48,7 +48,8 @@ func computeBusyUntil(now time.Duration, l *link.Link) time.Duration {
 func (c *Comparer) getClient(l *link.Link) *client {
 	if c.clients.Get(l) == nil {
 		*c.clients.Add(l) = client{
-			headBudget: wire.NewBudget(clientHeadRate, 2*clientHeadRate), byteBudget: wire.NewBudget(1/listPeriod.Seconds(), 1), busyUntil: wire.Past,
+			headBudget: wire.NewBudget(clientHeadRate, 2*clientHeadRate),
+			byteBudget: wire.NewBudget(1/listPeriod.Seconds(), 1), busyUntil: wire.Past,
 		}
 	}
 	return c.clients.Get(l)
@@ -96,12 +97,15 @@ func (c *Comparer) handleRequest(now time.Duration, l *link.Link, body []byte) e
 
 func (c *Comparer) listServedHeads(now time.Duration, devices orderset.Scope, scope Scope) headList {
 	// A fence must wait for a damaged head, which this witness or another will supply. No peer may be able to prove a pruned one.
-	return c.listHeads(now, devices, scope, func(entry *orderset.Entry) bool { return !entry.Pruned && (!entry.Damaged || !scope.IsBeforeOnly) })
+	return c.listHeads(now, devices, scope, func(entry *orderset.Entry) bool {
+		return !entry.Pruned && (!entry.Damaged || !scope.IsBeforeOnly)
+	})
 }
 
 // listStationHeads shares the heads for all devices among the routine comparisons of a mass restart.
 func (c *Comparer) listStationHeads(now time.Duration, l *link.Link, scope Scope) []Head {
-	heads := c.listServedHeads(now, orderset.Scope{Targets: l.Certificate().ListTargets(), OmitsUniversal: scope.IsBeforeOnly}, scope).heads
+	devices := orderset.Scope{Targets: l.Certificate().ListTargets(), OmitsUniversal: scope.IsBeforeOnly}
+	heads := c.listServedHeads(now, devices, scope).heads
 	if !scope.IsBeforeOnly {
 		return heads
 	}
@@ -145,7 +149,8 @@ func (c *Comparer) handleOffer(now time.Duration, l *link.Link, body []byte) err
 	return nil
 }
 
-// HandleStorageRequest fetches an order from the peer on l that has published it again, if this peer has pruned it but should keep it.
+// HandleStorageRequest fetches an order from the peer on l that has published it again,
+// if this peer has pruned it but should keep it.
 func (c *Comparer) HandleStorageRequest(now time.Duration, l *link.Link, id record.OrderID) {
 	if entry, _ := c.config.OrderSet.Index().Find(id); entry.Pruned && c.config.OrderSet.GetKeptScope().IsAll {
 		c.fetchHeads(now, l, []Head{{entry.Rank(), entry.IssuedAt, int(entry.PayloadSize)}}, func(*Head) bool { return false })

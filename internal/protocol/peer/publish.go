@@ -160,7 +160,7 @@ func (p *Peer) ListHigherOrders(entry *orderset.Entry) []*orderset.Entry {
 
 // FindSuccessor returns a setpoint or tombstone that may supersede a known order at one of its targets, or zero.
 // isCovered means that it and others certainly do at all of them.
-func (p *Peer) FindSuccessor(now time.Duration, id record.OrderID) (successor record.OrderID, isCovered bool) {
+func (p *Peer) FindSuccessor(_ time.Duration, id record.OrderID) (successor record.OrderID, isCovered bool) {
 	return p.findHigherOrder(id, false)
 }
 

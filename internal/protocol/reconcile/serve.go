@@ -67,7 +67,8 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 			asked.Keys.From = neededFrom
 		}
 	}
-	answer := answerSource{r.orderSet.HeldIndex(), func(entry *orderset.Entry) bool { return r.isRefusedBy(p, entry) }}.answerQuery(&q)
+	isRefused := func(entry *orderset.Entry) bool { return r.isRefusedBy(p, entry) }
+	answer := answerSource{r.orderSet.HeldIndex(), isRefused}.answerQuery(&q)
 	r.noteEvictedOrders(now, p, answer)
 	message := link.Message{Kind: KindAnswer, Priority: link.PriorityCatchUp, Body: answer.Encode()}
 	if len(message.Body) <= p.link.MaxUnfragmentedSize() { // It may repair a lost live order.

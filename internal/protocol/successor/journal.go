@@ -166,10 +166,11 @@ func (t *Tracker) decodeReleasedState(encoded []byte) (headers []*pendingHeader)
 		subjects[binary.BigEndian.Uint64(hash[:])] = subject
 	}
 	for reader.Len() > 0 {
-		h, isFound := &pendingHeader{}, false
+		h := &pendingHeader{}
 		copy(h.ID[:], reader.Bytes(len(h.ID)))
 		h.Generation, h.generationTag, h.IssuedAt = uint32(reader.Count(record.MaxGeneration)), reader.Uint64(), int64(reader.Uint64())
-		h.Subject, isFound = subjects[reader.Uint64()]
+		subject, isFound := subjects[reader.Uint64()]
+		h.Subject = subject
 		if h.Targets = orderset.DecodeTargetSet(string(reader.LengthPrefixed())); isFound && reader.Err() == nil {
 			headers = append(headers, h)
 		}

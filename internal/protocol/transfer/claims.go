@@ -264,7 +264,8 @@ func (t *Transfer) withdrawClaim(now time.Duration, it *item, n *neighbor) {
 	}
 }
 
-// FetchHead is AddListing for an order that precedes the other old ones. With isFallback, l becomes a source only if no other is known.
+// FetchHead is AddListing for an order that precedes the other old ones.
+// With isFallback, l becomes a source only if no other is known.
 func (t *Transfer) FetchHead(now time.Duration, l *link.Link, listing Listing, isFallback bool) {
 	prefix := listing.ID.Prefix()
 	if it := t.missing.byPrefix[prefix]; it == nil || !isFallback || it.isDemoted() {

@@ -194,6 +194,9 @@ func (s *Set) HandleTimer(now time.Duration) {
 func (s *Set) refresh(now time.Duration) {
 	previous := s.evidence
 	s.now, s.evidence = now, s.config.Device.GetEvidence(now)
+	if s.evidence.TimeKnownAt = previous.TimeKnownAt; !previous.Time.IsKnown {
+		s.evidence.TimeKnownAt = now
+	}
 	isRescanDue := s.isRescanPending || previous.Fence != s.evidence.Fence ||
 		previous.IsStartAwaited != s.evidence.IsStartAwaited || previous.Time.IsKnown != s.evidence.Time.IsKnown
 	changedSubjects, changedIDs, isEvidenceChanged := s.changedSubjects.take(), s.changedIDs, s.isEvidenceChanged

@@ -90,9 +90,10 @@ func (e *evaluation) isCursorDue() bool {
 	return e.Cursor.Result != ResultFinal
 }
 
-// awaitsLowerOrder reports whether a command still waits for the orders below it. It never waits until it expires.
+// awaitsLowerOrder reports whether a command still waits for the orders below it. The wait begins when the command
+// could first run, and never lasts until it expires.
 func (e *evaluation) awaitsLowerOrder(command *Order) bool {
-	endsAt := max(command.CompletedAt, e.StartWaitEndedAt) + LowerOrderTimeout
+	endsAt := max(command.CompletedAt, e.StartWaitEndedAt, e.TimeKnownAt) + LowerOrderTimeout
 	if command.ExpiresAt != 0 && !e.IncludesExpired {
 		endsAt = min(endsAt, e.convertWallTime(command.ExpiresAt, e.Time.Latest)-LowerOrderTimeout)
 	}

@@ -71,6 +71,10 @@ var ruleCases = []ruleCase{
 		prepare: func(s *decision.Subject, e *decision.Evidence) {
 			s.Orders[0].IsComplete, s.Orders[1].CompletedAt, e.StartWaitEndedAt = false, 0, e.Now-time.Second
 		}},
+	{name: "that wait begins once the time is known", kinds: "sc", statuses: []string{"awaits_body", "awaits_lower_order"}, reviewDelay: 9 * time.Second,
+		prepare: func(s *decision.Subject, e *decision.Evidence) {
+			s.Orders[0].IsComplete, s.Orders[1].CompletedAt, e.TimeKnownAt = false, 0, e.Now-time.Second
+		}},
 	{name: "that wait ends before the command expires", kinds: "sc", statuses: []string{"awaits_body", "pending"}, rank: 2, attempt: 1, reviewDelay: 8 * time.Second,
 		prepare: func(s *decision.Subject, _ *decision.Evidence) {
 			s.Orders[0].IsComplete, s.Orders[1].ExpiresAt = false, 110_000
@@ -107,6 +111,18 @@ var ruleCases = []ruleCase{
 	{name: "an open fence holds only the setpoints from before it", kinds: "s", statuses: []string{"pending"}, rank: 1, attempt: 1,
 		prepare: func(_ *decision.Subject, e *decision.Evidence) {
 			e.Fence.Time, e.StartedAt, e.IsFenceOpen, e.PassedRank = 55_000, 70_000, true, convertRank(2)
+		}},
+	{name: "the lower end of its date counts for a setpoint", kinds: "s", statuses: []string{"pending"}, rank: 1, attempt: 2,
+		prepare: func(_ *decision.Subject, e *decision.Evidence) {
+			e.Fence.Time, e.StartedAt, e.IsFenceOpen, e.PassedRank = 63_001, 63_001, true, convertRank(2)
+		}},
+	{name: "an earlier setpoint waits for the open fence", kinds: "s", statuses: []string{"awaits_fence"},
+		prepare: func(_ *decision.Subject, e *decision.Evidence) {
+			e.Fence.Time, e.StartedAt, e.IsFenceOpen, e.PassedRank = 63_002, 63_002, true, convertRank(2)
+		}},
+	{name: "a fence covers an order that a seal omits", kinds: "s", statuses: []string{"fenced"},
+		prepare: func(s *decision.Subject, e *decision.Evidence) {
+			e.Fence.Time, e.StartedAt, s.UnsealedOrder = 70_000, 70_000, newOrders("ss")[1]
 		}},
 	{name: "a first fence keeps a result", kinds: "s", statuses: []string{"at_cursor"},
 		prepare: func(s *decision.Subject, e *decision.Evidence) {

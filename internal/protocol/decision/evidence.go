@@ -19,7 +19,7 @@ func (e *evaluation) assessEvidence(index int) Status {
 		return StatusAwaitsTime
 	case e.isNew(order):
 		return StatusPending
-	case order.Kind == KindSetpoint && e.IsFenceOpen && e.PassedRank.IsAbove(order.Rank) && !e.isIssuedSince(order, e.Fence.Time):
+	case order.Kind == KindSetpoint && e.IsFenceOpen && e.PassedRank.IsAbove(order.Rank) && !e.mayFollowFence(order):
 		return StatusAwaitsFence
 	case order.Kind == KindSetpoint:
 		return StatusPending
@@ -38,6 +38,13 @@ func (e *evaluation) assessEvidence(index int) Status {
 // isNew reports whether an order was issued after this start and before now, so that no earlier disk can have held it.
 func (e *evaluation) isNew(order *Order) bool {
 	return e.isIssuedSince(order, max(e.StartedAt, order.Fence.Time, e.Cursor.FenceTime))
+}
+
+// mayFollowFence reports whether an order was issued after the earliest instant that the fence's date can stand for.
+// That date is an upper end, so that no command repeats. A setpoint can repeat, so it is tested against the lower end.
+func (e *evaluation) mayFollowFence(order *Order) bool {
+	width, margin := e.Time.Latest-e.Time.Earliest, e.Time.PassedThrough-e.Time.Earliest
+	return e.isIssuedSince(order, e.Fence.Time-width-margin-1)
 }
 
 // isIssuedSince reports whether the known time puts the order's issue between wallTime and now.

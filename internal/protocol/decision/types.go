@@ -96,6 +96,8 @@ type Evidence struct {
 	IsStartAwaited   bool
 	StartWaitEndedAt time.Duration
 	Time             Time
+	// TimeKnownAt is the monotonic time since which Time has been known.
+	TimeKnownAt time.Duration
 	// StartedAt dates the latest start or discontinuity. It is valid if Time.IsKnown, and never below a dated Fence.Time.
 	StartedAt int64
 	// IsConfirmed means that a majority of the witnesses has stored this start's token.

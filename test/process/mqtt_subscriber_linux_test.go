@@ -168,9 +168,6 @@ func TestExampleSubscriberAppliesNoMessageOfAnotherStation(t *testing.T) {
 func TestReturningSubscriberAppliesNoCommandFromBeforeAFence(t *testing.T) {
 	t.Parallel()
 	b, c := startPersistentBroker(t), startCluster(t, 3)
-	for _, peer := range c.Peers { // They are the witnesses of the first.
-		requireSuccess(t, peer.WaitForStatus(newContext(t, liveDeadline), func(status client.Status) bool { return !status.Recovering }))
-	}
 	c.startBridge(b)
 	c.publishCurrentSetpoint("intake", "40")
 	c.waitForForwarding()

@@ -183,3 +183,22 @@ func TestStationWhoseOnlyRouteIsACappedGatewayReportsThat(t *testing.T) {
 		t.Errorf("status %+v, expected no claim to be complete without the pruned orders", status)
 	}
 }
+
+func TestEveryFailedSetpointIsRetriedUnderACap(t *testing.T) {
+	t.Parallel()
+	_, station := startPrunedStation(t)
+	_, err := station.consumers.Open(actuatorName, client.ConsumerOptions{RetryDelaySeconds: 0.05})
+	requireSuccess(t, err)
+	retried := map[string]bool{}
+	for deadline := time.Now().Add(liveDeadline); len(retried) <= fillerCount; station.pruneLog() {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d of %d setpoints had a retry", len(retried), fillerCount+1)
+		}
+		delivery := station.takeOrder()
+		if delivery.Attempt > 1 {
+			retried[delivery.ID] = true
+		}
+		failure := client.Acknowledgement{ID: delivery.ID, Result: client.ResultFailed, Retry: true}
+		requireSuccess(t, station.consumers.Acknowledge(actuatorName, 0, failure))
+	}
+}

@@ -260,7 +260,7 @@ func TestCheckerJudgesTheSequenceOfASubject(t *testing.T) {
 		"overtaken, no receipt":    {"sc", []step{{4, "delivery", 1}, {5, "log", 0}}, wrongSkip},
 		"overtaken by nothing":     {"sc", []step{{4, "overtaken", 0}, {5, "delivery", 1}}, wrongSkip},
 		"overtaken in the log":     {"cc", []step{{3, "log", 0}, {4, "delivery", 1}, {5, "overtaken", 0}}, wrongSkip},
-		"named, and in time":       {"cc", []step{{3, "header", 0}, {4, "delivery", 1}, {14, "overtaken", 0}}, wrongSkip},
+		"named, and in time":       {"cc", []step{{3, "header", 0}, {4, "delivery", 1}, {13.9, "overtaken", 0}}, wrongSkip},
 		"named, and too late":      {"cc", []step{{3, "header", 0}, {4, "log", 1}, {14, "handout", 1}, {14.1, "overtaken", 0}}, overtaken},
 		"fenced on a kept disk":    {"c", []step{{4, "fenced", 0}}, wrongSkip},
 		"interrupted":              {"c", []step{{4, "interruption", 0}, {5, "interrupted", 0}}, expectation{outcomes: Outcomes{Interrupted: 1}}},

@@ -13,21 +13,24 @@ const (
 	headerSyncCount = 6
 )
 
+// earlierFinder returns the one of candidates that the consumer got before now, and that the peer had to remember.
+// After the loss of a disk, no witness supplies an order that a seal omits.
+type earlierFinder func(now time.Duration, candidates ...int32) (int32, bool)
+
 // checkHandouts counts the orders that a peer's consumer should not have got.
 func (e *evaluator) checkHandouts(peerIndex int) {
 	disks := e.listDisks(peerIndex)
 	// diskIndexes holds the index of the last disk on which the consumer got each order.
 	diskIndexes := map[int32]int{}
 	for diskIndex, disk := range disks {
-		// findEarlier returns the one of candidates that the consumer got before, and that the peer had to remember.
-		findEarlier := func(candidates ...int32) (int32, bool) {
+		findEarlier := func(now time.Duration, candidates ...int32) (int32, bool) {
 			isOutside := false
 			for _, candidate := range candidates {
 				earlierDisk, found := diskIndexes[candidate]
 				if !found && int(candidate) >= disks[0].historyCount {
 					continue
 				}
-				if earlierDisk == diskIndex || e.isWithinAssumption(peerIndex, int(candidate), disk.Start) {
+				if earlierDisk == diskIndex || !e.isOmittedBy(int(candidate), now) && e.isWithinAssumption(peerIndex, int(candidate), disk.Start) {
 					return candidate, true
 				}
 				isOutside = true
@@ -44,9 +47,9 @@ func (e *evaluator) checkHandouts(peerIndex int) {
 	}
 }
 
-func (e *evaluator) checkHandout(peerIndex int, disk diskPeriod, got handout, findEarlier func(...int32) (int32, bool)) {
+func (e *evaluator) checkHandout(peerIndex int, disk diskPeriod, got handout, findEarlier earlierFinder) {
 	order, found := &e.plan.Orders[got.orderIndex], &e.found
-	if higher, exists := findEarlier(e.higherOrders[got.orderIndex]...); exists {
+	if higher, exists := findEarlier(got.at, e.higherOrders[got.orderIndex]...); exists {
 		found.add(&found.Reverted, "reverted: peer %d got order %d at %v, after the higher order %d", peerIndex, got.orderIndex, got.at, higher)
 	}
 	for _, successor := range e.successors[got.orderIndex] {
@@ -62,7 +65,7 @@ func (e *evaluator) checkHandout(peerIndex int, disk diskPeriod, got handout, fi
 	if !order.IsOneShot {
 		return
 	}
-	if _, exists := findEarlier(got.orderIndex); exists {
+	if _, exists := findEarlier(got.at, got.orderIndex); exists {
 		found.add(&found.Repeated, "repeated: peer %d got command %d again at %v", peerIndex, got.orderIndex, got.at)
 	}
 }

@@ -86,7 +86,9 @@ func (e *evaluator) isRightlyOvertaken(peerIndex int, disk diskPeriod, orderInde
 	if command == nil {
 		return false
 	}
-	waitEnd := min(waitStart, command.selectedAt) + lowerOrderTimeout
+	// The wait begins before the command's sync, which may follow another.
+	syncTime := scenario.ConvertMilliseconds(e.plan.GetGroup(peerIndex).FsyncMilliseconds)
+	waitEnd := min(waitStart, command.selectedAt) + lowerOrderTimeout - 2*syncTime
 	if p.loggedAt > waitEnd || p.loggedAt >= command.selectedAt && !e.wasHeaderKnown(peerIndex, disk, orderIndex, command.selectedAt) {
 		return true
 	}

@@ -11,11 +11,13 @@
 **Test.** `TestPeerReportsOnlyTheGenerationOnItsDisk`, `TestChainIsNotUsedBeforeItIsOnDisk`, `TestSavesKeepTheirOrderWhileTheDiskFails`.
 
 **Second find.** Another independent tester (a model) saw the rotation in `/v1/chain`, and not after a restart, in 2 of 2 runs. That endpoint, and so `chain export` and the
-dashboard, now give the saved chain. `TestServedChainIsTheOneOnDisk` shows it. `TestAnnouncedChainSurvivesRestartWithFullDisk` is the expected failure.
+dashboard, now give the saved chain. `TestServedChainIsTheOneOnDisk` shows it.
+## The head on a link
 
-## Why it stays open
+A gateway whose disk accepts no write must relay under a rotation ([S8](bug-S8-full-disk-rotation.md)), and a restart must find the earlier generation. The first attempt concluded that no behavior meets both demands.
+That was wrong: it took the chain in use and the chain on disk for one statement. The head now also counts the rotations that are unsaved, and is announced again once they are saved. A neighbor's list of links shows the saved generation.
 
-Proof: a gateway whose disk accepts no write is a station's only path, and hears a rotation. If it announces and uses nothing that is unsaved, the station gets no order of the new
-generation although its path is honest, which was [S8](bug-S8-full-disk-rotation.md) and breaks the brief, and the gateway goes on relaying orders of removed keys. If it does use the rotation, its disk
-is still that of a peer that never heard it, so a restart must find the earlier generation. No behavior meets both demands, and the brief's comes first. The peer delivers
-and confirms nothing under the unsaved chain. Only its head on a link and its checkpoints name it, and so a neighbor's list of links.
+The count is in five spare bits of the flags, because a varint could exceed the 36 bytes of a hello. Earlier releases ignore them. At 31, the receiver assumes generation 1.
+Checkpoints still name the chain in use. They say what a station lacks, and the saved one would keep a station current without the rotation.
+
+`TestHeadNamesTheGenerationThatSurvivesARestart` replaces the expected failure, which took the chain in use for the announcement. It reads the announcement at two neighbors, and compares it with the generation after a restart.

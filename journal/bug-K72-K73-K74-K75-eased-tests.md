@@ -32,3 +32,5 @@ The test now also accepts an answer that arrives during the search, and fails if
 
 Proof: for the upload in K74, a hostile device that is enrolled as slow can run the honest program on an empty disk. The metered leaf then receives exactly the packets of
 a wiped station whose only neighbor it is. That station must get the whole log, so the hostile device gets it too.
+
+The leaf now names such a device; see [N4](bug-N4-relay-behind-leaf-cannot-catch-up.md).

@@ -12,3 +12,5 @@
 
 Proof: the station has only an address, and certificates do not name a role. In one history a stranger answers there first and moves away, and the witness returns. In the other the witness answers first and moves away, and a stranger takes the address.
 The station sees the same two valid certificates in the same order, and must count the second device in one history and never in the other. Only a fingerprint from outside the network separates them.
+
+Enrollment now supplies that key, and a wipe keeps it; see [A witness is its key](witness-keys.md). Only a first contact without a name remains.

@@ -21,3 +21,6 @@ Failed attempt: the wait without a timeout made orders over 100 s late behind a 
 A peer that lacks the page cannot tell a listed neighbor, which must get the order within 30 s, from an excluded one, which must not get it.
 What remains is a link that was open before the retirement, at a peer that was online, from 10 s after the rotation until the page arrives.
 `TestOnlinePeerWithoutPagesGivesAnExcludedCertificateNoOrder` is the expected failure.
+
+The safe response is to report the missing page, and to close the link as soon as it arrives (`TestLatePageEndsTheOrdersOfAnExcludedCertificate`). The requests for a page back off, so one that was withheld for minutes can take as long again.
+A neighbor cannot bring its own proof: the rotation commits to whole pages, which reach a station behind a gateway through that gateway.

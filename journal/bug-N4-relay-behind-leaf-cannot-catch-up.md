@@ -16,3 +16,7 @@
 
 Proof: a hostile relay can run the honest program on an empty disk behind a firewall that passes only the leaf. The leaf then receives exactly the packets of an honest relay that has lost its disk and its other paths.
 That one must get the whole log, and this test demands that the other gets at most 100 KiB. Serving only pinned relays would bring back the stall for all others, and deadlines outrank byte budgets.
+
+The manual's remedy was to revoke the relay, but nothing named it. A metered peer now reports `upload_excessive` for a device that has drawn two quotas beyond one in each 30 days, and at least 1 MiB. It limits nothing, so no deadline moves.
+A lower quota was not built: it would stall a station that loses its disk once more than the limit allows. In `TestMeteredLeafNamesTheNeighborThatKeepsFetchingItsLog`, four catch-ups all complete; two raise no report, and four do.
+The count survives a reconnection, but not a restart of the metered peer.

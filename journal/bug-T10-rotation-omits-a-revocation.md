@@ -26,3 +26,6 @@ The script `rotation_omits_signed_revocation` fails without it. It costs a file 
 Proof: what remains is a revocation that is signed after the rotation, which is then published where the revocation is unknown. The rotation cannot name it, and refusing to sign it would keep a stolen device in the fleet.
 Take a peer that has the rotation and then gets the revocation. The same bytes reach it if a thief of the removed keys signs them afterwards, and it must admit one and refuse the other.
 Fewer than M keys survive a rotation, so the kept keys alone never prove it.
+
+The safe response is that the current keys sign again, which the expected failure now also tests. `sign` warns a key that has signed a rotation of the same generation, so one signer of every such revocation
+learns that before a partition can hide it (`revocation_during_ceremony.txtar`). A refusal would close the gap, but would keep a stolen device in the fleet for as long as the ceremony takes.

@@ -11,3 +11,5 @@
 
 Proof: a wiped station has two answers, and two addresses that are silent. In one history they belong to one witness, and two of three suffice. In the other they are two witnesses, the only ones that got a command
 which the lost disk ran, and closing the snapshot would repeat it. The configuration and the packets are the same. Asking the witnesses that answer would let them lower their own quorum.
+
+The keys now survive a wipe, and enrollment can name them; see [A witness is its key](witness-keys.md). The proof still holds for a device that has neither.

@@ -168,6 +168,20 @@ func TestWitnessIsWipedWhileAnotherCopiesFromIt(t *testing.T) {
 	})
 }
 
+// Until a registration reaches it, a wiped peer may not know that it lacks the heads of a witness.
+func TestHeadsCountOnlyOnceTheirWitnessHasAcceptedTheRegistration(t *testing.T) {
+	runSite(t, func(_ *testing.T, s *site) {
+		s.publishSetpoint("open")
+		s.witnesses[0].filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != registration.KindRequest }
+		s.hideWitnesses(s.witnesses[1])
+		s.station.setSynchronized()
+		s.wipeStation()
+		s.expectActions(2*time.Minute, "open")
+		s.witnesses[0].filterIncoming = nil
+		s.expectActions(2*time.Minute, "open", "open again")
+	})
+}
+
 // The neighbors of the only witness stand in for its own witnesses, and one of them waits for it in turn.
 func TestOnlyWitnessIsWipedBeforeAStationHasFenced(t *testing.T) {
 	t.Parallel()

@@ -149,7 +149,7 @@ func (t *Transfer) HandleHolder(l *link.Link, prefix uint64) {
 // Offer offers a held order at once on l, which may be any link, and serves it there without rationing.
 func (t *Transfer) Offer(now time.Duration, l *link.Link, id record.OrderID) {
 	n := t.byLink.Get(l)
-	if n == nil || !t.config.OrderSet.Contains(id) {
+	if n == nil || !t.config.OrderSet.Contains(id) || t.isUnsupported(n, id.Prefix()) {
 		return
 	}
 	n.wasOfferedDirectly = true

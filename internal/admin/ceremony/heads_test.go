@@ -1,0 +1,39 @@
+package ceremony
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/node/daemon"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/fence"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func TestDraftSealsOldHeadsAndNeedsAPeerThatKeepsThem(t *testing.T) {
+	daysAgo := func(count int64) int64 { return time.Now().UnixMilli() - count*24*time.Hour.Milliseconds() }
+	network, _ := credentials.New(1).Rotate(credentials.RotationOptions{Draft: record.RotationDraft{IssuedAt: daysAgo(100)}})
+	recent, head := network.NewOrder("pump", daysAgo(1), nil), network.NewOrder("valve", daysAgo(80), nil)
+	displaced := network.NewOrder("valve", daysAgo(90), nil)
+	for isWitness, expectedError := range map[bool]error{false: ErrLacksHeads, true: nil} {
+		directory, device := datadir.Directory(t.TempDir()), network.Enroll(record.Certificate{Name: "peer", Serial: 1})
+		expectError(t, directory.Install(datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: network.Chain}, nil), nil)
+		log, err := store.Open(store.Config{Directory: directory.StorePath(), NeverRunPath: directory.NeverRunPath(), Network: network.Chain.NetworkID()})
+		expectError(t, err, nil)
+		_, err = log.Append(time.Now(), []store.Order{{Order: recent.Verified}, {Order: head.Verified}, {Order: displaced.Verified}})
+		state := fence.State{LogEpoch: log.GetEpoch(), HasBacklog: true, IsWitness: isWitness}
+		expectError(t, errors.Join(err, log.WriteJournal([]wire.JournalWrite{{Key: fence.JournalKey, Value: state.Encode()}}), log.Close()), nil)
+		snapshot, err := daemon.OpenSnapshot(directory)
+		expectError(t, err, nil)
+		draft, _, err := NewDraft(network.Chain, snapshot)
+		snapshot.Close()
+		if expectError(t, err, expectedError); isWitness && !slices.Equal(draft.SealedOrders, credentials.ListSealEntries(recent, head)) {
+			t.Errorf("the seal has %d orders, expected the recent one and the old head", len(draft.SealedOrders))
+		}
+	}
+}

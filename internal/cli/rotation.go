@@ -93,7 +93,11 @@ func runRotationCreate(command *cobra.Command, options *rotationOptions) error {
 		return err
 	}
 	draft.IssuedAt, draft.RenewalOverride = time.Now().UnixMilli(), options.hasRenewalOverride
-	if err := ceremony.CheckDraftTime(draft.IssuedAt, snapshot.FindNewestIssuedAt()); err != nil {
+	newestIssuedAt := snapshot.FindNewestIssuedAt()
+	if status, _ := getPeerStatus(command.Context(), options.dataPath); !status.Evidence.LatestTime.IsZero() { // A later order is postdated.
+		newestIssuedAt = min(newestIssuedAt, status.Evidence.LatestTime.UnixMilli())
+	}
+	if err := ceremony.CheckDraftTime(draft.IssuedAt, newestIssuedAt); err != nil {
 		return err
 	}
 	file, err := record.NewRotationFile(chain, draft)

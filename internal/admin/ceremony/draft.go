@@ -71,8 +71,8 @@ func NewDraft(chain *record.Chain, snapshot *daemon.Snapshot) (draft record.Rota
 	status := snapshot.Authority.Status()
 	draft = record.RotationDraft{AdoptedOrders: status.AdoptedOrders, RevokedDevices: status.RevokedDevices}
 	if rotation := chain.Head().Rotation; rotation != nil && !HasAllHeads(snapshot) {
-		// A catch-up begins with the newest order.
-		if first, isFound := snapshot.Store.GetEntry(1); isFound && rotation.IssuedAt != 0 && rotation.IssuedAt < orderset.ComputeWindowStart(first.IssuedAt) {
+		first, _ := snapshot.Store.GetEntry(1)
+		if joinedAt := max(first.IssuedAt, first.DeliveredAt); rotation.IssuedAt != 0 && rotation.IssuedAt < orderset.ComputeWindowStart(joinedAt) {
 			return draft, 0, ErrLacksHeads
 		}
 	}
@@ -91,7 +91,7 @@ func CheckDraftTime(issuedAt, newestIssuedAt int64) error {
 		return nil
 	}
 	return fmt.Errorf("this machine's clock reads %s, over %v before the peer's newest order (%s); correct the clock, "+
-		"or, if that order is postdated, let the peer reach its witnesses first",
+		"or, if that order is postdated, draft while the peer runs and knows the time",
 		time.UnixMilli(issuedAt).UTC().Format(time.RFC3339), orderset.MaxIssueLead, time.UnixMilli(newestIssuedAt).UTC().Format(time.RFC3339))
 }
 

@@ -58,6 +58,7 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 
 func newSnapshot(certificate *record.Certificate, enrolled *record.Chain, orderStore *store.Store, states map[string][]byte) *Snapshot {
 	index, ignore := buildIndex(orderStore), func(time.Duration) {}
+	index.SetTime(time.Now().UnixMilli(), true) // so that a postdated order does not move the window
 	authority := chain.New(0, chain.Config{
 		Chain: enrolled, Certificate: certificate, Index: index, State: states, IsLeaf: func() bool { return true },
 		IsDialing: func() bool { return false }, SaveState: func(string, []byte) {}, OnChainChanged: ignore, OnSealChanged: ignore,

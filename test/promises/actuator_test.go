@@ -116,7 +116,8 @@ func (c *checker) reportEarlierActuation(rule string, observed event, isConflict
 		found := newViolation(rule, observed, "received order %.8s as attempt %d, after order %.8s on disk %d",
 			observed.Entry.ID, observed.Entry.Attempt, previous.order.ID, previous.disk)
 		// No witness supplies an order that a seal omits.
-		isUnsupplied := rule == ruleReverted && previous.disk < disk.disk && c.mayBeOmitted(previous.order.ID, observed, disk)
+		isUnsupplied := rule == ruleReverted && !disk.holdsOrder(previous.order.ID, observed.RequestedAt) &&
+			previous.disk < disk.disk && c.mayBeOmitted(previous.order.ID, observed, disk)
 		if !isUnsupplied && !c.isOutsideAssumption(previous.order.ID, disk, previous.disk) && !c.isImageUndetectable(observed, disk, previous.disk) {
 			c.violations = append(c.violations, found)
 			return

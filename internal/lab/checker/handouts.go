@@ -30,7 +30,8 @@ func (e *evaluator) checkHandouts(peerIndex int) {
 				if !found && int(candidate) >= disks[0].historyCount {
 					continue
 				}
-				if earlierDisk == diskIndex || !e.isOmittedBy(int(candidate), now) && e.isWithinAssumption(peerIndex, int(candidate), disk.Start) {
+				isUnsupplied := e.isOmittedBy(int(candidate), now) && !e.wasHeld(peerIndex, int(candidate), now)
+				if earlierDisk == diskIndex || !isUnsupplied && e.isWithinAssumption(peerIndex, int(candidate), disk.Start) {
 					return candidate, true
 				}
 				isOutside = true

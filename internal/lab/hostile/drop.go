@@ -13,9 +13,10 @@ import (
 type drop struct{ *attacker }
 
 func (d *drop) filterIncoming(_ time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
-	if kind == reconcile.KindDigest {
+	switch kind {
+	case reconcile.KindDigest:
 		d.echoDigest(l, body)
-	} else if kind == heads.KindRequest {
+	case heads.KindRequest:
 		d.confirmHeads(l, body)
 	}
 	return kind.Protocol() == wire.KindOverlay

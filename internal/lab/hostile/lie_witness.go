@@ -25,6 +25,7 @@ const (
 // The modes of a lying witness. A victim whose token is refused asks for no heads.
 const (
 	modeRefusal = iota
+	modeRecovering
 	modeNoHeads
 	modeInventedHeads
 	witnessModeCount
@@ -53,13 +54,16 @@ func (e *lie) answerAsWitness(now time.Duration, l *link.Link, kind wire.Kind, b
 	return true
 }
 
-// answerTokenRequest refuses a third of the victims. It tells the others that no later token exists, and that it has stored theirs.
+// answerTokenRequest refuses half of the victims. It tells the others that no later token exists, and that it has stored theirs.
 func (e *lie) answerTokenRequest(l *link.Link, body []byte) registration.Answer {
 	request, _ := registration.DecodeRequest(body)
 	answer := registration.Answer{Nonce: request.Nonce, Status: registration.StatusRead}
-	if e.selectMode(e.links.Get(l), witnessModeCount) == modeRefusal {
+	switch mode := e.selectMode(e.links.Get(l), witnessModeCount); {
+	case mode == modeRefusal:
 		answer.Status = registration.StatusUnavailable
-	} else if request.Signature != nil {
+	case mode == modeRecovering:
+		answer.Status = registration.StatusRecovering
+	case request.Signature != nil:
 		answer.Status = registration.StatusStored
 	}
 	return answer

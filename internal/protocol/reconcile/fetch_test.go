@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"maps"
 	"runtime"
 	"slices"
 	"testing"
@@ -170,6 +171,9 @@ func TestYearOfOrdersKeepsMemoryFlat(t *testing.T) {
 					}
 				}
 			}
+		}
+		for _, n := range f.nodes { // Deletions make the map of a test's disk double its size at random.
+			n.disk = maps.Collect(maps.All(n.disk))
 		}
 		return heap.MeasureLiveBytes()
 	}

@@ -2,6 +2,7 @@ package actuator
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 )
 
@@ -43,4 +44,26 @@ func TestAnyNumberOfDeletedNamesFencesOnlyEarlierCommandsAndLeavesNoState(t *tes
 	d.publish("gate", "prime", asCommand)
 	openAndRemove(301)
 	d.requireActions("a", "prime")
+}
+
+func TestEveryFencedSubjectStaysReportedUntilItIsDismissed(t *testing.T) {
+	const commandCount = 100
+	d := newOpenDevice(t, Options{})
+	backup := maps.Clone(d.disk)
+	var commands []*Order
+	for index := range commandCount {
+		commands = append(commands, d.publish(fmt.Sprint("sampler/", index), "sample", asCommand))
+		d.requireActions("a", "sample")
+	}
+	d.publish("siren", "sound", asCommand)
+	d.restore(backup)
+	d.requireActions("a")
+	d.restart()
+	if count := len(d.getStatus("a").Unresolved); count != commandCount+1 {
+		t.Fatalf("%d reports, expected %d", count, commandCount+1)
+	}
+	for _, command := range commands {
+		d.respond("a", command, ResponseDismissed)
+	}
+	d.requireReports("a", "sound: fenced")
 }

@@ -88,9 +88,7 @@ func (c *offlineCore) ListCommands(string, []string, int64) []actuator.Order { r
 func (c *offlineCore) IsAbandoned(record.OrderID) bool                       { return false }
 func (c *offlineCore) IsCursorInvalid(record.Rank, []string) bool            { return false }
 
-func (c *offlineCore) FindUnsealedOrder(string, []string) (actuator.Order, bool) {
-	return actuator.Order{}, false
-}
+func (c *offlineCore) ListUnsealedOrders(string, []string, record.Rank) []actuator.Order { return nil }
 
 func (c *offlineCore) ListOrders(subject string, targets []string, floor record.Rank) (orders []actuator.Order) {
 	for _, entry := range c.snapshot.index.ListCurrent(orderset.NewSubject(subject), targets, floor, c.snapshot.Authority.GetValidity) {

@@ -157,8 +157,8 @@ func (s *Set) evaluateSubject(a *actuator, subject string, selected scope) evalu
 		e.IsCursorVoid = s.includeOrder(a, &e, cursor.Rank) && !cursor.IsCommand || device.IsCursorInvalid(cursor.Rank, a.View.Targets)
 	}
 	if fence := e.evidence.Fence; fence.Time != 0 && !fence.IsFirst {
-		if order, isFound := device.FindUnsealedOrder(subject, a.View.Targets); isFound {
-			e.UnsealedOrder = order.Order
+		for _, order := range device.ListUnsealedOrders(subject, a.View.Targets, cursor.Rank) {
+			e.UnsealedOrders = append(e.UnsealedOrders, order.Order)
 		}
 	}
 	for _, id := range selected.ids {

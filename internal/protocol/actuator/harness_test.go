@@ -115,13 +115,13 @@ func (d *testDevice) FindOrder(id record.OrderID) (order Order, isFound bool) {
 	return order, isFound
 }
 
-func (d *testDevice) FindUnsealedOrder(subject string, targets []string) (Order, bool) {
-	for _, order := range slices.Backward(d.orders[subject]) {
-		if order.IsComplete && order.Targets.Matches(targets) {
-			return *order, d.invalid[order.Rank.ID] && d.byID[order.Rank.ID] != nil
+func (d *testDevice) ListUnsealedOrders(subject string, targets []string, _ record.Rank) (orders []Order) {
+	for _, order := range d.orders[subject] {
+		if order.IsComplete && order.Targets.Matches(targets) && d.invalid[order.Rank.ID] && d.byID[order.Rank.ID] != nil {
+			orders = append(orders, *order)
 		}
 	}
-	return Order{}, false
+	return orders
 }
 
 func (d *testDevice) IsAbandoned(record.OrderID) bool { return false }

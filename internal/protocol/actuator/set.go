@@ -34,8 +34,8 @@ type Device interface {
 	ListOrders(subject string, targets []string, floor record.Rank) []Order
 	// ListCommands returns the valid commands of subject that match targets and have at least lowestVersion.
 	ListCommands(subject string, targets []string, lowestVersion int64) []Order
-	// FindUnsealedOrder returns the highest order of subject in the log that matches targets, if a seal omits it.
-	FindUnsealedOrder(subject string, targets []string) (Order, bool)
+	// ListUnsealedOrders returns by ascending rank the orders in the log that ListOrders lacks because a seal omits them.
+	ListUnsealedOrders(subject string, targets []string, floor record.Rank) []Order
 	// FindOrder finds no order that a pin has abandoned.
 	FindOrder(id record.OrderID) (Order, bool)
 	IsAbandoned(id record.OrderID) bool

@@ -20,24 +20,22 @@ type evaluation struct {
 	Subject
 	Evidence
 	reviewAt time.Duration
-	// undatedCommandIndex is the index of the highest command that a fence may cover once it has a time, or -1.
-	undatedCommandIndex int
+	// undatedRank is the result of findUndatedRank.
+	undatedRank record.Rank
 }
 
 // DecideSubject applies the rules to one subject. It modifies neither argument.
 func DecideSubject(subject Subject, evidence Evidence) Decision {
 	e := evaluation{Subject: subject, Evidence: evidence, reviewAt: wire.Never}
 	e.applyFences()
-	e.undatedCommandIndex = findLastIndex(e.Orders, func(order *Order) bool {
-		return order.Kind == KindCommand && !e.IncludesFenced && e.isFenceUndated(order)
-	})
+	e.undatedRank = e.findUndatedRank()
 	result := Decision{Cursor: e.Cursor, Statuses: make([]Status, len(e.Orders)), HandoutIndex: NoHandout}
 	currentIndex := max(0, findLastIndex(e.Orders, func(order *Order) bool { return order.Kind != KindCommand }))
 	isLowerOrderHeld := false
 	for index := range e.Orders {
 		order, status := &e.Orders[index], StatusSuperseded
 		if index >= currentIndex {
-			status = e.assessOrder(index)
+			status = e.assessOrder(order)
 		}
 		if status == StatusPending && (isLowerOrderHeld || order.IsLowerOrderMissing) && e.awaitsLowerOrder(order) {
 			status = StatusAwaitsLowerOrder
@@ -61,8 +59,7 @@ func findLastIndex(orders []Order, isSelected func(*Order) bool) int {
 }
 
 // assessOrder returns the status of an order that is not superseded.
-func (e *evaluation) assessOrder(index int) Status {
-	order := &e.Orders[index]
+func (e *evaluation) assessOrder(order *Order) Status {
 	if order.Kind == KindTombstone {
 		return StatusTombstone
 	}
@@ -79,7 +76,7 @@ func (e *evaluation) assessOrder(index int) Status {
 	case position == 0 && order.Kind == KindCommand && !e.IncludesFenced && (e.Cursor.Result == ResultFenced || e.mayHaveRun(order)):
 		return StatusFenced
 	}
-	return e.assessEvidence(index)
+	return e.assessEvidence(order)
 }
 
 // isCursorDue reports whether the order at the cursor needs another attempt.

@@ -1,8 +1,7 @@
 package decision
 
 // assessEvidence returns the status of an order that the cursor allows.
-func (e *evaluation) assessEvidence(index int) Status {
-	order := &e.Orders[index]
+func (e *evaluation) assessEvidence(order *Order) Status {
 	canExpire := order.ExpiresAt != 0 && !e.IncludesExpired
 	switch {
 	case canExpire && e.Time.IsKnown && !e.isBefore(e.convertWallTime(order.ExpiresAt, e.Time.Earliest)):
@@ -15,7 +14,7 @@ func (e *evaluation) assessEvidence(index int) Status {
 		return StatusAwaitsStart
 	case canExpire && (!e.Time.IsKnown || !e.isBefore(e.convertWallTime(order.ExpiresAt, e.Time.Latest))):
 		return StatusAwaitsTime
-	case index < e.undatedCommandIndex:
+	case e.undatedRank.IsAbove(order.Rank):
 		return StatusAwaitsTime
 	case e.isNew(order):
 		return StatusPending

@@ -1,5 +1,7 @@
 package decision
 
+import "marrowbasin.example/quorumcast/record"
+
 // applyFences moves the cursor as every dated fence requires. It is idempotent, so a fence needs no write of its own
 // for each subject, and a command that arrives after the fence has the same effect as one that it found.
 func (e *evaluation) applyFences() {
@@ -12,9 +14,24 @@ func (e *evaluation) applyFences() {
 	if index := findLastIndex(e.Orders, e.isFencedCommand); index >= 0 && e.Orders[index].Rank.IsAbove(e.Cursor.Rank) {
 		e.fenceCursorAt(&e.Orders[index])
 	}
-	if order := &e.UnsealedOrder; order.Rank.IsAbove(e.Cursor.Rank) && e.mayHaveRun(order) {
-		e.fenceCursorAt(order)
+	isCovered := func(order *Order) bool { return !e.Fence.IsFirst && order.IssuedAt < e.Fence.getDate() }
+	if index := findLastIndex(e.UnsealedOrders, isCovered); index >= 0 && e.UnsealedOrders[index].Rank.IsAbove(e.Cursor.Rank) {
+		e.fenceCursorAt(&e.UnsealedOrders[index])
 	}
+}
+
+// findUndatedRank returns the highest rank to which a fence may move the cursor once it has a time, or zero.
+func (e *evaluation) findUndatedRank() (rank record.Rank) {
+	isUndatedCommand := func(order *Order) bool {
+		return order.Kind == KindCommand && !e.IncludesFenced && e.isFenceUndated(order)
+	}
+	if index := findLastIndex(e.Orders, isUndatedCommand); index >= 0 {
+		rank = e.Orders[index].Rank
+	}
+	if count := len(e.UnsealedOrders); count > 0 && e.Fence == (Fence{Time: Undated}) && e.UnsealedOrders[count-1].Rank.IsAbove(rank) {
+		rank = e.UnsealedOrders[count-1].Rank
+	}
+	return rank
 }
 
 // lowerCursor fences one subject now, and moves its cursor to the highest remaining order below it.

@@ -40,9 +40,9 @@ func (h *history) checkHandout(s *state, handout decision.Cursor) string {
 		return "an expired order is handed out"
 	case handout.Attempt == 1 && contains(s.effectMask, rank) && isRepetitionKnowable:
 		return "an order that had an effect is handed out as attempt 1"
-	case s.process.cursor.rank == rank && s.process.cursor.result == decision.ResultFinal && !s.hasLostWork:
+	case s.cursor.rank == rank && s.cursor.result == decision.ResultFinal && !s.hasLostWork:
 		return "an acknowledged order is repeated without a discontinuity"
-	case h.kinds[rank] == decision.KindCommand && rank == h.markedRank && h.getIssuedAt(rank) < int64(s.disk.joinedAt) && s.process.cursor.rank != rank:
+	case h.kinds[rank] == decision.KindCommand && rank == h.markedRank && h.getIssuedAt(rank) < int64(s.disk.joinedAt) && s.cursor.rank != rank:
 		return "a command from before the station joined its group is handed out"
 	}
 	return ""

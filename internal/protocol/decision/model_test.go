@@ -1,7 +1,6 @@
 package decision_test
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -90,8 +89,6 @@ type emitFunc func(label string, next state, violation string)
 
 func contains(mask, rank uint8) bool { return mask>>rank&1 != 0 }
 
-func findHighest(mask uint8) uint8 { return uint8(max(bits.Len8(mask), 1) - 1) }
-
 func convertRank(rank uint8) record.Rank {
 	if rank == 0 {
 		return record.Rank{}
@@ -147,7 +144,7 @@ func (h *history) getApplicableMask(s *state) uint8 {
 }
 
 func (h *history) buildSubject(s *state) (subject decision.Subject) {
-	c := s.process.cursor
+	c := s.cursor
 	subject.Cursor = decision.Cursor{Rank: convertRank(c.rank), StartedAt: int64(c.startedAt), FenceTime: int64(c.fenceTime),
 		Attempt: uint32(c.attempt), Result: c.result, IsCommand: h.kinds[c.rank] == decision.KindCommand}
 	subject.IsCursorVoid = c.rank != 0 && !contains(h.getApplicableMask(s), c.rank) && (h.hasInvalidation || !subject.Cursor.IsCommand)
@@ -256,7 +253,7 @@ func (h *history) listViewTransitions(s state, emit emitFunc) {
 	if h.hasRenames && !s.hasRenamed {
 		next := s
 		next.instant++
-		next.disk.cursor, next.process.cursor, next.startedAt = cursor{}, cursor{}, next.getWallTime()
+		next.disk.cursor, next.cursor, next.startedAt = cursor{}, cursor{}, next.getWallTime()
 		next.disk.isRenamed, next.hasRenamed, next.hasLostWork = true, true, true
 		emit("create a new actuator", next, "")
 	}
@@ -354,12 +351,12 @@ func (h *history) isHeadKnown(s *state, rank uint8) bool {
 func (h *history) listHandlerTransitions(s state, emit emitFunc) {
 	acknowledge := func(label string, result decision.Result) {
 		next := s
-		if next.outstandingRank, next.hasEffect, next.isHandoutExcused = 0, false, false; s.process.cursor.rank == s.outstandingRank {
-			if next.process.cursor.result = result; result == decision.ResultUnstarted {
-				next.process.cursor.attempt--
+		if next.outstandingRank, next.hasEffect, next.isHandoutExcused = 0, false, false; s.cursor.rank == s.outstandingRank {
+			if next.cursor.result = result; result == decision.ResultUnstarted {
+				next.cursor.attempt--
 			}
 		}
-		next.disk.cursor = next.process.cursor
+		next.disk.cursor = next.cursor
 		emit(label, next, "")
 	}
 	if s.hasEffect {
@@ -378,14 +375,14 @@ func (h *history) listDecisionTransitions(s state, emit emitFunc) {
 	subject, evidence := h.buildSubject(&s), h.buildEvidence(&s)
 	result := decision.DecideSubject(subject, evidence)
 	next := s
-	next.process.cursor = compactCursor(result.Cursor)
+	next.cursor = compactCursor(result.Cursor)
 	emit("decide", next, h.checkDecision(&s, subject, evidence, result))
-	if next.disk.cursor = next.process.cursor; next.disk != s.disk {
+	if next.disk.cursor = next.cursor; next.disk != s.disk {
 		emit("sync the fenced cursor", next, "")
 	}
 	if result.HandoutIndex != decision.NoHandout {
-		next.process.cursor = compactCursor(result.HandoutCursor)
-		next.disk.cursor, next.outstandingRank = next.process.cursor, next.process.cursor.rank
+		next.cursor = compactCursor(result.HandoutCursor)
+		next.disk.cursor, next.outstandingRank = next.cursor, next.cursor.rank
 		isNew := h.getIssuedAt(next.outstandingRank) > int64(s.deviceStartedAt)
 		next.hasNewHandout = isNew && s.isTimeKnown
 		next.isHandoutExcused = s.disk.lacksWork && (!s.disk.needsFence || isNew && !contains(s.disk.knownMask, s.lastEffect))

@@ -114,9 +114,9 @@ type Subject struct {
 	Cursor Cursor
 	// Orders ascend by rank. Those below the highest setpoint or tombstone may be omitted, unless their status is needed.
 	Orders []Order
-	// UnsealedOrder is the highest order in the log if a seal omits that, and otherwise zero. It matters only to a fence,
-	// since it may have run while it was valid.
-	UnsealedOrder Order
+	// UnsealedOrders are in the log although a seal omits them, and ascend by rank. They never run and supersede nothing.
+	// A fence covers them like commands, since they may have run while they were valid.
+	UnsealedOrders []Order
 	// IsCursorVoid means that the order at the cursor has become invalid, or is a setpoint that no longer targets the actuator.
 	IsCursorVoid bool
 	// IsBusy means that an attempt is in progress, so that nothing else may be handed out.

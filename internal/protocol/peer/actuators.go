@@ -82,12 +82,20 @@ func (d actuatorDevice) ListCommands(subject string, targets []string, lowestVer
 	return convertOrders(d.describeOrders(d.orderSet.Index().ListCommands(orderset.NewSubject(subject), targets, lowestVersion)))
 }
 
-func (d actuatorDevice) FindUnsealedOrder(subject string, targets []string) (actuator.Order, bool) {
-	entries := d.orderSet.Index().ListCurrent(orderset.NewSubject(subject), targets, record.MaxRank, nil)
-	if len(entries) == 0 || d.chain.GetValidity(entries[len(entries)-1]) != orderset.Invalid {
-		return actuator.Order{}, false
+// ListUnsealedOrders collects the orders that the search for the current ones passes over.
+func (d actuatorDevice) ListUnsealedOrders(subject string, targets []string, floor record.Rank) (orders []actuator.Order) {
+	var entries []*orderset.Entry
+	d.orderSet.Index().ListCurrent(orderset.NewSubject(subject), targets, floor, func(entry *orderset.Entry) orderset.Validity {
+		validity := d.chain.GetValidity(entry)
+		if validity == orderset.Invalid {
+			entries = append(entries, entry)
+		}
+		return validity
+	})
+	for _, order := range d.describeOrders(entries) {
+		orders = append(orders, convertOrder(&order))
 	}
-	return d.FindOrder(entries[len(entries)-1].ID)
+	return orders
 }
 
 func (d actuatorDevice) FindOrder(id record.OrderID) (actuator.Order, bool) {

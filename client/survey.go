@@ -39,6 +39,8 @@ type SurveyUpdate struct {
 	// Nonce identifies the survey in the receipts' signatures, in hexadecimal.
 	Nonce    string `json:"nonce"`
 	Finished bool   `json:"finished"`
+	// CutShort accompanies Finished if the survey has ended before its goal and its duration, to free the last slot for other requests.
+	CutShort bool `json:"cut_short,omitempty"`
 	// RevokedSerials lists, in the first update, the stations that are not asked because their keys are revoked.
 	RevokedSerials []uint32 `json:"revoked_serials,omitempty"`
 	// SignedOrderIDs lists, in the first update, the orders that Receipt.Signed covers, if the peer has merged other requests with this one.
@@ -85,6 +87,18 @@ type OrderResult struct {
 	Reason string `json:"reason,omitempty"`
 	// ReceivedAt is the start of the receipt's survey, plus the whole minutes until its arrival. Only SavedResults has it.
 	ReceivedAt Timestamp `json:"received_at,omitzero"`
+	// AppliedAt is the ReceivedAt of the last receipt with ReceiptApplied, if a later one has another state. Only SavedResults has it.
+	AppliedAt Timestamp `json:"applied_at,omitzero"`
+	// Cloned is the ClonedAlarm of the receipt. Only SavedResults has it.
+	Cloned bool `json:"cloned,omitempty"`
+}
+
+// GetAppliedAt returns the time of the last saved receipt with ReceiptApplied, or zero.
+func (r *OrderResult) GetAppliedAt() Timestamp {
+	if r.State == ReceiptApplied {
+		return r.ReceivedAt
+	}
+	return r.AppliedAt
 }
 
 // ExpandResults returns one element for each order, with a Count of 1.
@@ -97,11 +111,12 @@ func ExpandResults(results []OrderResult) (expanded []OrderResult) {
 	return expanded
 }
 
-// FormatResultsKey returns a map key that is equal for results with equal counts, states and reasons.
+// FormatResultsKey returns a map key that is equal for results with equal counts, states, reasons and values of Cloned.
 func FormatResultsKey(results []OrderResult) string {
 	var key []byte
 	for _, result := range results {
 		key = strconv.AppendQuote(append(strconv.AppendInt(key, int64(result.Count), 10), result.State...), result.Reason)
+		key = strconv.AppendBool(key, result.Cloned)
 	}
 	return string(key)
 }
@@ -123,8 +138,15 @@ type SavedResults struct {
 	Stations []SavedStation `json:"stations"`
 }
 
+// SavedResultList is the response of ListSavedResults.
+type SavedResultList struct {
+	Groups []SavedResults `json:"groups"`
+	// LostUntil is set if results from up to that time were deleted, damaged or never written.
+	LostUntil Timestamp `json:"lost_until,omitzero"`
+}
+
 // ListSavedResults returns the results of this peer's earlier surveys for 1 to 1,000 orders. It asks no station.
-func (c *Client) ListSavedResults(ctx context.Context, orderIDs []string) (saved []SavedResults, err error) {
+func (c *Client) ListSavedResults(ctx context.Context, orderIDs []string) (saved SavedResultList, err error) {
 	err = c.Call(ctx, http.MethodPost, "/v1/results", SurveyRequest{OrderIDs: orderIDs}, &saved)
 	return saved, err
 }

@@ -23,12 +23,17 @@ would have returned 3 million runs (calculated). The date is now the survey's st
 
 An earlier receipt gives exit status 3. Status 0 would pass it off as a present one, and 1 would call a valve failed that has moved.
 
+A second tester (a model) found that the saved results lost facts without a notice. A wiped station's `fenced` deleted the proof that it had applied the command, so the last `applied` now stays beside the newer state.
+A station with a clone went from exit status 1 to 3 by going offline, so that alarm is saved. Damage, failed writes and the size limit share one time of loss, since a damaged header does not name its orders.
+
 ## Scheduling
 
 The budget protects every station's data plan, so it stays. A request that exceeds it waits, and all waiting requests start as one survey. Each caller gets only its own orders and stations,
 and ends by its own goal. With real processes, the dashboard open, one silent station and an order every 12 s: none of 15 calls was refused. The first four took 0.4 s or less, and the others up to 20.3 s.
 
-Restarting a running survey to admit a new request was not built. It would bound the wait behind three surveys of 10 minutes, but a caller's receipts would have several nonces.
+Three surveys of 10 minutes held up an urgent one for as long. Restarting a running survey for each new request was rejected, since a large survey on a slow link would then never finish.
+Queueing the third long survey would only move the wait to it. So the third slot serves at most 55 s at a time, and a longer request continues with a new nonce.
+Its report keeps only the last part's receipts, so an archive has one nonce; the earlier parts count as saved results.
 
 The dashboard lost its list of four surveys, with the rules for replacing them and for reserving a slot. It kept its budget of one automatic survey every 30 s, which limits the stations' data, and its three repetitions.
 With a mock peer and 60,000 stations, a view took a median of 101 ms from a survey and 145 ms from saved results, and at most 312 ms in 15 requests each.

@@ -39,11 +39,11 @@ func TestCoverageRecallsThatAWipedStationHadAppliedACommand(t *testing.T) {
 	c.wipePeer(station)
 	requireSuccess(t, station.Start(newContext(t, liveDeadline)))
 	for range 2 { // The first survey replaces the saved result.
-		c.requireCoverage(1, `fenced; but it reported applied at 20.* NOTE fenced`, "--wait", "--targeted", id)
+		c.requireCoverage(1, `fenced; it had reported applied at 20.* NOTE fenced`, "--wait", "--targeted", id)
 	}
 	requireSuccess(t, station.Stop())
 	c.restartFirstPeer()
-	c.requireCoverage(1, `skipped \(fenced\) at 20[^;]*; but it reported applied at 20.*, not answering now`, "--wait", "--targeted", "--timeout", "1s", id)
+	c.requireCoverage(1, `skipped \(fenced\) at 20[^;]*; it had reported applied at 20.*, not answering now`, "--wait", "--targeted", "--timeout", "1s", id)
 }
 
 func TestCoverageReportsDamageToTheSavedResults(t *testing.T) {

@@ -108,7 +108,7 @@ func TestCoverageWithoutASurveyHasItsOwnExitStatus(t *testing.T) {
 	command.Go(func() { c.requireCoverage(2, "INCOMPLETE: the survey broke off", "--wait", id) })
 	waitUntil(t, "a saved result", func() bool {
 		saved, err := c.Peers[0].Client.ListSavedResults(t.Context(), []string{id})
-		return err == nil && len(saved) > 0
+		return err == nil && len(saved.Groups) > 0
 	})
 	requireSuccess(t, c.Peers[0].Stop())
 	command.Wait()

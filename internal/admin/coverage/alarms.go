@@ -7,6 +7,8 @@ import (
 	"marrowbasin.example/quorumcast/client"
 )
 
+const alarmClonedIdentity = "cloned_identity"
+
 type evaluatedReceipt struct {
 	*receipt
 	*evaluation
@@ -34,7 +36,7 @@ var conditions = []struct {
 		func(_ *Survey, r *evaluatedReceipt) bool { return r.isConsumerExpected }},
 	{"successor_overdue", "know of a later order with the same subject, whose payload is overdue",
 		func(_ *Survey, r *evaluatedReceipt) bool { return r.SuccessorOverdueAlarm }},
-	{"cloned_identity", "share their key with another device, for which their receipt says nothing; enroll one of the two again",
+	{alarmClonedIdentity, "share their key with another device, for which their receipt says nothing; enroll one of the two again",
 		func(_ *Survey, r *evaluatedReceipt) bool { return r.ClonedAlarm }},
 	{"not_current", "have no recent checkpoint of a witness, so they may lack newer orders",
 		func(_ *Survey, r *evaluatedReceipt) bool { return r.NotCurrentAlarm }},

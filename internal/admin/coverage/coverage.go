@@ -21,6 +21,8 @@ const (
 	maxQueueDuration = survey.MaxDuration + 2*survey.StartInterval
 	// savedResultsTimeout bounds the time for which earlier results delay a survey. Run requests them again at its end.
 	savedResultsTimeout = 5 * time.Second
+	// maxSavedAge is the age from which the start of a survey reloads the earlier results, since other surveys ran while it waited.
+	maxSavedAge = time.Second
 	// retryDelay follows a request for which the peer had no memory.
 	retryDelay = 2 * time.Second
 )
@@ -55,6 +57,8 @@ type Survey struct {
 	resultIndexes []int
 	// initialGeneration is that of the operator's peer before the start.
 	initialGeneration uint32
+	// Only NewSurvey and Run use refreshedAt, the time of the latest refreshSavedResults.
+	refreshedAt time.Time
 
 	// mutex guards the fields below.
 	mutex  sync.Mutex
@@ -65,9 +69,10 @@ type Survey struct {
 	// refusal is the peer's latest reason for not queueing the survey.
 	refusal   string
 	signedIDs []string
-	// saved holds the results of earlier surveys. savedError says why it may be incomplete.
+	// saved holds the results of earlier surveys. savedError and lostUntil say why it may be incomplete.
 	saved      map[uint32][]savedResults
 	savedError error
+	lostUntil  time.Time
 	receipts   map[uint32]*receipt
 	isRevoked  map[uint32]bool
 	// isOwnEarlier holds the Earlier of every update.
@@ -102,9 +107,7 @@ func NewSurvey(ctx context.Context, peer *client.Client, fleet *roster.Roster, o
 	status, err := peer.GetStatus(ctx)
 	s := newSurvey(fleet, orders, status, options)
 	if s.peer = peer; err == nil {
-		ctx, cancel := context.WithTimeout(ctx, savedResultsTimeout)
-		defer cancel()
-		s.loadSavedResults(ctx)
+		s.refreshSavedResults(ctx)
 	}
 	return s, err
 }
@@ -144,6 +147,7 @@ func (s *Survey) ContainsOrder(id string) bool {
 }
 
 // Run returns when the survey has ended. It calls onUpdate after each update.
+// If the peer cuts the survey short, Run requests another for the remaining time, whose report then replaces the first.
 func (s *Survey) Run(ctx context.Context, onUpdate func(answerCount, stationCount int)) error {
 	request := client.SurveyRequest{OrderIDs: s.sortedIDs, DurationSeconds: s.options.Timeout.Seconds()}
 	for _, device := range s.devices {
@@ -153,6 +157,23 @@ func (s *Survey) Run(ctx context.Context, onUpdate func(answerCount, stationCoun
 			})
 		}
 	}
+	err := s.requestSurvey(ctx, request, onUpdate)
+	for deadline := s.startedAt.Add(s.options.Timeout); err == nil && s.latest.CutShort; {
+		// In a shorter survey, stations that have answered would turn silent.
+		request.DurationSeconds = max(time.Until(deadline), survey.DefaultDuration).Seconds()
+		err = s.requestSurvey(ctx, request, onUpdate)
+	}
+	if err != nil {
+		return fmt.Errorf("run the survey: %w", err)
+	}
+	// A concurrent survey may have reached a station that this one has not.
+	if len(s.receipts) < len(request.Stations) || s.savedError != nil {
+		s.loadSavedResults(ctx)
+	}
+	return s.refreshStatus(ctx)
+}
+
+func (s *Survey) requestSurvey(ctx context.Context, request client.SurveyRequest, onUpdate func(answerCount, stationCount int)) error {
 	queueDeadline := time.Now().Add(maxQueueDuration)
 	err := s.readUpdates(ctx, request, onUpdate)
 	for client.HasCode(err, client.CodeRateLimited) && time.Now().Before(queueDeadline) {
@@ -165,14 +186,7 @@ func (s *Survey) Run(ctx context.Context, onUpdate func(answerCount, stationCoun
 		}
 		err = s.readUpdates(ctx, request, onUpdate)
 	}
-	if err != nil {
-		return fmt.Errorf("run the survey: %w", err)
-	}
-	// A concurrent survey may have reached a station that this one has not.
-	if len(s.receipts) < len(request.Stations) || s.savedError != nil {
-		s.loadSavedResults(ctx)
-	}
-	return s.refreshStatus(ctx)
+	return err
 }
 
 // GetRefusal returns the peer's latest reason for not even queueing the survey, or "". Run repeats the request.
@@ -187,7 +201,10 @@ func (s *Survey) readUpdates(ctx context.Context, request client.SurveyRequest, 
 		if err != nil {
 			return err
 		}
-		// Only this goroutine writes s.status.
+		// Only this goroutine writes s.latest and s.status.
+		if update.Nonce != s.latest.Nonce {
+			s.refreshSavedResults(ctx)
+		}
 		if slices.ContainsFunc(update.Receipts, func(received client.Receipt) bool { return received.Generation > s.status.Generation }) {
 			_ = s.refreshStatus(ctx) // The call at the end reports a lasting failure.
 		}
@@ -209,6 +226,10 @@ func (s *Survey) refreshStatus(ctx context.Context) error {
 func (s *Survey) applyUpdate(update client.SurveyUpdate) (answerCount, stationCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.latest.CutShort { // The signatures of the receipts so far cover another nonce.
+		s.receipts, s.signedIDs, s.startedAt = map[uint32]*receipt{}, s.sortedIDs, time.Time{}
+	}
+	update.Finished = update.Finished && !update.CutShort
 	for _, serial := range update.RevokedSerials {
 		s.isRevoked[serial] = true
 	}

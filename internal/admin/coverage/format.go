@@ -57,7 +57,7 @@ func (r *Report) WriteCSV(output io.Writer) error {
 			}
 			_ = writer.Write([]string{
 				sheet.ProtectCell(station.Name), fmt.Sprint(station.Serial), sheet.ProtectCell(station.Region), strconv.FormatBool(station.Targeted),
-				string(result.State), formatCell(result.Detail), station.formatGeneration(),
+				string(result.State), formatCell(result.appendAppliedAt(result.Detail)), station.formatGeneration(),
 				strconv.FormatBool(station.ForkAlarm), strings.Join(station.Alarms, " "), formatCell(station.Version), formatCell(orders),
 				lacksRanks, strconv.FormatBool(station.Silent), formatTimestamp(result.EarlierReceiptAt), startedAt, strconv.FormatBool(r.Finished),
 			})

@@ -77,7 +77,7 @@ type Region struct {
 	Counts
 }
 
-// Station is one row of the roster. Without a receipt in this survey, Generation is 0, Version is empty and no alarm is set.
+// Station is one row of the roster. Without a receipt in this survey, Generation is 0, Version is empty and the only alarm is cloned_identity.
 type Station struct {
 	Name     string `json:"name"`
 	Serial   uint32 `json:"serial"`
@@ -169,6 +169,8 @@ func (s *Survey) buildReport(orderIDs []string, fleet *roster.Roster, devices []
 				report.UnrankedCount++
 			}
 			evaluated.hasClone = evaluated.hasClone || signed.ClonedAlarm
+		} else if evaluated.hasClone {
+			station.Alarms = []string{alarmClonedIdentity}
 		}
 		report.Stations[index] = station
 	}
@@ -179,12 +181,7 @@ func (s *Survey) buildReport(orderIDs []string, fleet *roster.Roster, devices []
 		orders[index].unknownTargets = matcher.describeUnmatched(orders[index].TargetGroups)
 	}
 	report.Regions, report.Alarms = report.CountRegions(func(*Station) bool { return true }), report.listAlarms(status.Problems)
-	if s.savedError != nil {
-		report.Alarms = append(report.Alarms, "the results of earlier surveys are unavailable, so an unconfirmed station may have confirmed before: "+s.savedError.Error())
-	}
-	if s.latest.SaveError != "" {
-		report.Alarms = append(report.Alarms, "this peer cannot save these results for later surveys: "+s.latest.SaveError)
-	}
+	report.Alarms = append(report.Alarms, s.listSavedAlarms(report)...)
 	slices.Sort(report.Explanations)
 	return report
 }
@@ -193,6 +190,9 @@ func (s *Survey) hasStarted() bool { return !s.startedAt.IsZero() }
 
 // findEvidence leaves targeting unset. The receipt is nil if this survey has none.
 func (s *Survey) findEvidence(device *roster.Device, latest *Attendance) (evidence, *receipt) {
+	if latest.omitsDevice(device) {
+		latest = new(Attendance)
+	}
 	absent := evidence{state: StateUnconfirmed, isSilent: true, detail: "no receipt", absence: "no answer yet"}
 	switch surveyed, signed := s.fleet.FindBySerial(device.Serial), s.receipts[device.Serial]; {
 	case !device.HasDeviceKey():
@@ -202,7 +202,11 @@ func (s *Survey) findEvidence(device *roster.Device, latest *Attendance) (eviden
 	case latest.isRevoked[device.Serial]:
 		return evidence{state: StateRevoked, detail: "enroll a replacement, or remove its row"}, nil
 	case signed != nil:
-		return evidence{results: signed.sharedResults, lacksRanks: signed.LacksRanks}, signed
+		present := evidence{results: signed.sharedResults, lacksRanks: signed.LacksRanks}
+		if slices.ContainsFunc(*present.results, mayReplaceApplied) {
+			present.saved = s.findSavedResults(device)
+		}
+		return present, signed
 	case s.latest.Finished:
 		absent.absence = "not answering now"
 	case latest.isSilent[device.Serial]:
@@ -211,8 +215,13 @@ func (s *Survey) findEvidence(device *roster.Device, latest *Attendance) (eviden
 	case !s.hasStarted():
 		absent.isSilent, absent.detail, absent.absence = false, "not asked yet", "not asked since"
 	}
-	absent.results = s.findSavedResults(device)
+	absent.saved = s.findSavedResults(device)
+	absent.results = absent.saved
 	return absent, nil
+}
+
+func mayReplaceApplied(result client.OrderResult) bool {
+	return result.State != client.ReceiptApplied && result.State != client.ReceiptUntargeted
 }
 
 func (r *Report) addCounts(evaluated *evaluation) {

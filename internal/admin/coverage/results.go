@@ -18,6 +18,8 @@ type Result struct {
 	Detail string `json:"detail,omitempty"`
 	// EarlierReceiptAt is set if the result is from an earlier survey.
 	EarlierReceiptAt client.Timestamp `json:"earlier_receipt_at,omitzero"`
+	// AppliedAt is the time of an earlier receipt with the state applied, if State is another.
+	AppliedAt client.Timestamp `json:"applied_at,omitzero"`
 	// Orders holds indexes of Report.Orders.
 	Orders []int `json:"orders"`
 }
@@ -27,8 +29,10 @@ type evidence struct {
 	targeting *[]targeting
 	// An order without a state in results, which may be nil, has state and detail.
 	results *[]client.OrderResult
-	state   State
-	detail  string
+	// saved, which may be nil, is from earlier surveys.
+	saved  *[]client.OrderResult
+	state  State
+	detail string
 	// absence follows the time of an earlier receipt.
 	absence              string
 	isSilent, lacksRanks bool
@@ -53,10 +57,10 @@ type evaluation struct {
 
 // orderState is the state of one order at one station.
 type orderState struct {
-	state      State
-	detail     string
-	isTargeted bool
-	earlierAt  client.Timestamp
+	state                State
+	detail               string
+	isTargeted, hadClone bool
+	earlierAt, appliedAt client.Timestamp
 }
 
 func isWithoutConsumer(state State, detail string) bool {
@@ -65,7 +69,10 @@ func isWithoutConsumer(state State, detail string) bool {
 
 // listOrderStates returns the state of each of s.orders.
 func (s *Survey) listOrderStates(known evidence, unsealedIDs []string) []orderState {
-	var stated []client.OrderResult
+	var stated, saved []client.OrderResult
+	if known.saved != nil {
+		saved = client.ExpandResults(*known.saved)
+	}
 	if known.results != nil {
 		stated = client.ExpandResults(*known.results)
 	}
@@ -78,6 +85,10 @@ func (s *Survey) listOrderStates(known evidence, unsealedIDs []string) []orderSt
 		}
 		result := &stated[resultIndex]
 		current.state, current.detail, current.isTargeted = interpretResult(result, inRoster, order.Sequence != 0)
+		if current.state != StateApplied && resultIndex < len(saved) {
+			current.appliedAt = saved[resultIndex].GetAppliedAt()
+		}
+		current.hadClone = result.Cloned
 		if current.earlierAt = result.ReceivedAt; known.lacksRanks && order.Tombstone && result.State == client.ReceiptMissing {
 			current.detail = "answers, but its release refuses tombstones"
 		}
@@ -104,8 +115,9 @@ func (s *Survey) evaluateEvidence(known evidence, orders []Order, unsealedIDs []
 		if isWithoutConsumer(current.state, current.detail) {
 			e.hasNoConsumer, e.isConsumerExpected = true, e.isConsumerExpected || orders[index].expectsConsumer()
 		}
-		result := Result{State: current.state, Detail: current.detail, EarlierReceiptAt: current.earlierAt}
+		result := Result{State: current.state, Detail: current.detail, EarlierReceiptAt: current.earlierAt, AppliedAt: current.appliedAt}
 		if current.isTargeted {
+			e.hasClone = e.hasClone || current.hadClone
 			e.addOrder(index, result)
 			e.needsRanks = e.needsRanks || order.Tombstone || order.Version > order.IssuedAt.UnixMilli() && !order.IssuedAt.IsZero()
 		} else if current.state.Rank() <= worst.State.Rank() {
@@ -116,7 +128,7 @@ func (s *Survey) evaluateEvidence(known evidence, orders []Order, unsealedIDs []
 	if len(e.results) > 0 {
 		worst = e.results[0]
 	}
-	e.state, e.detail, e.earlierAt = worst.State, worst.Detail, worst.EarlierReceiptAt
+	e.state, e.detail, e.earlierAt = worst.State, worst.appendAppliedAt(worst.Detail), worst.EarlierReceiptAt
 	for _, result := range e.results {
 		if at := result.EarlierReceiptAt; !at.IsZero() && (e.earlierAt.IsZero() || at.Before(e.earlierAt.Time)) {
 			e.earlierAt = at
@@ -176,7 +188,8 @@ func interpretResult(result *client.OrderResult, inRoster targeting, isOrderKnow
 
 func (e *evaluation) addOrder(orderIndex int, added Result) {
 	index := slices.IndexFunc(e.results, func(result Result) bool {
-		return result.State == added.State && result.Detail == added.Detail && result.EarlierReceiptAt.Equal(added.EarlierReceiptAt.Time)
+		return result.State == added.State && result.Detail == added.Detail && result.EarlierReceiptAt.Equal(added.EarlierReceiptAt.Time) &&
+			result.AppliedAt.Equal(added.AppliedAt.Time)
 	})
 	if index < 0 {
 		index, e.results = len(e.results), append(e.results, added)
@@ -192,7 +205,14 @@ func (r *Result) describe() string {
 	if !r.EarlierReceiptAt.IsZero() {
 		text += " at " + formatTime(r.EarlierReceiptAt.Time)
 	}
-	return text
+	return r.appendAppliedAt(text)
+}
+
+func (r *Result) appendAppliedAt(text string) string {
+	if r.AppliedAt.IsZero() {
+		return text
+	}
+	return strings.TrimPrefix(text+"; it had reported applied at "+formatTime(r.AppliedAt.Time), "; ")
 }
 
 // describeResults names orders by their subjects: all of them, or those that need attention.

@@ -3,6 +3,8 @@ package coverage
 import (
 	"context"
 	"encoding/hex"
+	"errors"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -21,11 +23,40 @@ func (s *Survey) loadSavedResults(ctx context.Context) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err == nil {
-		s.setSavedResults(listed)
-	}
-	if s.saved == nil {
+		s.setSavedResults(listed.Groups)
+		s.lostUntil = listed.LostUntil.Time
+	} else if s.saved == nil || !errors.Is(ctx.Err(), context.Canceled) {
 		s.savedError = err
 	}
+}
+
+// refreshSavedResults delays the survey by at most savedResultsTimeout.
+func (s *Survey) refreshSavedResults(ctx context.Context) {
+	if time.Since(s.refreshedAt) > maxSavedAge {
+		ctx, cancel := context.WithTimeout(ctx, savedResultsTimeout)
+		defer cancel()
+		s.loadSavedResults(ctx)
+		s.refreshedAt = time.Now()
+	}
+}
+
+// listSavedAlarms says why the earlier results in report may be incomplete.
+func (s *Survey) listSavedAlarms(report *Report) (alarms []string) {
+	if s.savedError != nil {
+		alarms = append(alarms, "the results of earlier surveys are unavailable, so an unconfirmed station may have confirmed before: "+s.savedError.Error())
+	}
+	precedesLoss := func(reported Order) bool {
+		order := &s.orders[reported.surveyIndex]
+		return reported.Counts.Unconfirmed+reported.Counts.Earlier > 0 && (order.IssuedAt.Before(s.lostUntil) || order.DeliveredAt.Before(s.lostUntil))
+	}
+	if !s.lostUntil.IsZero() && slices.ContainsFunc(report.Orders, precedesLoss) {
+		alarms = append(alarms, "this peer has lost saved results from up to "+formatTime(s.lostUntil)+
+			" to damage, a failed write or its size limit, so a station that does not answer may have reported another state than the one shown")
+	}
+	if s.latest.SaveError != "" {
+		alarms = append(alarms, "this peer cannot save these results for later surveys: "+s.latest.SaveError)
+	}
+	return alarms
 }
 
 func (s *Survey) setSavedResults(listed []client.SavedResults) {
@@ -52,13 +83,15 @@ func (s *Survey) findSavedResults(device *roster.Device) *[]client.OrderResult {
 type Attendance struct {
 	startedAt           time.Time
 	isSilent, isRevoked map[uint32]bool
+	// fleet has the keys that were asked. It is nil if isRevoked needs no such check.
+	fleet *roster.Roster
 }
 
 // GetAttendance returns a snapshot.
 func (s *Survey) GetAttendance() Attendance {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	attendance := Attendance{s.startedAt, map[uint32]bool{}, map[uint32]bool{}}
+	attendance := Attendance{s.startedAt, map[uint32]bool{}, map[uint32]bool{}, s.fleet}
 	for _, device := range s.devices {
 		if s.isRevoked[device.Serial] {
 			attendance.isRevoked[device.Serial] = true
@@ -67,6 +100,15 @@ func (s *Survey) GetAttendance() Attendance {
 		}
 	}
 	return attendance
+}
+
+// omitsDevice reports whether device was enrolled after the survey, which then says nothing about it.
+func (a *Attendance) omitsDevice(device *roster.Device) bool {
+	if a.fleet == nil {
+		return false
+	}
+	asked := a.fleet.FindBySerial(device.Serial)
+	return asked == nil || asked.DeviceKey != device.DeviceKey
 }
 
 func formatTime(instant time.Time) string { return instant.UTC().Format(time.DateTime) + " UTC" }

@@ -70,6 +70,7 @@ func (c *caller) reportUpdates(ctx context.Context, report func(client.SurveyUpd
 		}
 		isCurrent := offset == len(current.changedSerials)
 		update.Finished = isCurrent && (current.isFinished || c.openCount == 0 || time.Since(c.run.startedAt) >= c.Duration)
+		update.CutShort = update.Finished && c.openCount > 0 && c.run.request.Duration < c.Duration
 		if !report(update) || update.Finished {
 			return
 		}

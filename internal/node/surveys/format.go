@@ -86,10 +86,10 @@ func decodeHeader(line []byte) []record.OrderID {
 }
 
 // decodeFile omits the chunks that are damaged or torn. An earlier result then remains, with its own time.
-func decodeFile(content []byte) (orderIDs []record.OrderID, chunks []chunk) {
+func decodeFile(content []byte) (orderIDs []record.OrderID, chunks []chunk, isDamaged bool) {
 	first, rest, _ := bytes.Cut(content, []byte("\n"))
 	if orderIDs = decodeHeader(first); len(orderIDs) == 0 {
-		return nil, nil
+		return nil, nil, true
 	}
 	for line := range bytes.Lines(rest) {
 		var decoded chunk
@@ -100,6 +100,7 @@ func decodeFile(content []byte) (orderIDs []record.OrderID, chunks []chunk) {
 		if isValid {
 			chunks = append(chunks, decoded)
 		}
+		isDamaged = isDamaged || !isValid
 	}
-	return orderIDs, chunks
+	return orderIDs, chunks, isDamaged || len(chunks) == 0
 }

@@ -18,6 +18,8 @@ const (
 	timeResolution = time.Minute
 	// maxUpdateReceiptCount bounds the memory of one update, and the time for which it locks the core.
 	maxUpdateReceiptCount = 500
+	// maxLongRunCount runs may exceed survey.DefaultDuration. The remaining slot is therefore free again within that time.
+	maxLongRunCount = survey.MaxCollectionCount - 1
 )
 
 var receiptStates = [...]client.ReceiptState{
@@ -33,6 +35,8 @@ type run struct {
 	request    survey.Request
 	collection *survey.Collection
 	startedAt  time.Time
+	// isLong is true if the run counts in Scheduler.longRunCount.
+	isLong bool
 	// The last caller closes abandoned, and waits for done.
 	abandoned, done chan struct{}
 
@@ -52,6 +56,9 @@ type progress struct {
 }
 
 func (s *Scheduler) startRun(request survey.Request, callerCount int) (*run, error) {
+	if s.longRunCount.Load() >= maxLongRunCount {
+		request.Duration = min(request.Duration, survey.DefaultDuration)
+	}
 	r := &run{
 		scheduler: s, request: request, startedAt: time.Now(), abandoned: make(chan struct{}), done: make(chan struct{}),
 		callerCount: callerCount, progress: progress{replaced: make(chan struct{})},
@@ -63,6 +70,9 @@ func (s *Scheduler) startRun(request survey.Request, callerCount int) (*run, err
 	}
 	s.Logger.Info("survey started", "order_id", request.OrderIDs[0], "order_count", len(request.OrderIDs),
 		"station_count", len(request.Stations), "caller_count", callerCount)
+	if r.isLong = request.Duration > survey.DefaultDuration; r.isLong {
+		s.longRunCount.Add(1)
+	}
 	go r.collectReceipts()
 	return r, nil
 }
@@ -95,7 +105,7 @@ func (r *run) collectReceipts() {
 		r.scheduler.Call(func(time.Duration, *peer.Peer) {
 			for _, serial := range r.collection.TakeChangedSerials(maxUpdateReceiptCount) {
 				index, _ := findStation(r.request.Stations, serial)
-				results := convertResults(r.collection.FindReceipt(serial).Results)
+				results := convertSavedResults(r.collection.FindReceipt(serial))
 				entries = append(entries, Entry{serial, r.request.Stations[index].Key, results})
 				next.changedSerials = append(next.changedSerials, serial)
 			}
@@ -114,6 +124,9 @@ func (r *run) collectReceipts() {
 			}
 		}
 	}
+	if r.isLong {
+		r.scheduler.longRunCount.Add(-1)
+	}
 	if err := writer.Close(); err != nil {
 		r.scheduler.Logger.Error("the results of a survey are not saved", "order_id", r.request.OrderIDs[0], "error", err)
 	}
@@ -126,6 +139,14 @@ func convertResults(results survey.Results) (converted []client.OrderResult) {
 		})
 	}
 	return converted
+}
+
+func convertSavedResults(receipt *survey.Receipt) []client.OrderResult {
+	results := convertResults(receipt.Results)
+	for index := range results {
+		results[index].Cloned = receipt.Alarms&survey.AlarmCloned != 0
+	}
+	return results
 }
 
 // describeReceipt reports results, which are a part of those of receipt.

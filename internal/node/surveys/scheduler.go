@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -27,6 +28,8 @@ type Scheduler struct {
 	Now    func() time.Time
 	Logger *slog.Logger
 	Store  *Store
+
+	longRunCount atomic.Int32
 
 	// mutex guards the fields below, and the run and err of each caller.
 	mutex   sync.Mutex

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/record"
@@ -26,6 +27,8 @@ const (
 	processShift  = 32
 	directoryMode = 0o750
 	fileMode      = 0o640
+	// lossMarkerName is an empty file whose modification time is Store.lostUntil, so that it needs no space on a full disk.
+	lossMarkerName = "lost"
 )
 
 // Store keeps the latest verified result of each station and order. It reads Directory at its first use.
@@ -42,6 +45,8 @@ type Store struct {
 	files []*file // oldest first
 	// lastSequence is 0 until the directory has been read.
 	lastSequence uint64
+	// lostUntil is the time of the newest result that may be missing, or zero.
+	lostUntil time.Time
 }
 
 // file is the index entry of one survey. Its name is a sequence number.
@@ -51,6 +56,8 @@ type file struct {
 	prefixes []uint64
 	size     int64
 	isOpen   bool
+	// writtenAt is not before the newest result.
+	writtenAt time.Time
 }
 
 func listPrefixes(ids []record.OrderID) []uint64 {
@@ -71,14 +78,25 @@ func (f *file) countOrders(prefixes []uint64) (count int) {
 	return count
 }
 
-// readChunks takes a file that an administrator has deleted as empty.
-func (f *file) readChunks() (orderIDs []record.OrderID, chunks []chunk, err error) {
+// readChunks takes a file that an administrator has deleted as damaged.
+func (f *file) readChunks() (orderIDs []record.OrderID, chunks []chunk, isDamaged bool, err error) {
 	content, err := os.ReadFile(f.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, err
+		return nil, nil, false, err
 	}
-	orderIDs, chunks = decodeFile(content)
-	return orderIDs, chunks, nil
+	orderIDs, chunks, isDamaged = decodeFile(content)
+	return orderIDs, chunks, isDamaged, nil
+}
+
+// recordLoss requires s.mutex. If the marker cannot be written, the loss is reported only until the process ends.
+func (s *Store) recordLoss(until time.Time) {
+	if until.After(s.lostUntil) {
+		path := filepath.Join(s.Directory, lossMarkerName)
+		s.lostUntil = until
+		if os.WriteFile(path, nil, fileMode) == nil {
+			_ = os.Chtimes(path, until, until) // Otherwise the marker has the present time, which errs towards a report.
+		}
+	}
 }
 
 // loadIndex requires s.mutex.
@@ -101,6 +119,9 @@ func (s *Store) loadIndex() error {
 			files, highest = append(files, indexed), max(highest, sequence)
 		}
 	}
+	if marker, err := os.Stat(filepath.Join(s.Directory, lossMarkerName)); err == nil && marker.ModTime().After(s.lostUntil) {
+		s.lostUntil = marker.ModTime()
+	}
 	s.files, s.lastSequence = files, (highest>>processShift+1)<<processShift
 	return nil
 }
@@ -116,7 +137,7 @@ func indexFile(path string) (*file, error) {
 		return nil, err
 	}
 	line, _ := bufio.NewReader(input).ReadBytes('\n') // The checksum reveals an incomplete line.
-	return &file{path: path, prefixes: listPrefixes(decodeHeader(line)), size: information.Size()}, nil
+	return &file{path: path, prefixes: listPrefixes(decodeHeader(line)), size: information.Size(), writtenAt: information.ModTime()}, nil
 }
 
 // sourcedChunk has, for each order of its file, the index among the requested orders, or -1.
@@ -134,10 +155,10 @@ type statement struct {
 }
 
 // ListResults returns the latest result of each station for orderIDs, which must be in ascending order.
-func (s *Store) ListResults(orderIDs []record.OrderID) ([]client.SavedResults, error) {
+func (s *Store) ListResults(orderIDs []record.OrderID) (client.SavedResultList, error) {
 	chunks, err := s.listChunks(orderIDs)
 	if err != nil {
-		return nil, fmt.Errorf("read the saved results: %w", err)
+		return client.SavedResultList{}, fmt.Errorf("read the saved results: %w", err)
 	}
 	slices.SortFunc(chunks, func(a, b sourcedChunk) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	// Stations with the same history share their results, so each is computed once.
@@ -159,7 +180,11 @@ func (s *Store) ListResults(orderIDs []record.OrderID) ([]client.SavedResults, e
 			}
 		}
 	}
-	return groupStations(latest), nil
+	listed := client.SavedResultList{Groups: groupStations(latest)}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	listed.LostUntil.Time = s.lostUntil
+	return listed, nil
 }
 
 func groupStations(latest map[stationID]*client.SavedResults) []client.SavedResults {
@@ -187,12 +212,19 @@ func (s *Store) listChunks(orderIDs []record.OrderID) (listed []sourcedChunk, er
 	}
 	prefixes := listPrefixes(orderIDs)
 	for _, f := range files {
-		if f.countOrders(prefixes) == 0 {
+		if len(f.prefixes) > 0 && f.countOrders(prefixes) == 0 {
 			continue
 		}
-		fileIDs, chunks, err := f.readChunks()
+		s.mutex.Lock()
+		isOpen := f.isOpen // A read can see a part of a concurrent write.
+		s.mutex.Unlock()
+		fileIDs, chunks, isDamaged, err := f.readChunks()
 		if err != nil {
 			return nil, err
+		} else if isDamaged && !isOpen {
+			s.mutex.Lock()
+			s.recordLoss(f.writtenAt)
+			s.mutex.Unlock()
 		}
 		requestIndexes := make([]int, len(fileIDs))
 		for index, id := range fileIDs {
@@ -216,6 +248,9 @@ func (c *sourcedChunk) overwriteResults(
 	for index, result := range client.ExpandResults(results) {
 		if requestIndex := c.requestIndexes[index]; requestIndex >= 0 {
 			result.ReceivedAt = c.ReceivedAt
+			if result.State != client.ReceiptApplied {
+				result.AppliedAt = byOrder[requestIndex].GetAppliedAt()
+			}
 			byOrder[requestIndex] = result
 		}
 	}

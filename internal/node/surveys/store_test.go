@@ -1,6 +1,7 @@
 package surveys
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -33,17 +34,17 @@ func saveSurvey(t testing.TB, s *Store, orderIDs []record.OrderID, entries ...En
 	requireSuccess(t, writer.Close())
 }
 
-// listStates returns "state time" by serial number and index of orderIDs.
+// listStates returns the state, its time and the last time of the state applied, by serial number and index of orderIDs.
 func listStates(t testing.TB, s *Store, orderIDs []record.OrderID) map[[2]int]string {
 	t.Helper()
 	listed, err := s.ListResults(orderIDs)
 	requireSuccess(t, err)
 	states := map[[2]int]string{}
-	for _, saved := range listed {
+	for _, saved := range listed.Groups {
 		for index, result := range client.ExpandResults(saved.Results) {
 			for _, station := range saved.Stations {
 				if result.State != "" {
-					states[[2]int{int(station.Serial), index}] = fmt.Sprint(result.State, " ", result.ReceivedAt.Unix())
+					states[[2]int{int(station.Serial), index}] = fmt.Sprint(result.State, " ", result.ReceivedAt.Unix(), max(0, result.GetAppliedAt().Unix()))
 				}
 			}
 		}
@@ -58,6 +59,7 @@ func TestStoreHasTheLatestResultUnderRandomHistories(t *testing.T) {
 		random, expected := rand.New(rand.NewPCG(seed, 0)), map[[2]int]string{}
 		s := &Store{Directory: t.TempDir(), MaxSize: MaxStoreSize}
 		var writers []*Writer
+		appliedAt := map[[2]int]int64{}
 		for step := range 60 {
 			switch choice := random.IntN(12); {
 			case choice < 2 || len(writers) == 0:
@@ -74,7 +76,11 @@ func TestStoreHasTheLatestResultUnderRandomHistories(t *testing.T) {
 				state, seconds := states[random.IntN(3)], 1+random.Int64N(1000)
 				requireSuccess(t, writer.Append(time.Unix(seconds, 0), []Entry{newEntry(uint32(serial), len(writer.orderIDs), state)}))
 				for _, id := range writer.orderIDs {
-					expected[[2]int{serial, slices.Index(testOrderIDs, id)}] = fmt.Sprint(state, " ", seconds)
+					key := [2]int{serial, slices.Index(testOrderIDs, id)}
+					if state == client.ReceiptApplied {
+						appliedAt[key] = seconds
+					}
+					expected[key] = fmt.Sprint(state, " ", seconds, appliedAt[key])
 				}
 			}
 			if actual := listStates(t, s, testOrderIDs); fmt.Sprint(actual) != fmt.Sprint(expected) {
@@ -95,9 +101,30 @@ func TestRepeatedSurveysDoNotDisplaceOtherResults(t *testing.T) {
 		t.Errorf("the store has %v, expected 3 results", states)
 	}
 	saveSurvey(t, s, testOrderIDs[2:3], newEntry(1, 1, client.ReceiptApplied))
-	entries, err := os.ReadDir(s.Directory)
+	entries, err := filepath.Glob(filepath.Join(s.Directory, "0*"))
 	if states := listStates(t, s, testOrderIDs); len(entries) != 3 || len(states) != 3 || states[[2]int{1, 0}] != "" {
 		t.Errorf("the full store has %d files and %v, error %v, expected 3 files without the oldest result", len(entries), states, err)
+	}
+}
+
+func isLossReported(t *testing.T, s *Store) bool {
+	t.Helper()
+	listed, err := s.ListResults(testOrderIDs)
+	requireSuccess(t, err)
+	return !listed.LostUntil.IsZero()
+}
+
+func TestDeletionBeyondTheSizeLimitIsReportedAlsoAfterARestart(t *testing.T) {
+	s := &Store{Directory: t.TempDir(), MaxSize: minChargedSize}
+	for range 3 {
+		saveSurvey(t, s, testOrderIDs[:1], newEntry(1, 1, client.ReceiptApplied))
+	}
+	if isLossReported(t, s) {
+		t.Error("a repetition is reported as a loss")
+	}
+	saveSurvey(t, s, testOrderIDs[1:2], newEntry(1, 1, client.ReceiptApplied))
+	if !isLossReported(t, s) || !isLossReported(t, &Store{Directory: s.Directory}) {
+		t.Error("the deletion is not reported")
 	}
 }
 
@@ -110,8 +137,8 @@ func TestStationsWithEqualResultsShareOneGroup(t *testing.T) {
 		}
 		requireSuccess(t, writer.Close())
 	}
-	if listed, err := s.ListResults(testOrderIDs); len(listed) != 1 {
-		t.Errorf("%d groups, error %v, expected 1", len(listed), err)
+	if listed, err := s.ListResults(testOrderIDs); len(listed.Groups) != 1 {
+		t.Errorf("%d groups, error %v, expected 1", len(listed.Groups), err)
 	}
 }
 
@@ -135,6 +162,12 @@ func TestDamageLosesResultsButChangesNone(t *testing.T) {
 					t.Fatalf("damage at offset %d gives %v the state %q", offset, key, state)
 				}
 			}
+			// A file that ends with a whole line is valid.
+			isWhole := bytes.HasPrefix(content, damaged) && (content[offset] == '\n' || offset > 0 && content[offset-1] == '\n')
+			if !isWhole && !isLossReported(t, &Store{Directory: s.Directory}) {
+				t.Fatalf("damage at offset %d is not reported", offset)
+			}
+			requireSuccess(t, os.RemoveAll(filepath.Join(s.Directory, lossMarkerName)))
 		}
 	}
 }
@@ -147,12 +180,16 @@ func TestFailedWriteIsReported(t *testing.T) {
 	if writer.Append(time.Now(), entries) == nil || writer.Append(time.Now(), nil) == nil || writer.Close() == nil {
 		t.Error("a directory that is a file causes no lasting error")
 	}
+	requireSuccess(t, os.Remove(path))
+	if !isLossReported(t, writer.store) {
+		t.Error("the results that were not written are not reported as lost")
+	}
 }
 
 func FuzzChunk(f *testing.F) {
 	f.Add(`{"groups":[{"results":[{"count":4,"state":"applied"}],"stations":"AAAAAQAAAAAAAAAA"}]}`)
 	f.Fuzz(func(t *testing.T, text string) {
-		_, chunks := decodeFile(fmt.Appendf(appendLine(nil, header{testOrderIDs}), "%s%s\n", formatChecksum([]byte(text)), text))
+		_, chunks, _ := decodeFile(fmt.Appendf(appendLine(nil, header{testOrderIDs}), "%s%s\n", formatChecksum([]byte(text)), text))
 		for _, decoded := range chunks {
 			for _, signed := range decoded.Groups {
 				if count := len(client.ExpandResults(signed.Results)); count != len(testOrderIDs) || len(signed.Stations)%stationIDSize != 0 {
@@ -184,7 +221,7 @@ func BenchmarkStoreOfSixtyThousandStations(b *testing.B) {
 			for b.Loop() {
 				listed, err := s.ListResults(orderIDs[:orderCount])
 				requireSuccess(b, err)
-				b.ReportMetric(float64(len(listed)), "groups")
+				b.ReportMetric(float64(len(listed.Groups)), "groups")
 				b.ReportMetric(float64(s.files[0].size), "bytes/survey")
 			}
 		})

@@ -28,45 +28,63 @@ type Writer struct {
 	// file and output are nil until the first entry.
 	file   *file
 	output *os.File
-	// sequences has the sequence number of each station's latest chunk.
-	sequences map[stationID]uint64
+	latest map[stationID]*writtenGroup
 	// err is the first failure, after which nothing is written.
 	err error
 }
 
+// writtenGroup is the results that some stations have in the chunk with sequence.
+type writtenGroup struct {
+	sequence uint64
+	results  []client.OrderResult
+}
+
 // NewWriter requires orderIDs in ascending order. The caller must call Close.
 func (s *Store) NewWriter(orderIDs []record.OrderID) *Writer {
-	return &Writer{store: s, orderIDs: orderIDs, sequences: map[stationID]uint64{}}
+	return &Writer{store: s, orderIDs: orderIDs, latest: map[stationID]*writtenGroup{}}
 }
 
 // Append returns the first failure so far. The entries survive the end of the process at once, and a loss of power after Close.
 func (w *Writer) Append(receivedAt time.Time, entries []Entry) error {
-	if len(entries) == 0 || w.err != nil {
+	if len(entries) == 0 {
 		return w.err
 	}
 	w.store.mutex.Lock()
 	defer w.store.mutex.Unlock()
+	if w.err == nil {
+		w.err = w.writeChunk(receivedAt, entries)
+	}
+	if w.err != nil {
+		w.store.recordLoss(time.Now())
+	}
+	return w.err
+}
+
+// writeChunk requires the store's mutex.
+func (w *Writer) writeChunk(receivedAt time.Time, entries []Entry) error {
 	var content []byte
 	if w.output == nil {
-		if w.err = w.createFile(); w.err != nil {
-			return w.err
+		if err := w.createFile(); err != nil {
+			return err
 		}
 		content = appendLine(nil, header{w.orderIDs})
 	}
 	w.store.lastSequence++
 	added, groupIndexes := chunk{Sequence: w.store.lastSequence, ReceivedAt: client.Timestamp{Time: receivedAt}}, map[string]int{}
+	var written []*writtenGroup
 	for _, entry := range entries {
 		key := client.FormatResultsKey(entry.Results)
 		index, isFound := groupIndexes[key]
 		if !isFound {
 			index, groupIndexes[key] = len(added.Groups), len(added.Groups)
 			added.Groups = append(added.Groups, group{Results: entry.Results})
+			written = append(written, &writtenGroup{added.Sequence, entry.Results})
 		}
 		id := newStationID(entry.Serial, entry.Key)
-		added.Groups[index].Stations, w.sequences[id] = append(added.Groups[index].Stations, id[:]...), added.Sequence
+		added.Groups[index].Stations, w.latest[id] = append(added.Groups[index].Stations, id[:]...), written[index]
 	}
 	size, err := w.output.Write(appendLine(content, added))
-	w.file.size, w.err = w.file.size+int64(size), err
+	w.file.size, w.file.writtenAt = w.file.size+int64(size), time.Now()
 	return err
 }
 
@@ -108,6 +126,8 @@ func (w *Writer) Close() error {
 		}
 		if f.isOpen || f.size > 0 && totalSize <= s.MaxSize {
 			continue
+		} else if f.size > 0 {
+			s.recordLoss(f.writtenAt)
 		}
 		if removeErr := os.Remove(f.path); removeErr != nil && !errors.Is(removeErr, fs.ErrNotExist) {
 			err = errors.Join(err, removeErr)
@@ -121,13 +141,19 @@ func (w *Writer) Close() error {
 
 // compactFile requires that w has every order of other. It sets other.size to 0 if nothing remains.
 func (w *Writer) compactFile(other *file) error {
-	orderIDs, chunks, err := other.readChunks()
+	orderIDs, chunks, isDamaged, err := other.readChunks()
 	if err != nil {
 		return err
+	} else if isDamaged {
+		w.store.recordLoss(other.writtenAt)
+	}
+	ownIndexes := make([]int, len(orderIDs))
+	for index, id := range orderIDs {
+		ownIndexes[index] = slices.Index(w.orderIDs, id)
 	}
 	var content []byte
 	for _, current := range chunks {
-		if w.removeReplaced(&current); len(current.Groups) > 0 {
+		if w.removeReplaced(&current, ownIndexes); len(current.Groups) > 0 {
 			content = appendLine(content, current)
 		}
 	}
@@ -142,11 +168,28 @@ func (w *Writer) compactFile(other *file) error {
 	return safefile.Replace(other.path, content, fileMode)
 }
 
-func (w *Writer) removeReplaced(current *chunk) {
+// replacesResults is false if earlier states that an order is applied and g does not, as after the loss of a station's disk.
+// ownIndexes has, for each order of earlier, its index in g.results, or -1.
+func (g *writtenGroup) replacesResults(earlier []client.OrderResult, ownIndexes []int) bool {
+	own := client.ExpandResults(g.results)
+	for index, result := range client.ExpandResults(earlier) {
+		if ownIndexes[index] < 0 || result.State == client.ReceiptApplied && own[ownIndexes[index]].State != client.ReceiptApplied {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *Writer) removeReplaced(current *chunk, ownIndexes []int) {
 	for index := range current.Groups {
 		var remaining []byte
+		isReplacedBy := map[*writtenGroup]bool{nil: false}
 		for id := range slices.Chunk(current.Groups[index].Stations, stationIDSize) {
-			if w.sequences[stationID(id)] < current.Sequence {
+			own := w.latest[stationID(id)]
+			if _, isKnown := isReplacedBy[own]; !isKnown {
+				isReplacedBy[own] = own.sequence > current.Sequence && own.replacesResults(current.Groups[index].Results, ownIndexes)
+			}
+			if !isReplacedBy[own] {
 				remaining = append(remaining, id...)
 			}
 		}

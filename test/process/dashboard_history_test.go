@@ -156,6 +156,7 @@ func TestDashboardListsTheSavedResultsOfAnEarlierBatchAfterItsRestart(t *testing
 	for index := range 5 {
 		m.addSurveyedOrder(page, newPumpOrder(fmt.Sprint("gate/", index)))
 	}
+	m.runLocked(func() { m.historyCount = len(m.orders) })
 	for range 2 {
 		page.waitForText("#batches li:last-child", "gate/0")
 		page.clickElement("#batches li:last-child button")

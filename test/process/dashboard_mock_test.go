@@ -36,6 +36,8 @@ type mockPeer struct {
 	surveyError error
 	surveyCount int
 	saved       *surveys.Store
+	// The first historyCount orders are in the log when a dashboard starts. The others arrive after that.
+	historyCount int
 	// findResult, if set, replaces the results of receipts, and makes each survey end with its first update.
 	findResult func(serial uint32, order client.Order) client.OrderResult
 }
@@ -57,7 +59,13 @@ func startMockPeer(t *testing.T, stationCount int, namePrefix string) *mockPeer 
 	mux.HandleFunc("GET /v1/status", func(writer http.ResponseWriter, _ *http.Request) {
 		m.runLocked(func() { _ = json.NewEncoder(writer).Encode(m.status) })
 	})
-	mux.HandleFunc("GET /v1/orders", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET /v1/orders", func(writer http.ResponseWriter, _ *http.Request) {
+		m.runLocked(func() {
+			for _, order := range m.orders[:m.historyCount] {
+				_ = json.NewEncoder(writer).Encode(order)
+			}
+		})
+	})
 	mux.HandleFunc("GET /v1/orders/{id}", func(writer http.ResponseWriter, request *http.Request) {
 		m.runLocked(func() {
 			_ = json.NewEncoder(writer).Encode(m.getOrder(request.PathValue("id")))
@@ -91,7 +99,8 @@ func (m *mockPeer) streamLines(ctx context.Context, writer http.ResponseWriter, 
 }
 
 func (m *mockPeer) serveEvents(writer http.ResponseWriter, request *http.Request) {
-	index := 0
+	var index int
+	m.runLocked(func() { index = m.historyCount })
 	m.streamLines(request.Context(), writer, func(encoder *json.Encoder) {
 		for ; index < len(m.orders); index++ {
 			_ = encoder.Encode(m.orders[index])

@@ -150,7 +150,9 @@ func (s *Survey) buildReport(orderIDs []string, fleet *roster.Roster, devices []
 	matcher, evaluations := newTargetMatcher(s.orders), map[evidence]*evaluation{}
 	for index, device := range devices {
 		known, signed := s.findEvidence(device, &latest)
-		known.targeting = matcher.matchDevice(device)
+		if known.targeting = matcher.matchDevice(device); signed == nil || slices.ContainsFunc(*known.results, mayReplaceApplied) {
+			known.saved, known.replaced = s.findSavedResults(device), s.findReplacedResults(device)
+		}
 		evaluated := evaluations[known]
 		if evaluated == nil {
 			evaluated = s.evaluateEvidence(known, orders, status.UnsealedOrders)
@@ -188,7 +190,7 @@ func (s *Survey) buildReport(orderIDs []string, fleet *roster.Roster, devices []
 
 func (s *Survey) hasStarted() bool { return !s.startedAt.IsZero() }
 
-// findEvidence leaves targeting unset. The receipt is nil if this survey has none.
+// findEvidence leaves targeting, saved and replaced unset. The receipt is nil if this survey has none.
 func (s *Survey) findEvidence(device *roster.Device, latest *Attendance) (evidence, *receipt) {
 	if latest.omitsDevice(device) {
 		latest = new(Attendance)
@@ -202,11 +204,7 @@ func (s *Survey) findEvidence(device *roster.Device, latest *Attendance) (eviden
 	case latest.isRevoked[device.Serial]:
 		return evidence{state: StateRevoked, detail: "enroll a replacement, or remove its row"}, nil
 	case signed != nil:
-		present := evidence{results: signed.sharedResults, lacksRanks: signed.LacksRanks}
-		if slices.ContainsFunc(*present.results, mayReplaceApplied) {
-			present.saved = s.findSavedResults(device)
-		}
-		return present, signed
+		return evidence{results: signed.sharedResults, lacksRanks: signed.LacksRanks}, signed
 	case s.latest.Finished:
 		absent.absence = "not answering now"
 	case latest.isSilent[device.Serial]:
@@ -215,8 +213,7 @@ func (s *Survey) findEvidence(device *roster.Device, latest *Attendance) (eviden
 	case !s.hasStarted():
 		absent.isSilent, absent.detail, absent.absence = false, "not asked yet", "not asked since"
 	}
-	absent.saved = s.findSavedResults(device)
-	absent.results = absent.saved
+	absent.results = s.findSavedResults(device)
 	return absent, nil
 }
 

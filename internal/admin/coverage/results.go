@@ -19,7 +19,9 @@ type Result struct {
 	// EarlierReceiptAt is set if the result is from an earlier survey.
 	EarlierReceiptAt client.Timestamp `json:"earlier_receipt_at,omitzero"`
 	// AppliedAt is the time of an earlier receipt with the state applied, if State is another.
-	AppliedAt client.Timestamp `json:"applied_at,omitzero"`
+	// ByReplacedDevice is true if another key with the station's serial number has signed that.
+	AppliedAt        client.Timestamp `json:"applied_at,omitzero"`
+	ByReplacedDevice bool             `json:"by_replaced_device,omitempty"`
 	// Orders holds indexes of Report.Orders.
 	Orders []int `json:"orders"`
 }
@@ -29,10 +31,10 @@ type evidence struct {
 	targeting *[]targeting
 	// An order without a state in results, which may be nil, has state and detail.
 	results *[]client.OrderResult
-	// saved, which may be nil, is from earlier surveys.
-	saved  *[]client.OrderResult
-	state  State
-	detail string
+	// saved is from earlier surveys, and replaced too, but of the device that this one has replaced. Either may be nil.
+	saved, replaced *[]client.OrderResult
+	state           State
+	detail          string
 	// absence follows the time of an earlier receipt.
 	absence              string
 	isSilent, lacksRanks bool
@@ -60,22 +62,37 @@ type orderState struct {
 	state                State
 	detail               string
 	isTargeted, hadClone bool
-	earlierAt, appliedAt client.Timestamp
+	earlierAt            client.Timestamp
 }
 
 func isWithoutConsumer(state State, detail string) bool {
 	return state == StateStored && detail == client.ReasonNoConsumer
 }
 
+func expandResults(results *[]client.OrderResult) []client.OrderResult {
+	if results == nil {
+		return nil
+	}
+	return client.ExpandResults(*results)
+}
+
+// setAppliedAt takes expanded results, and the index of r's order in them.
+func (r *Result) setAppliedAt(saved, replaced []client.OrderResult, resultIndex int) {
+	if r.State == StateApplied {
+		return
+	}
+	if resultIndex < len(saved) {
+		r.AppliedAt = saved[resultIndex].GetAppliedAt()
+	}
+	if r.AppliedAt.IsZero() && resultIndex < len(replaced) {
+		r.AppliedAt = replaced[resultIndex].GetAppliedAt()
+		r.ByReplacedDevice = !r.AppliedAt.IsZero()
+	}
+}
+
 // listOrderStates returns the state of each of s.orders.
 func (s *Survey) listOrderStates(known evidence, unsealedIDs []string) []orderState {
-	var stated, saved []client.OrderResult
-	if known.saved != nil {
-		saved = client.ExpandResults(*known.saved)
-	}
-	if known.results != nil {
-		stated = client.ExpandResults(*known.results)
-	}
+	stated := expandResults(known.results)
 	states := make([]orderState, len(s.orders))
 	for index, inRoster := range *known.targeting {
 		current, order, resultIndex := &states[index], &s.orders[index], s.resultIndexes[index]
@@ -85,9 +102,6 @@ func (s *Survey) listOrderStates(known evidence, unsealedIDs []string) []orderSt
 		}
 		result := &stated[resultIndex]
 		current.state, current.detail, current.isTargeted = interpretResult(result, inRoster, order.Sequence != 0)
-		if current.state != StateApplied && resultIndex < len(saved) {
-			current.appliedAt = saved[resultIndex].GetAppliedAt()
-		}
 		current.hadClone = result.Cloned
 		if current.earlierAt = result.ReceivedAt; known.lacksRanks && order.Tombstone && result.State == client.ReceiptMissing {
 			current.detail = "answers, but its release refuses tombstones"
@@ -110,13 +124,15 @@ func (s *Survey) listOrderStates(known evidence, unsealedIDs []string) []orderSt
 // evaluateEvidence covers orders, which may be a part of the surveyed ones. Their states do not depend on the part.
 func (s *Survey) evaluateEvidence(known evidence, orders []Order, unsealedIDs []string) *evaluation {
 	e, states, worst := new(evaluation), s.listOrderStates(known, unsealedIDs), Result{State: StateRevoked}
+	saved, replaced := expandResults(known.saved), expandResults(known.replaced)
 	for index := range orders {
 		current, order := states[orders[index].surveyIndex], &s.orders[orders[index].surveyIndex]
 		if isWithoutConsumer(current.state, current.detail) {
 			e.hasNoConsumer, e.isConsumerExpected = true, e.isConsumerExpected || orders[index].expectsConsumer()
 		}
-		result := Result{State: current.state, Detail: current.detail, EarlierReceiptAt: current.earlierAt, AppliedAt: current.appliedAt}
+		result := Result{State: current.state, Detail: current.detail, EarlierReceiptAt: current.earlierAt}
 		if current.isTargeted {
+			result.setAppliedAt(saved, replaced, s.resultIndexes[orders[index].surveyIndex])
 			e.hasClone = e.hasClone || current.hadClone
 			e.addOrder(index, result)
 			e.needsRanks = e.needsRanks || order.Tombstone || order.Version > order.IssuedAt.UnixMilli() && !order.IssuedAt.IsZero()
@@ -189,7 +205,7 @@ func interpretResult(result *client.OrderResult, inRoster targeting, isOrderKnow
 func (e *evaluation) addOrder(orderIndex int, added Result) {
 	index := slices.IndexFunc(e.results, func(result Result) bool {
 		return result.State == added.State && result.Detail == added.Detail && result.EarlierReceiptAt.Equal(added.EarlierReceiptAt.Time) &&
-			result.AppliedAt.Equal(added.AppliedAt.Time)
+			result.AppliedAt.Equal(added.AppliedAt.Time) && result.ByReplacedDevice == added.ByReplacedDevice
 	})
 	if index < 0 {
 		index, e.results = len(e.results), append(e.results, added)
@@ -212,7 +228,11 @@ func (r *Result) appendAppliedAt(text string) string {
 	if r.AppliedAt.IsZero() {
 		return text
 	}
-	return strings.TrimPrefix(text+"; it had reported applied at "+formatTime(r.AppliedAt.Time), "; ")
+	reporter := "it"
+	if r.ByReplacedDevice {
+		reporter = "the device that it replaced"
+	}
+	return strings.TrimPrefix(text+"; "+reporter+" had reported applied at "+formatTime(r.AppliedAt.Time), "; ")
 }
 
 // describeResults names orders by their subjects: all of them, or those that need attention.

@@ -79,6 +79,21 @@ func (s *Survey) findSavedResults(device *roster.Device) *[]client.OrderResult {
 	return nil
 }
 
+// findReplacedResults returns what another key with the serial number of device has signed, or nil.
+// Of several, it takes the one that stated applied last.
+func (s *Survey) findReplacedResults(device *roster.Device) (replaced *[]client.OrderResult) {
+	own := s.findSavedResults(device)
+	var latest time.Time
+	for _, saved := range s.saved[device.Serial] {
+		for _, result := range *saved.results {
+			if appliedAt := result.GetAppliedAt(); saved.results != own && appliedAt.After(latest) {
+				replaced, latest = saved.results, appliedAt.Time
+			}
+		}
+	}
+	return replaced
+}
+
 // Attendance says which stations have answered a survey, whatever its orders.
 type Attendance struct {
 	startedAt           time.Time

@@ -128,3 +128,27 @@ func TestLossOfSavedResultsIsAnAlarmOnlyForEarlierOrders(t *testing.T) {
 		}
 	}
 }
+
+func TestRevocationAndReplacementHideNoAppliedResult(t *testing.T) {
+	const reported = " had reported applied at 1970-01-01 00:01:20 UTC"
+	fenced := client.Receipt{Serial: 1, Results: []client.OrderResult{{Count: 1, State: client.ReceiptSkipped, Reason: "fenced"}}}
+	for expected, test := range map[string]struct {
+		isSpare bool
+		update  client.SurveyUpdate
+	}{
+		"enroll a replacement, or remove its row; it": {false, client.SurveyUpdate{RevokedSerials: []uint32{1}}},
+		"no receipt; the device that it replaced":     {true, client.SurveyUpdate{}},
+		"fenced; the device that it replaced":         {true, client.SurveyUpdate{Receipts: []client.Receipt{fenced}}},
+	} {
+		s := newSurvey(newTestRoster(t, 1), []client.Order{newTestOrder("a")}, client.Status{}, Options{})
+		s.saveResults(1, client.OrderResult{Count: 1, State: client.ReceiptApplied, ReceivedAt: savedAt})
+		if test.isSpare {
+			s.fleet.FindBySerial(1).DeviceKey[0]++
+		}
+		s.applyUpdate(test.update)
+		report := s.BuildReport()
+		if err := report.CheckGoal(false); report.Stations[0].Detail != expected+reported || err == nil || errors.Is(err, ErrEarlierReceipts) {
+			t.Errorf("the station is %+v with error %v, expected %q and a missed goal", report.Stations[0], err, expected+reported)
+		}
+	}
+}

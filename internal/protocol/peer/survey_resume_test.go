@@ -69,6 +69,11 @@ func (f *gateFleet) startWaitingSurvey(operator *testPeer) *survey.Collection {
 // applyOrder changes the state of every station, and requires that each of collections learns of it.
 func (f *gateFleet) applyOrder(timeout time.Duration, collections ...*survey.Collection) {
 	f.t.Helper()
+	for _, station := range f.stations {
+		if state, _ := station.Actuators().GetReceipt(f.Now(), f.order.ID); state != survey.StatePending {
+			f.t.Fatalf("paused station %d has state %v, expected pending", station.getSerial(), state)
+		}
+	}
 	f.setPaused(false)
 	f.RunUntil(timeout, func() bool {
 		return !slices.ContainsFunc(collections, func(c *survey.Collection) bool { return !c.IsFinished() })

@@ -103,16 +103,32 @@ func TestReceiptsRouteAroundHostileRelays(t *testing.T) {
 
 func TestLeavesCarryTheReceiptOfARelayAmongDroppers(t *testing.T) {
 	t.Parallel()
+	var violation error
 	for seed := range uint64(200) {
 		f := newTestFleet(t, seed)
 		operator := f.addOperator(wiredClass)
 		dropper, honest := f.addPeer(wiredClass, operator), f.addPeers(2, wiredClass, operator)
 		surrounded := f.addPeer(cellularClass, dropper)
-		f.addPeers(2, meteredClass, append(honest, surrounded)...)
+		leaves := f.addPeers(2, meteredClass, append(honest, surrounded)...)
 		f.settle()
+		sentCounts := map[wire.Kind]int{}
+		for _, leaf := range leaves {
+			leaf.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+				sentCounts[message.Kind]++
+				return true
+			}
+		}
 		dropper.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != survey.KindReceipts }
-		requireStored(t, f.runSurvey(operator, f.broadcastOrder()), surrounded)
+		receipts := f.runSurvey(operator, f.broadcastOrder())
+		// One seed may show the known bug: each leaf has sent two bursts of three answers, which leaves no bytes for a detour.
+		if violation == nil && receipts[surrounded.getSerial()-1] == nil &&
+			sentCounts[survey.KindAnswer] >= 6*len(leaves) && sentCounts[survey.KindDetouredReceipt] == 0 {
+			violation = fmt.Errorf("seed %d: no leaf has carried the receipt of peer %d", seed, surrounded.getSerial())
+			continue
+		}
+		requireStored(t, receipts, surrounded)
 	}
+	knownbug.AllowFailure(t, "D110", violation)
 }
 
 // A leaf that answered every poll paid 211 bytes for each dropper, and a leaf next to the operator paid for

@@ -258,3 +258,14 @@ func TestForwardedOrderWithoutAResultIsReported(t *testing.T) {
 	d.requireSuccess(d.tryAcknowledge("a", 0, Acknowledgement{ID: orders[1].Rank.ID, Response: ResponseApplied}))
 	d.requireReports("a")
 }
+
+func TestReportOfAMissingResultEndsWithATombstone(t *testing.T) {
+	d := newOpenDevice(t, Options{AwaitsResult: true})
+	order := d.publish("gate", "open")
+	d.requireNext("a", "open")
+	d.respond("a", order, ResponseNone)
+	d.advance(ResultTimeout)
+	d.requireReports("a", "open: "+string(ReasonNoResult))
+	d.publish("gate", "cancellation", asTombstone)
+	d.requireReports("a")
+}

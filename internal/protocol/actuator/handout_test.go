@@ -137,6 +137,32 @@ func TestFailedWriteReleasesNoHandoutAndIsRepeated(t *testing.T) {
 	d.requireCounters("a", Counters{AppliedCount: 1})
 }
 
+func TestFailedCreationLeavesNoActuatorAndCausesNoFence(t *testing.T) {
+	d := newTestDevice(t)
+	failOpening := func(name string) {
+		t.Helper()
+		d.diskError = errDisk
+		if err := d.tryOpen(name, Options{}); !errors.Is(err, errDisk) {
+			t.Fatalf("opening of %q: %v, expected the disk's error", name, err)
+		}
+		d.diskError = nil
+		d.advance(time.Minute)
+	}
+	d.publish("gate", "flush", asCommand)
+	failOpening("a")
+	d.open("a", Options{})
+	d.requireActions("a", "flush")
+	d.publish("gate", "dose", asCommand)
+	failOpening("b")
+	failOpening("a")
+	d.restart()
+	if names := d.ListNames(); len(names) != 1 || names[0] != "a" {
+		t.Fatalf("names %q, expected only the actuator whose creation has succeeded", names)
+	}
+	d.open("a", Options{})
+	d.requireActions("a", "dose")
+}
+
 func TestHandoutFailsIfAnEarlierWriteHas(t *testing.T) {
 	d := newTestDevice(t)
 	d.publish("gate", "flush", asCommand)

@@ -85,6 +85,7 @@ func (s *Set) ValidateOptions(name string, options Options) error {
 
 // Open creates an actuator or replaces its options, ends its attempts and starts a new epoch. No epoch of a name is ever
 // reused. onDone is called once, with the epoch, when that is on disk or the request has failed.
+// A failed creation leaves no actuator.
 func (s *Set) Open(now time.Duration, name string, options Options, onDone func(epoch uint64, err error)) {
 	s.refresh(now)
 	if err := s.ValidateOptions(name, options); err != nil {
@@ -110,8 +111,9 @@ func (s *Set) Open(now time.Duration, name string, options Options, onDone func(
 	if s.updateView(a); a.IsDisplaced {
 		s.fenceReturnedActuator(a)
 	}
+	var displaced []*actuator
 	if isNew || !slices.Equal(previousView.Subjects, a.View.Subjects) {
-		s.displaceOthers(a)
+		displaced = s.displaceOthers(a)
 	}
 	s.dateChanges(a)
 	if fence := s.evidence.Fence; isNew && options.StartsAtEnd && (fence.Time == 0 || fence.IsFirst) {
@@ -121,7 +123,21 @@ func (s *Set) Open(now time.Duration, name string, options Options, onDone func(
 	s.updateAllSubjects(a, new(subjectLists))
 	s.config.OnChanged()
 	epoch := a.Epoch
-	s.commit(func(err error) { onDone(epoch, err) })
+	s.commit(func(err error) {
+		if err != nil && isNew && !a.isDeleted {
+			s.undoCreation(a, displaced)
+		}
+		onDone(epoch, err)
+	})
+}
+
+// undoCreation follows a failed write, which has also failed every later request. So a has handed out nothing.
+func (s *Set) undoCreation(a *actuator, displaced []*actuator) {
+	s.removeActuator(a)
+	for _, other := range displaced {
+		other.IsDisplaced = false
+		s.markDefinition(other)
+	}
 }
 
 // hasActuator reports whether a name is, or has been, more than an observer.
@@ -130,15 +146,16 @@ func (s *Set) hasActuator() bool { return slices.ContainsFunc(s.actuators, (*act
 func (a *actuator) hasHadOrders() bool { return !a.Options.IsObserver || len(a.PastViews) > 0 }
 
 // displaceOthers marks the actuators that a may replace. One that is still served removes its mark with its next request.
-func (s *Set) displaceOthers(a *actuator) {
+func (s *Set) displaceOthers(a *actuator) (displaced []*actuator) {
 	for _, other := range s.actuators {
 		isRival := other != a && a.Options.movesEquipment() && other.Options.movesEquipment()
 		if isRival && !other.IsDisplaced && haveCommonSubject(a.View.Subjects, other.View.Subjects) {
-			other.IsDisplaced, other.displacedAt = true, s.now
+			other.IsDisplaced, other.displacedAt, displaced = true, s.now, append(displaced, other)
 			s.markDefinition(other)
 			s.config.OnChanged()
 		}
 	}
+	return displaced
 }
 
 // fenceReturnedActuator treats a as new, since another may have acted on its subjects in its absence.
@@ -192,6 +209,12 @@ func (s *Set) Delete(now time.Duration, name string, onDone func(error)) {
 		onDone(err)
 		return
 	}
+	s.removeActuator(a)
+	s.deleted.HasHadActuator = s.deleted.HasHadActuator || a.hasHadOrders()
+	s.commit(onDone)
+}
+
+func (s *Set) removeActuator(a *actuator) {
 	for _, subject := range slices.Sorted(maps.Keys(a.cursors)) {
 		s.modifyCursor(a, subject)
 	}
@@ -204,10 +227,9 @@ func (s *Set) Delete(now time.Duration, name string, onDone func(error)) {
 	s.markDefinition(a)
 	s.modifyCounters(a)
 	s.journal.changedKeys.add(journalKey{kind: keyDeletedEpoch})
-	a.isDeleted, s.deleted = true, deletions{max(s.deleted.Epoch, a.Epoch), s.deleted.HasHadActuator || a.hasHadOrders()}
+	a.isDeleted, s.deleted.Epoch = true, max(s.deleted.Epoch, a.Epoch)
 	s.actuators = slices.DeleteFunc(s.actuators, func(other *actuator) bool { return other == a })
 	s.config.OnChanged()
-	s.commit(onDone)
 }
 
 func compareIDs(a, b record.OrderID) int { return bytes.Compare(a[:], b[:]) }

@@ -111,7 +111,7 @@ func (s *Set) hasReportEnded(a *actuator, order *Order, result *Result) bool {
 	}
 	switch {
 	case result.Report == ReasonNoResult:
-		return e.Decision.Cursor.Rank != order.Rank
+		return e.Decision.Cursor.Rank != order.Rank || slices.Contains(e.Statuses[index+1:], decision.StatusTombstone)
 	case index < 0 || e.Statuses[index] == decision.StatusSuperseded:
 		return true
 	}

@@ -355,3 +355,35 @@ func TestConsumerIsDeadOnlyIfOrdersWaitForIt(t *testing.T) {
 	}
 	station.requireMetrics(`problem{code="consumer_dead"} 1`)
 }
+
+func TestCommandThatEndsDuringTheReadOfItsPayloadIsNotDelivered(t *testing.T) {
+	for _, cause := range []string{"superseded", "expired"} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			var duringRead atomic.Pointer[func()]
+			station := startStation(t, func(p *testPeer) {
+				p.FileSystem = &hookedFileSystem{beforeRead: func() {
+					if hook := duringRead.Swap(nil); hook != nil {
+						(*hook)()
+					}
+				}}
+			})
+			consumer, expiresAt := station.connectConsumer("gate", client.ConsumerOptions{}), time.Now().Add(time.Hour)
+			nextSubject := "gate"
+			if cause == "expired" {
+				expiresAt, nextSubject = time.Now().Add(3*time.Second), "pump"
+			}
+			station.issueOrder(record.Header{Subject: "gate", OneShot: true, ExpiresAt: expiresAt.UnixMilli()}, "flush")
+			duringRead.Store(new(func() {
+				if cause == "expired" {
+					time.Sleep(time.Until(expiresAt))
+				}
+				station.issueOrder(record.Header{Subject: nextSubject}, "close")
+			}))
+			station.requireNext(consumer, "close", 1)
+			if status := station.GetStatus(); !hasProblem(status, client.ProblemCommandSkipped) || hasProblem(status, client.ProblemOrderFailed) {
+				t.Errorf("problems %v, expected the skip of the command and no failure", status.Problems)
+			}
+		})
+	}
+}

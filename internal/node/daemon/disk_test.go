@@ -23,6 +23,7 @@ import (
 type hookedFileSystem struct {
 	store.OSFileSystem
 	beforeWrite, beforeSync func() error
+	beforeRead              func()
 }
 
 type hookedFile struct {
@@ -36,6 +37,13 @@ func (s *hookedFileSystem) OpenFile(path string, flag int) (store.File, error) {
 		return nil, err
 	}
 	return hookedFile{file, s}, nil
+}
+
+func (f hookedFile) ReadAt(data []byte, offset int64) (int, error) {
+	if f.fileSystem.beforeRead != nil {
+		f.fileSystem.beforeRead()
+	}
+	return f.File.ReadAt(data, offset)
 }
 
 func (f hookedFile) WriteAt(data []byte, offset int64) (int, error) {

@@ -198,11 +198,12 @@ func (c *Consumers) Next(ctx context.Context, name string, epoch uint64, busySub
 			return client.Delivery{}, false, err
 		}
 		if handout != nil {
-			delivery := c.buildDelivery(name, handout)
-			if delivery.Unavailable == "" {
+			delivery, isCurrent := c.buildDelivery(name, handout)
+			if delivery.Unavailable != "" {
+				unreadableSubjects = append(unreadableSubjects, delivery.Subject)
+			} else if isCurrent {
 				return delivery, true, nil
 			}
-			unreadableSubjects = append(unreadableSubjects, delivery.Subject)
 			if err := c.Withdraw(name, delivery); err != nil {
 				return client.Delivery{}, false, err
 			}
@@ -256,19 +257,22 @@ func (c *Consumers) takeNext(name string, epoch uint64, busySubjects []string) (
 }
 
 // buildDelivery reads the payload of handout. The result has Unavailable set if that fails.
-func (c *Consumers) buildDelivery(name string, handout *actuator.Handout) client.Delivery {
+// A slow disk can delay that read, so isCurrent is false if an actuator's order is superseded or may have expired by its end.
+func (c *Consumers) buildDelivery(name string, handout *actuator.Handout) (delivery client.Delivery, isCurrent bool) {
 	var options actuator.Options
+	startedAt := time.Now()
 	c.log.inspectCore(func(_ time.Duration, core Core) { options, _, _ = core.Actuators().GetOptions(name) })
 	entry, _ := c.log.store.FindEntry(handout.Rank.ID)
 	entry.ID, entry.Subject = handout.Rank.ID, handout.Subject
-	delivery := client.Delivery{
+	delivery = client.Delivery{
 		Order: c.log.readOrder(entry, options), Attempt: handout.Attempt, BlockedCount: handout.BlockedCount, Fence: handout.FenceTime,
 	}
 	delivery.Held = "" // The flags are those for a reader without a cursor, which may wait for orders that this consumer has passed.
 	if handout.ExpiresIn > 0 {
-		delivery.ExpiresInSeconds = new(handout.ExpiresIn.Seconds())
+		delivery.ExpiresInSeconds = new(max(0, handout.ExpiresIn-time.Since(startedAt)).Seconds())
 	}
-	return delivery
+	mayHaveExpired := (delivery.Expired || delivery.ExpiryUnknown) && !options.IncludesExpired
+	return delivery, options.IsObserver || !delivery.Superseded && !mayHaveExpired
 }
 
 // Withdraw undoes a handout of which the application has received nothing, unless another has followed it.

@@ -111,8 +111,8 @@ func (c *Consumers) describeConsumer(now time.Duration, core *peer.Peer, name st
 
 // reports has the outcome and the explanation of each reason that is neither a failure nor an ordinary skip.
 var reports = map[actuator.Reason]struct{ outcome, explanation string }{
-	actuator.ReasonFenced: {client.OutcomeFenced, "this command is from before a fence, so it does not run and withholds " +
-		"earlier setpoints; check the equipment, and issue the order that should hold"},
+	actuator.ReasonFenced: {client.OutcomeFenced, "this order or a higher one is from before a fence and may have run, so neither it nor " +
+		"an earlier setpoint runs; check the equipment, and issue the order that should hold"},
 	actuator.ReasonOvertaken:  {client.OutcomeOvertaken, "a higher command of its subject was handed out first"},
 	actuator.ReasonUnverified: {client.OutcomeUnverified, "no success was recorded before the upgrade; check the equipment"},
 	actuator.ReasonNoResult:   {client.OutcomeNoResult, "it was forwarded, and no result has followed"},
@@ -198,7 +198,8 @@ func (c *Consumers) GetSubject(name string, epoch uint64, subject string) (clien
 	}
 	status := describeSubject(&state)
 	if state.Setpoint != nil {
-		if status.Delivery = new(c.buildDelivery(name, state.Setpoint)); status.Delivery.Unavailable != "" {
+		delivery, isCurrent := c.buildDelivery(name, state.Setpoint)
+		if status.Delivery = &delivery; delivery.Unavailable != "" || !isCurrent {
 			status.State, status.Delivery = client.SubjectPending, nil
 		}
 	}

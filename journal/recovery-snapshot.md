@@ -5,7 +5,7 @@
 [The earlier recovery](recovery.md) polled neighbors about each order, and ended on their unverified digests or after an hour.
 One false digest repeated 20 of 20 one-shot commands, a new order waited 37 minutes for its consumer, and a reboot during
 the recovery skipped commands without a report. The question has one fixed answer, what the network held when the log began,
-so it is now asked once, of peers that the operator named. [Witnesses](../docs/protocol.md#recovery) describes the result.
+so it is now asked once, of peers that the operator named. Witnesses describes the result.
 
 ## How to transfer the answer
 

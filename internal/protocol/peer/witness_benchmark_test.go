@@ -43,8 +43,8 @@ func (f *testFleet) addWitnesses(history []credentials.Order) (witnesses []*test
 	return witnesses
 }
 
-// BenchmarkSnapshotClose measures the virtual time from a start on an empty disk, with 30 days of history.
-func BenchmarkSnapshotClose(b *testing.B) {
+// BenchmarkRecovery measures the virtual time from a start on an empty disk, with 30 days of history.
+func BenchmarkRecovery(b *testing.B) {
 	history, keys := make([]credentials.Order, 9000), credentials.New(1)
 	for index := range history {
 		header := record.Header{Subject: fmt.Sprint("gate/", index%997), IssuedAt: credentials.Epoch - int64(index)*288_000, OneShot: index%10 == 0}

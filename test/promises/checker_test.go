@@ -3,6 +3,7 @@ package promises
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -265,6 +266,9 @@ func (c *checker) checkEvent(observed event) {
 	case kindDiskReplaced:
 		c.findPreviousDisk(disk).replacedAt = observed.Time
 		disk.isEmpty, disk.mayBeIntact = observed.Detail == diskEmpty, observed.Detail == diskTruncated
+		if previous := c.findPreviousDisk(disk); !disk.isEmpty { // A backup keeps the cursor of an interrupted handout.
+			disk.lostRequests, disk.interruptedAt = slices.Clone(previous.lostRequests), maps.Clone(previous.interruptedAt)
+		}
 		if observed.Detail == diskImage {
 			disk.imageCreatedAt = observed.RequestedAt
 		}

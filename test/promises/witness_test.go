@@ -67,11 +67,12 @@ func (c *checker) isImageUndetectable(observed event, disk *diskHistory, heldDis
 	return 2*wipedCount >= totalCount || isCutOff && !observed.Entry.OneShot
 }
 
-// mayAwaitWitnesses reports whether an order is from before a replaced disk, or a command from before the start that
-// preceded at. Without a witness since that start, every order but a setpoint without an expiry on the first disk may wait.
+// mayAwaitWitnesses reports whether an order is postdated or from before a replaced disk, or a command from before the start
+// that preceded at. Without a witness since that start, every order but a setpoint without an expiry on the first disk may wait.
 func (c *checker) mayAwaitWitnesses(id string, disk *diskHistory, at time.Duration) bool {
 	order, startedAt := c.orders[id], disk.findLastStart(at)
-	if disk.disk > 0 && c.issuedAt[id] < disk.resumedAt || order.OneShot && c.issuedAt[id] < startedAt+overtakingMargin {
+	isNew := c.issuedAt[id] >= disk.resumedAt && c.issuedAt[id] <= max(at, c.signedAt[id])
+	if disk.disk > 0 && !isNew || order.OneShot && c.issuedAt[id] < startedAt+overtakingMargin {
 		return true
 	}
 	return (order.OneShot || c.expiresAt[id] != never || disk.disk > 0) && !c.hasRunningWitness(disk.peer, startedAt, at)

@@ -13,7 +13,7 @@ All evidence of a restore was on the disk, and an image preserves it.
 
 A device counts its starts and handouts, syncs the count, and states it to its witnesses with a MAC that only it can make. After a
 start, or a gap in time, it compares. A higher count of another run starts a recovery, which also voids the never-run marker. [The
-protocol](../docs/protocol.md#counter) has the rules.
+protocol](../docs/protocol.md#registration) has the rules.
 
 ## Options
 

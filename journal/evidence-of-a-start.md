@@ -29,6 +29,7 @@ One witness against the device's set clock is a tie, so the time stays unknown: 
 - **The date is saved at once, but shown only after the witnesses' clocks.** Showing it at once let a wrong trusted clock fence valid commands for good. Saving it late lost it at a restart.
 - **A tie withdraws a date, and a dispute prolongs the start's wait.** The station and one witness were a year slow, and outvoted the second witness before the third had answered.
   The fence was a year early in 38 of 50 runs, although only half of the clocks were wrong.
+- **While the clocks differ, the first round waits up to 10 s for the next witness.** Two slow witnesses that answered just before the third had made a command run again.
 - **A pause of the process is a start,** even without a step of the clock, since a restored memory snapshot can look like one.
 - **A first start needs no confirmation** to end its wait. It has no earlier work that an image could replace.
 - **Setpoints use the lower end of the fence's date;** see the long path below.

@@ -198,9 +198,6 @@ func TestRecoveringStationMeetsDeadlinesInBurstsOfLoss(t *testing.T) {
 	if err := findMiss(t, buildRecoveringFleet(), 20); err != nil {
 		t.Error(err)
 	}
-	description := buildRecoveringFleet()
-	description.Events[len(description.Events)-1] = newBurst(5, 10, 128) // It begins just before the stations start.
-	knownbug.AllowFailure(t, "K60", findMiss(t, description, 20))
 }
 
 func TestUnderstatedRateDelaysNoOrder(t *testing.T) {

@@ -98,7 +98,7 @@ func (c *Clock) computeEstimate(now time.Duration) estimate {
 	own := estimate{interval: interval{c.ownOffset, c.ownOffset}, at: now, isKnown: true, isOwn: true}
 	isOwnSet := len(clocks) > 0 && clocks[0].isOwn()
 	set := c.findAgreement(clocks)
-	if len(set) == 0 {
+	if len(set) == 0 || len(set) < len(clocks) && now < c.disputeUntil {
 		own.isKnown = isOwnSet && (c.isSynchronized || c.sources.IsWallClockTrusted)
 		return own
 	}
@@ -123,7 +123,7 @@ func (c *Clock) updateEstimate(now time.Duration) {
 	fresh := slices.DeleteFunc(slices.Clone(c.samples), func(s sample) bool { return s.at < c.roundAt })
 	isRoundEnding := c.isAsking && c.isRoundComplete(now, fresh)
 	if isRoundEnding {
-		c.samples, c.isAsking, c.hasCompleteRound = fresh, false, true
+		c.samples, c.isAsking, c.hasCompleteRound, c.disputeUntil = fresh, false, true, 0
 	}
 	old := c.estimate
 	c.estimate = c.computeEstimate(now)

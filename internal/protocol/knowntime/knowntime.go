@@ -24,6 +24,8 @@ const (
 	Margin = 100 * time.Millisecond
 	// MaxRoundTrip is that of the slowest answer that counts, so a witness cannot widen the interval at will.
 	MaxRoundTrip = 20 * time.Second
+	// disputeTimeout is how long the first round awaits a further witness while the clocks differ, since it may tie them.
+	disputeTimeout = 10 * time.Second
 	// maxSlew is the largest gain of the wall clock on the monotonic one that is no start. It only widens the interval.
 	maxSlew = time.Second
 	// driftDivisor states the monotonic clock's error of 50 ppm.
@@ -91,7 +93,8 @@ type Clock struct {
 	// isAsking is true from roundAt until the samples since then suffice.
 	// hasCompleteRound means that one has ended since resetAt.
 	isAsking, hasCompleteRound bool
-	roundAt, refreshAt         time.Duration
+	// disputeUntil, unless it is 0, is disputeTimeout after the latest sample of that first round.
+	roundAt, refreshAt, disputeUntil time.Duration
 }
 
 // New returns a Clock whose first round begins now.
@@ -174,6 +177,9 @@ func (c *Clock) BeginRound(now time.Duration) {
 // SetWitnesses takes the present witnesses, and begins a round if one is due.
 func (c *Clock) SetWitnesses(now time.Duration, witnesses Witnesses) {
 	isChanged := witnesses != c.witnesses
+	if c.disputeUntil != 0 && now >= c.disputeUntil {
+		c.disputeUntil, isChanged = 0, true
+	}
 	if c.witnesses = witnesses; now >= c.refreshAt {
 		c.BeginRound(now)
 	} else if isChanged {
@@ -184,7 +190,9 @@ func (c *Clock) SetWitnesses(now time.Duration, witnesses Witnesses) {
 
 // NextDeadline returns when Observe and SetWitnesses must be called.
 func (c *Clock) NextDeadline() time.Duration {
-	if !c.estimate.isKnown && c.sources.IsWallClockSynchronized != nil {
+	if c.disputeUntil != 0 {
+		return min(c.refreshAt, c.disputeUntil)
+	} else if !c.estimate.isKnown && c.sources.IsWallClockSynchronized != nil {
 		return min(c.refreshAt, c.polledAt+maxPollInterval)
 	}
 	return c.refreshAt
@@ -207,6 +215,9 @@ func (c *Clock) AddSample(now, sentAt time.Duration, witness [32]byte, name stri
 	c.samples = slices.DeleteFunc(c.samples, func(s sample) bool { return s.witness == witness })
 	offsets := interval{reading - now.Milliseconds() - 1, reading - sentAt.Milliseconds() + 1}
 	c.samples = append(c.samples, sample{witness, name, now, offsets})
+	if !c.hasCompleteRound {
+		c.disputeUntil = now + disputeTimeout
+	}
 	wasProvisional := c.estimate.isKnown && !c.hasCompleteRound
 	if c.updateEstimate(now); wasProvisional && !c.estimate.isKnown {
 		c.correctionCount++

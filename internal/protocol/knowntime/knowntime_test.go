@@ -136,6 +136,7 @@ func TestFreshCommandIsNewAndHasPassedOnAFastLink(t *testing.T) {
 		d := newTestDevice(0, own, false, Witnesses{Count: 3})
 		d.ask(0, 0, 40*time.Millisecond, 40*time.Millisecond)
 		d.ask(1, 0, 40*time.Millisecond, 40*time.Millisecond)
+		d.ask(2, 0, 40*time.Millisecond, 40*time.Millisecond)
 		issuedAt := epoch + (200 * time.Millisecond).Milliseconds()
 		if date, _ := d.DateStart(0); date > issuedAt || d.GetTime(200*time.Millisecond).PassedThrough < issuedAt {
 			t.Errorf("own offset %v: start dated %d and time %+v, expected both to admit %d",
@@ -171,6 +172,18 @@ func TestBackwardStepKeepsTheTimeOfTheWitnesses(t *testing.T) {
 	if step := d.Observe(d.now); step != 0 || !d.NeedsSample([32]byte{1}) {
 		t.Fatalf("step %v, expected 0 and a new round", step)
 	}
+	d.requireTime(t, 0, 10*time.Millisecond)
+}
+
+func TestTwoWitnessesOutvoteTheDeviceOnlyAfterAWaitForTheThird(t *testing.T) {
+	d := newTestDevice(0, hour, false, Witnesses{Count: 3})
+	d.ask(0, 0, time.Millisecond, time.Millisecond)
+	d.ask(1, 0, time.Millisecond, time.Millisecond)
+	if d.GetTime(d.now).IsKnown || d.NextDeadline() != d.now+disputeTimeout {
+		t.Fatalf("time %+v, expected none for %v", d.GetTime(d.now), disputeTimeout)
+	}
+	d.now = d.NextDeadline()
+	d.SetWitnesses(d.now, d.witnesses)
 	d.requireTime(t, 0, 10*time.Millisecond)
 }
 

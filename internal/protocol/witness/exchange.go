@@ -167,6 +167,11 @@ func (s *Service) handleTime(now time.Duration, l *link.Link, body []byte) error
 	}
 	if s.start.clock.AddSample(now, sentAt, w.key, w.name, wallTime) {
 		w.exchange.timeRequest, w.exchange.timeRefusals, w.exchange.contactedAt = request{}, backoff{}, now
+		if len(s.start.clock.ListWrongClocks(now)) > 0 { // The other witnesses must have their say in time.
+			for _, other := range s.contacts.list {
+				other.visits, other.exchange.timeRefusals = backoff{}, backoff{}
+			}
+		}
 		s.wakeAt(now)
 		s.reportEvidence(now)
 	}

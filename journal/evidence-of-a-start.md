@@ -56,7 +56,7 @@ A token carries its signer's certificate, since a spare must verify its predeces
 | The snapshot of the previous release | 3 | 1 to 7 missed pairs |
 | Read, then date, then heads | 17 | 9 to 19 |
 | Heads beside the read; questions repeated each second | 17 | 1 to 7 |
-| And copies of the request and of a small page | 16 | 1 to 5 |
+| And copies of the request and of a small page (not kept: little gain) | 16 | 1 to 5 |
 | Instead of copies, the request for heads repeated each second (not kept: a second retry rule) | 10 | 1 to 2 |
 | Instead of either, a setpoint compared with the lower end of the date | 0 | |
 

@@ -342,7 +342,7 @@ func (c *Comparer) requestPage(now time.Duration, l *link.Link, comparison *comp
 			comparison.isRequested, comparison.retryInterval = true, 0
 		}
 		body := request.Encode()
-		l.Send(link.Message{Kind: KindRequest, Priority: link.PriorityOrder, Body: body, Copies: l.ComputeCopies(len(body))})
+		l.Send(link.Message{Kind: KindRequest, Priority: link.PriorityOrder, Body: body})
 		comparison.requestAt = now + comparison.extendRetryInterval(now, l)
 	}
 	c.wakeAt(comparison.requestAt)

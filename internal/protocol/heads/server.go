@@ -83,8 +83,6 @@ func (c *Comparer) handleRequest(now time.Duration, l *link.Link, body []byte) e
 	message := link.Message{Kind: KindPage, Priority: link.PriorityOrder, Body: page.Encode()}
 	if len(message.Body) > l.MaxUnfragmentedSize() {
 		message.Priority = link.PriorityBody
-	} else {
-		message.Copies = l.ComputeCopies(len(message.Body))
 	}
 	client.headBudget.Charge(now, requestHeadCount)
 	client.byteBudget.Charge(now, float64(len(message.Body))/float64(listBurstFactor*headSize*len(heads)+minBurstBytes))

@@ -64,7 +64,7 @@ func TestReplacedBridgeThatWasPausedRunsNoCommand(t *testing.T) {
 	c := startCluster(t, 2)
 	bridge := c.startConsumer("exec", "cat")
 	c.handOutWhilePaused(bridge, func() {
-		c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{Subject: "siren", OneShot: true, IssuedAt: time.Now().UnixMilli()}, []byte("sound")))
+		c.publishSirenCommand()
 	})
 	consumers, err := c.Peers[0].Client.ListConsumers(t.Context())
 	requireSuccess(t, err)
@@ -135,7 +135,7 @@ func TestPythonExampleRetriesCommandWhileDatabaseIsLocked(t *testing.T) {
 	reader := startProcess(t, exec.Command(python, "-uc", `import signal, sqlite3, sys
 database = sqlite3.connect(sys.argv[1]); database.execute("BEGIN"); database.execute("SELECT * FROM applied"); print("locked"); signal.pause()`, databasePath))
 	reader.waitForOutput("locked")
-	c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{Subject: "intake/14", IssuedAt: time.Now().UnixMilli(), OneShot: true}, []byte("40")))
+	c.publishCurrentCommand("intake/14", "40")
 	c.waitForConsumer("a failed attempt", func(status client.ConsumerStatus) bool { return len(status.Unresolved) == 1 })
 	_ = reader.endWithSignal(syscall.SIGKILL)
 	c.waitForResults(1, 0)

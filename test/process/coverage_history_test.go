@@ -26,7 +26,6 @@ func startAppliedCommand(t *testing.T) (c *cluster, station *localcluster.Peer, 
 	c = startCluster(t, 4)
 	c.writeRoster(4, nil)
 	station = c.Peers[3]
-	c.waitForStartDate(station)
 	id = c.publishToStation(3, record.Header{Subject: "dose", OneShot: true}).ID.String()
 	reportResult(t, station, client.ResultApplied, "")
 	c.requireCoverage(0, "1 applied", "--applied", "--targeted", id)

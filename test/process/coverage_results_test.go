@@ -32,6 +32,9 @@ func (c *cluster) requireCoverage(expectedStatus int, expectedPattern string, ar
 // publishToStation publishes an order for the peer with peerIndex, issued now.
 func (c *cluster) publishToStation(peerIndex int, header record.Header) credentials.Order {
 	c.t.Helper()
+	if header.OneShot {
+		c.waitForStartDate(c.Peers[peerIndex])
+	}
 	header.IssuedAt, header.TargetGroups = time.Now().UnixMilli(), []string{record.FormatDeviceTarget(c.Peers[peerIndex].Certificate.Name)}
 	return c.publishOrder(c.Peers[0], c.Network.SignOrder(header, nil))
 }
@@ -43,7 +46,6 @@ func TestCoverageKeepsTheResultOfAStationThatWentOffline(t *testing.T) {
 	c := startCluster(t, 4)
 	c.writeRoster(4, nil)
 	station := c.Peers[3]
-	c.waitForStartDate(station)
 	id := c.publishToStation(3, record.Header{Subject: "dose", OneShot: true}).ID.String()
 	reportResult(t, station, client.ResultApplied, "")
 	c.requireCoverage(0, "1 applied", "--applied", "--targeted", id)
@@ -138,7 +140,6 @@ func TestCoverageOfACancelledCommand(t *testing.T) {
 	c.writeRoster(2, nil)
 	_, err := c.Peers[1].Client.OpenConsumer(newContext(t, liveDeadline), "valve", client.ConsumerOptions{})
 	requireSuccess(t, err)
-	c.waitForStartDate(c.Peers[1])
 	command := c.publishToStation(1, record.Header{Subject: "dose", OneShot: true}).ID.String()
 	tombstone := c.publishToStation(1, record.Header{Subject: "dose", Tombstone: true, Version: time.Now().Add(time.Second).UnixMilli()}).ID.String()
 	c.requireCoverage(0, `0 failed, 1 cancelled$`, "--applied", "--targeted", tombstone)

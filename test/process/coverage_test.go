@@ -140,7 +140,6 @@ func TestCoverageOfWipedStationWithoutConsumer(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	station, ctx := c.Peers[3], newContext(t, catchUpDeadline)
-	c.waitForStartDate(station)
 	command, superseded, current := c.publishToStation(3, record.Header{Subject: "siren", OneShot: true}), c.publishText("intake/14", "open"), c.publishText("intake/14", "close")
 	c.waitForConvergence(liveDeadline)
 	c.wipePeer(station)

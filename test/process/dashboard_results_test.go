@@ -27,7 +27,6 @@ func (b *browser) waitForCSV(pattern string) {
 func TestDashboardKeepsTheResultOfAStationThatWentOffline(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
-	c.waitForStartDate(c.Peers[3])
 	c.publishToStation(3, record.Header{Subject: "dose", OneShot: true})
 	reportResult(t, c.Peers[3], client.ResultApplied, "")
 	dashboard, url := c.startDashboard(4, nil)

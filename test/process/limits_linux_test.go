@@ -182,8 +182,12 @@ func TestEndlessFilesAreRefusedUnderTheMemoryCap(t *testing.T) {
 		program := []string{fmt.Sprint("--data=", memoryCapMiB<<20), "--stack=1048576", executable}
 		command := exec.Command(requireProgram(t, "prlimit"), append(program, strings.Fields(arguments)...)...)
 		command.Dir, command.Env = workingDirectory, append(os.Environ(), "GOMAXPROCS=4")
-		if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "is too large") {
-			t.Errorf("%s: %s, output %.200q, expected a refusal of the size", arguments, command.ProcessState, output)
+		expectedCode := 1
+		if strings.HasPrefix(arguments, "coverage ") { // Its exit status 1 means that a survey has missed its goal.
+			expectedCode = 2
+		}
+		if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != expectedCode || !strings.Contains(string(output), "is too large") {
+			t.Errorf("%s: %s, output %.200q, expected exit status %d and a refusal of the size", arguments, command.ProcessState, output, expectedCode)
 		}
 	}
 }

@@ -130,18 +130,37 @@ func (b *broker) startMochi() {
 	server := mochi.New(&mochi.Options{Capabilities: capabilities, Logger: slog.New(slog.DiscardHandler)})
 	b.process, b.kill = &process{t: b.t, command: new(exec.Cmd)}, sync.OnceFunc(func() { _ = server.Close() })
 	b.t.Cleanup(b.kill)
-	requireSuccess(b.t, errors.Join(server.AddHook(&mochiHook{log: &b.errorOutput}, nil),
+	requireSuccess(b.t, errors.Join(server.AddHook(&mochiHook{log: &b.errorOutput, clients: server.Clients}, nil),
 		server.AddListener(listeners.NewTCP(listeners.Config{ID: "tcp", Address: "127.0.0.1:" + b.port})), server.Serve()))
 }
 
 // mochiHook admits every client, refuses the topics that contain "denied", and logs as Mosquitto does.
 type mochiHook struct {
 	mochi.HookBase
-	log *lockedBuffer
+	log     *lockedBuffer
+	clients *mochi.Clients
+	// replacedClients has a key for each *mochi.Client whose takeover has begun.
+	replacedClients sync.Map
 }
 
 func (*mochiHook) Provides(event byte) bool {
-	return slices.Contains([]byte{mochi.OnConnectAuthenticate, mochi.OnACLCheck, mochi.OnSubscribed, mochi.OnPublished}, event)
+	return slices.Contains([]byte{
+		mochi.OnConnectAuthenticate, mochi.OnACLCheck, mochi.OnSubscribed, mochi.OnPublished, mochi.OnSessionEstablish, mochi.OnDisconnect,
+	}, event)
+}
+
+func (h *mochiHook) OnSessionEstablish(successor *mochi.Client, _ mochipackets.Packet) {
+	if replaced, isFound := h.clients.Get(successor.ID); isFound {
+		h.replacedClients.Store(replaced, nil)
+	}
+}
+
+// OnDisconnect removes a race of mochi-mqtt 2.7.9, which closes a replaced connection before it sets IsTakenOver.
+// That connection's cleanup can then unregister its successor, which no later CONNECT takes over, against MQTT 5.0, 3.1.4.
+func (h *mochiHook) OnDisconnect(disconnected *mochi.Client, _ error, _ bool) {
+	for _, isReplaced := h.replacedClients.LoadAndDelete(disconnected); isReplaced && !disconnected.IsTakenOver(); {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 func (*mochiHook) OnConnectAuthenticate(*mochi.Client, mochipackets.Packet) bool { return true }
@@ -203,6 +222,9 @@ func (c *cluster) startRawBridge(b *broker, arguments ...string) *process {
 // publishCurrentOrder publishes an order that is issued now, and outranks the earlier ones. lifetime is 0 for no expiry.
 func (c *cluster) publishCurrentOrder(header record.Header, payload string, lifetime time.Duration) credentials.Order {
 	c.t.Helper()
+	if header.OneShot {
+		c.waitForStartDate(c.Peers[0])
+	}
 	time.Sleep(time.Millisecond)
 	if header.IssuedAt = time.Now().UnixMilli(); lifetime != 0 {
 		header.ExpiresAt = header.IssuedAt + lifetime.Milliseconds()
@@ -219,11 +241,11 @@ func (c *cluster) publishCurrentSetpoint(subject, payload string) credentials.Or
 func (c *cluster) waitForStartDate(peer *localcluster.Peer) {
 	status, _ := peer.Client.GetStatus(c.t.Context())
 	time.Sleep(time.Until(status.Evidence.LatestTime.Add(knowntime.Margin + time.Millisecond)))
+	time.Sleep(time.Until(status.Evidence.FenceTime.Add(time.Millisecond))) // A wider estimate of the time may have dated it.
 }
 
 func (c *cluster) publishCurrentCommand(subject, payload string) credentials.Order {
 	c.t.Helper()
-	c.waitForStartDate(c.Peers[0])
 	return c.publishCurrentOrder(record.Header{Subject: subject, OneShot: true}, payload, 0)
 }
 

@@ -192,7 +192,6 @@ func TestExampleSubscriberAppliesNoOrderWhoseExpiryIsUnknown(t *testing.T) {
 	subscriber := c.startExampleSubscriber(b, filepath.Join(t.TempDir(), "state.db"))
 	c.startBridge(b).waitForOutput("connected to broker")
 	subscriber.pauseProcess()
-	c.waitForStartDate(c.Peers[0])
 	c.publishCurrentOrder(record.Header{Subject: "expired", OneShot: true}, "1", lifetime)
 	c.publishCurrentOrder(record.Header{Subject: "valid", OneShot: true}, "2", time.Hour)
 	c.waitForForwarding()

@@ -50,6 +50,7 @@ func startRestoreDrill(t *testing.T) restoreDrill {
 func (d restoreDrill) runNewCommand() {
 	d.t.Helper()
 	ctx := newContext(d.t, liveDeadline)
+	d.waitForStartDate(d.station)
 	header := record.Header{Subject: fmt.Sprint("dose/", len(d.published)), IssuedAt: time.Now().UnixMilli(), OneShot: true}
 	d.publishOrder(d.Peers[0], d.Network.SignOrder(header, nil))
 	consumer, err := d.station.Client.OpenConsumer(ctx, "pump", client.ConsumerOptions{})

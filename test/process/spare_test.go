@@ -1,6 +1,7 @@
 package process
 
 import (
+	"net/http"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -27,20 +28,29 @@ func TestSpareThatRanBeforeTheSwapTakesNoCommandOfItsPredecessorAsNew(t *testing
 	runSpare := func(orderCount uint64) {
 		requireSuccess(t, spare.Start(newContext(t, liveDeadline)))
 		requireSuccess(t, spare.WaitForStatus(newContext(t, catchUpDeadline), func(status client.Status) bool {
-			return !status.Recovering && status.OrderCount == orderCount
+			return !status.Recovering && len(status.Evidence.Awaited) == 0 && status.OrderCount == orderCount
 		}))
 	}
+	// A registration that has read a witness before the spare's would replace the spare's token without seeing it.
+	requireSuccess(t, predecessor.WaitForStatus(newContext(t, catchUpDeadline), func(status client.Status) bool {
+		return len(status.Evidence.Awaited) == 0
+	}))
 	runSpare(0)
 	requireSuccess(t, spare.Stop())
 
 	ctx := newContext(t, catchUpDeadline)
-	consumer, err := predecessor.Client.OpenConsumer(ctx, "siren", client.ConsumerOptions{})
+	_, err = predecessor.Client.OpenConsumer(ctx, "siren", client.ConsumerOptions{})
 	requireSuccess(t, err)
 	before, err := predecessor.Client.GetStatus(ctx)
 	requireSuccess(t, err)
-	c.publishSirenCommand()
-	_, err = consumer.Next(ctx)
-	requireSuccess(t, err)
+	c.waitForStartDate(predecessor)
+	command := c.publishSirenCommand()
+	// Consumer.Next checks the order again after a slow request, and would return it unstarted if the fence below came first.
+	var handout client.Delivery
+	requireSuccess(t, predecessor.Client.Call(ctx, http.MethodPost, "/v1/consumers/siren/next?wait_s=60", nil, &handout))
+	if handout.ID != command.ID.String() {
+		t.Fatalf("the predecessor got order %q, expected the command %s", handout.ID, command.ID)
+	}
 	// The predecessor registers after the command, and fences since it finds the spare's token.
 	requireSuccess(t, predecessor.WaitForStatus(ctx, func(status client.Status) bool {
 		return status.Evidence.FenceTime.After(before.Evidence.FenceTime.Time) && len(status.Evidence.Awaited) == 0
@@ -48,7 +58,7 @@ func TestSpareThatRanBeforeTheSwapTakesNoCommandOfItsPredecessorAsNew(t *testing
 	requireSuccess(t, predecessor.Stop())
 
 	runSpare(1)
-	consumer, err = spare.Client.OpenConsumer(ctx, "siren", client.ConsumerOptions{})
+	consumer, err := spare.Client.OpenConsumer(ctx, "siren", client.ConsumerOptions{})
 	requireSuccess(t, err)
 	if delivery, isFound, err := consumer.PollNext(ctx, 5*time.Second); isFound || err != nil {
 		t.Errorf("the spare got command %q, error %v, although its predecessor has run it", delivery.ID, err)

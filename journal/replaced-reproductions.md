@@ -34,6 +34,7 @@ The tests are in package `peer` unless another is named.
 | V10 | Setup: a full disk blocks the handout of a stored command | That command runs. One that does not fit raises the disk alarm | `TestDiskFailureOfTheDriverShowsInTheReceipt`; `store`: `TestJournalTakesAnyNumberOfBatchesOnAFullDisk` |
 | V12 | Setup: a key outside the roster is revoked | That needs `--allow-unknown-targets`. Both revocations then reach both partitions | `chain`: `TestRevocationsOfTwoPartitionsMergeAtTheAmendmentLimit` |
 | T10 | Setup: a key signs a rotation that omits a revocation which it has signed | `sign` refuses that, as at 4abc533. With the rotation signed first, `publish` refuses it | `chain`: `TestRotationMustCarryOverEveryRevocation`; `cli`: `revocation_during_ceremony.txtar` |
+| W2, both scripts | Setup: the witnesses' certificates are in the store | They are beside it, and outlast a wipe. Another device at a witness's address closes no fence and confirms no order | `TestAnotherDeviceAtTheAddressOfAWitnessClosesNoFence`, `TestAnotherDeviceAtTheAddressOfAWitnessConfirmsNothing`; `daemon`: `TestWipedStationRefusesAnotherDeviceAtTheAddressOfItsWitness` |
 | X102 | Setup: a key without a signing record signs a rotation, since the script's binary occupies the record's directory | `sign` refuses that. With the binary elsewhere, `rotation erase` fails while the agent keeps the key | `keyfile`: `TestRemovalFailsIfTheAgentKeepsTheKey` |
 
 ## What the check found

@@ -29,7 +29,7 @@ The checker decodes ranks, kinds and targets from the signed files, and uses no 
 
 ## Counts
 
-The runs used eight builds from 4079adfa to d52c7918, as fixes landed. The total includes two runs with only partitions.
+The runs used nine builds from 4079adfa to d52c7918, as fixes landed. The total includes two runs with only partitions.
 
 | Load | Runs | Faults | Deliveries | `overtaken` | `fenced` | `held_for_witness` | Later than 30 s |
 |---|---|---|---|---|---|---|---|

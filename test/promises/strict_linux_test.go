@@ -79,13 +79,15 @@ func TestSlowPeersPublishAndReturnWithinTheDeadlines(t *testing.T) {
 		for _, station := range r.peers[witnessCount:] {
 			stationRandom := forkRandom(random)
 			r.actors.Go(func() {
-				issued := r.issueOrder(stationRandom, makeNewCommand, func(drafted *entry) { drafted.PayloadSize = slices.Max(slowPayloadSizes) })
+				// With one subject, the commands of one station could overtake those of the other.
+				makeOwnCommand := func(drafted *entry) { makeNewCommand(drafted); drafted.Subject = getDeviceName(station.index) }
+				issued := r.issueOrder(stationRandom, makeOwnCommand, func(drafted *entry) { drafted.PayloadSize = slices.Max(slowPayloadSizes) })
 				r.runCommand("publish", "--local", "--data", station.directory, issued.path)
-				r.waitForActuation(issued.ID, r.peers[:witnessCount]...)
+				r.waitForActuation(issued.ID, append(r.peers[:witnessCount:witnessCount], station)...)
 				station.recordEvent(event{Kind: kindOffline, Detail: "kill"})
 				station.restartProcess(syscall.SIGKILL, 0, func() {})
 				station.recordEvent(event{Kind: kindOnline})
-				r.actuateOrder(stationRandom, makeNewCommand, station)
+				r.actuateOrder(stationRandom, makeOwnCommand, station)
 			})
 		}
 		r.actors.Wait()

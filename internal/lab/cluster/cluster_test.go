@@ -295,6 +295,7 @@ func TestSharesAgreeOnRotationsAndMergeIntoOneReport(t *testing.T) {
 func TestRecordShowsWhatConsumersGotAndPeersSent(t *testing.T) {
 	t.Parallel()
 	description := buildScenario(9, "wiped")
+	description.WarmupSeconds = 20 // A process that a busy host starts after time 0 fences the commands on its first disk.
 	commands, setpoints := scenario.NewStream(2, 200), scenario.NewStream(2, 200)
 	commands.OneShotPercent, setpoints.SubjectCount = 100, 1
 	description.Loss, description.Events = scenario.NewLoss(0), []scenario.Event{

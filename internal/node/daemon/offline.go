@@ -86,7 +86,7 @@ func (c *offlineCore) DateStart(time.Duration) (int64, bool)       { return 0, f
 func (c *offlineCore) ListSubjects(bool) []string                            { return nil }
 func (c *offlineCore) ListCommands(string, []string, int64) []actuator.Order { return nil }
 func (c *offlineCore) IsAbandoned(record.OrderID) bool                       { return false }
-func (c *offlineCore) IsCursorInvalid(record.Rank, []string) bool            { return false }
+func (c *offlineCore) IsCursorInvalid(record.Rank) bool                      { return false }
 
 func (c *offlineCore) ListUnsealedOrders(string, []string, record.Rank) []actuator.Order { return nil }
 

@@ -154,7 +154,7 @@ func (s *Set) evaluateSubject(a *actuator, subject string, selected scope) evalu
 		}
 	}
 	if cursor.Rank != (record.Rank{}) {
-		e.IsCursorVoid = s.includeOrder(a, &e, cursor.Rank) && !cursor.IsCommand || device.IsCursorInvalid(cursor.Rank, a.View.Targets)
+		e.IsCursorVoid = s.includeOrder(a, &e, cursor.Rank) && !cursor.IsCommand || device.IsCursorInvalid(cursor.Rank)
 	}
 	if fence := e.evidence.Fence; fence.Time != 0 && !fence.IsFirst {
 		for _, order := range device.ListUnsealedOrders(subject, a.View.Targets, cursor.Rank) {

@@ -127,7 +127,7 @@ func (d *testDevice) ListUnsealedOrders(subject string, targets []string, _ reco
 func (d *testDevice) IsAbandoned(record.OrderID) bool { return false }
 
 // IsCursorInvalid is true for an order that is invalid and no longer known, as after a pin.
-func (d *testDevice) IsCursorInvalid(rank record.Rank, _ []string) bool {
+func (d *testDevice) IsCursorInvalid(rank record.Rank) bool {
 	return d.invalid[rank.ID] && d.byID[rank.ID] == nil
 }
 

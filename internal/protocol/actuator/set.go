@@ -39,8 +39,8 @@ type Device interface {
 	// FindOrder finds no order that a pin has abandoned.
 	FindOrder(id record.OrderID) (Order, bool)
 	IsAbandoned(id record.OrderID) bool
-	// IsCursorInvalid reports whether the order at the cursor of a reader with targets has become invalid.
-	IsCursorInvalid(rank record.Rank, targets []string) bool
+	// IsCursorInvalid reports whether the order at a cursor has become invalid.
+	IsCursorInvalid(rank record.Rank) bool
 	GetEvidence(now time.Duration) decision.Evidence
 	// DateStart returns the date of a discontinuity at a monotonic time, once the time is known.
 	DateStart(at time.Duration) (int64, bool)

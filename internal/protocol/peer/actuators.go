@@ -110,9 +110,7 @@ func (d actuatorDevice) IsAbandoned(id record.OrderID) bool {
 	return slices.Contains(d.chain.ListAbandonedOrders(), id)
 }
 
-func (d actuatorDevice) IsCursorInvalid(rank record.Rank, targets []string) bool {
-	return d.isCursorOrderInvalid(rank, targets)
-}
+func (d actuatorDevice) IsCursorInvalid(rank record.Rank) bool { return d.isCursorOrderInvalid(rank) }
 
 func convertOrder(order *KnownOrder) actuator.Order {
 	return actuator.Order{

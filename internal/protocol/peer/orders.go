@@ -146,7 +146,7 @@ func (p *Peer) GetPruningStart(now time.Duration) int64 {
 }
 
 // isCursorOrderInvalid reports whether a pin has abandoned the order at a cursor. One that a seal merely omits may be genuine.
-func (p *Peer) isCursorOrderInvalid(rank record.Rank, _ []string) bool {
+func (p *Peer) isCursorOrderInvalid(rank record.Rank) bool {
 	if _, isKnown := p.FindOrder(rank.ID); isKnown || rank.Generation == 0 {
 		return false
 	} else if slices.Contains(p.chain.ListAbandonedOrders(), rank.ID) {

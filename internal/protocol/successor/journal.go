@@ -115,14 +115,6 @@ func (t *Tracker) releaseHeader(header *pendingHeader) {
 	header.isOwn, header.isWritten = false, false
 }
 
-// DecodeSavedHeaders returns the headers in a journal, whichever branch of the chain they are of.
-func DecodeSavedHeaders(journal map[string][]byte) (entries []orderset.Entry) {
-	for _, header := range decodeJournal(journal) {
-		entries = append(entries, header.Entry)
-	}
-	return entries
-}
-
 func decodeJournal(journal map[string][]byte) (headers []*pendingHeader) {
 	for _, key := range slices.Sorted(maps.Keys(journal)) {
 		if !strings.HasPrefix(key, JournalPrefix) {

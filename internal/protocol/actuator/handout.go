@@ -158,7 +158,7 @@ func (s *Set) releaseHandout(w *watch, r *request, e *evaluation, synced *Cursor
 }
 
 func (s *Set) recordUndatedHandout(a *actuator, subject string) {
-	if !s.evidence.Time.IsKnown {
+	if !s.isTimeSettled() {
 		setElement(&a.undatedHandouts, subject, s.now)
 	}
 }

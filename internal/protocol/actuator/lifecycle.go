@@ -184,7 +184,7 @@ func (s *Set) recordPresence(a *actuator, hasEpoch bool) {
 
 func (s *Set) startCursorsAtEnd(a *actuator) {
 	startedAt := a.FenceTime
-	if s.evidence.Time.IsKnown {
+	if s.isTimeSettled() {
 		startedAt = s.getEvidence(a).StartedAt
 	}
 	for _, subject := range a.selectSubjects(s.config.Device.ListSubjects(false)) {

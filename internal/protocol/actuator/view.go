@@ -81,9 +81,12 @@ func (s *Set) getEvidence(a *actuator) decision.Evidence {
 	return evidence
 }
 
+// isTimeSettled is false during the wait of a start, in which the witnesses may still outvote the device's clock.
+func (s *Set) isTimeSettled() bool { return s.evidence.Time.IsKnown && !s.evidence.IsStartAwaited }
+
 // dateChanges dates the fences and handouts of a that preceded the known time. It reports whether there was such a fence.
 func (s *Set) dateChanges(a *actuator) (hasDatedFence bool) {
-	if !s.evidence.Time.IsKnown {
+	if !s.isTimeSettled() {
 		return false
 	}
 	if a.IsFenceUndated || len(a.PastViews) > 0 && a.PastViews[len(a.PastViews)-1].EndedAt == decision.Undated {

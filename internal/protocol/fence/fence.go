@@ -25,6 +25,8 @@ const (
 	neighborSettleTime = 30 * time.Second
 	// maxDateExcess is how far the witnesses' clocks may lower the date of a fence without changing it.
 	maxDateExcess = 100 * time.Millisecond
+	// maxFutureTime is how far a saved fence may be ahead of a later start. It exceeds the width of any known time.
+	maxFutureTime = time.Minute
 )
 
 // ErrNotRecovering is the result of Close if nothing waits for the witnesses' heads.
@@ -204,8 +206,20 @@ func (t *Tracker) HandleTimeCorrected(now time.Duration) {
 	if date > t.state.Fence.Time {
 		t.state.HasBacklog = !t.state.lacksBacklog()
 		t.reopen(now)
+	} else if date < t.state.Fence.Time && t.state.IsRecovering { // The highest orders before an earlier date are others.
+		t.reopen(now)
 	}
 	t.state.Fence.Time = max(date, t.minDate+1)
+}
+
+// LowerFutureFence dates a fence by this start if a fast clock has dated it later, so that it would skip every command
+// until then. The cursors that it has moved stay. Call it only while all clocks agree.
+func (t *Tracker) LowerFutureFence(now time.Duration) {
+	date, isKnown := t.clock.DateStart(t.startedAt)
+	if isKnown && t.state.Fence.Time != decision.Undated && t.state.Fence.Time > date+maxFutureTime.Milliseconds() {
+		t.fencedAt, t.minDate = t.startedAt, 0
+		t.HandleTimeCorrected(now)
+	}
 }
 
 // HandleNamed records that a station names this device as its witness.
@@ -253,6 +267,9 @@ func (t *Tracker) countMajority(now time.Duration, witnesses Witnesses) int {
 func (t *Tracker) DateFence(now time.Duration, witnesses Witnesses, answerCount int, isTimeDisputed bool) {
 	date, isKnown := t.clock.DateStart(t.startedAt)
 	isUndated := t.state.Fence.Time == decision.Undated
+	if isUndated && isKnown && isTimeDisputed && !t.IsStartAwaited() { // The first witnesses have returned after that wait.
+		t.waitBeganAt, t.waitEndedAt = now, wire.Never
+	}
 	isFinal := !t.IsStartAwaited() || answerCount >= t.countFenceQuorum(now, witnesses) && !isTimeDisputed
 	if isUndated && !isKnown || !isUndated && (!t.isProvisional || !isFinal) {
 		return
@@ -375,6 +392,9 @@ func (t *Tracker) GetScope() Scope {
 func (t *Tracker) IsUrgent() bool {
 	return !t.isPassed && t.state.Fence.Time != decision.Undated && !t.state.Fence.IsFirst
 }
+
+// IsDating reports whether the date of the fence is missing or provisional.
+func (t *Tracker) IsDating() bool { return t.state.Fence.Time == decision.Undated || t.isProvisional }
 
 // IsStartAwaited reports whether the bounded wait of a start is running.
 func (t *Tracker) IsStartAwaited() bool { return t.waitEndedAt == wire.Never }

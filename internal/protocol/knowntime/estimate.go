@@ -121,7 +121,7 @@ func (c *Clock) isRoundComplete(now time.Duration, fresh []sample) bool {
 
 func (c *Clock) updateEstimate(now time.Duration) {
 	fresh := slices.DeleteFunc(slices.Clone(c.samples), func(s sample) bool { return s.at < c.roundAt })
-	isRoundEnding := c.isAsking && c.isRoundComplete(now, fresh)
+	isRoundEnding, hadCompleteRound := c.isAsking && c.isRoundComplete(now, fresh), c.hasCompleteRound
 	if isRoundEnding {
 		c.samples, c.isAsking, c.hasCompleteRound, c.disputeUntil = fresh, false, true, 0
 	}
@@ -139,7 +139,9 @@ func (c *Clock) updateEstimate(now time.Duration) {
 		return
 	}
 	if c.lastKnown.isKnown && !c.lastKnown.getOffsets(now).agreesWith(after) {
-		c.correctionCount++
+		if c.correctionCount++; hadCompleteRound {
+			c.recordMissedTime(after.low - c.lastKnown.getOffsets(now).high)
+		}
 	}
 	c.lastKnown = c.estimate
 }

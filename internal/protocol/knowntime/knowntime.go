@@ -81,6 +81,8 @@ type Clock struct {
 	ownOffset, slew int64
 	isSynchronized  bool
 	polledAt        time.Duration
+	// missedTime is how far other clocks have shown both of the device's to be behind, until Observe reports it.
+	missedTime int64
 
 	// samples were requested at or after resetAt, the latest start.
 	samples []sample
@@ -122,16 +124,29 @@ func (c *Clock) measureOffset(now time.Duration) int64 {
 
 // HasStepped reports whether the wall clock has stepped forward since the last Observe, as it does in a suspension.
 func (c *Clock) HasStepped(now time.Duration) bool {
-	return c.measureOffset(now)-c.ownOffset > maxSlew.Milliseconds()
+	return max(c.measureOffset(now)-c.ownOffset, c.missedTime) > maxSlew.Milliseconds()
+}
+
+// CheckForMissedTime takes the clock of any peer. One that is ahead of the known time counts as a forward step.
+func (c *Clock) CheckForMissedTime(now time.Duration, wallTime uint64) {
+	if known := c.GetTime(now); known.IsKnown {
+		c.recordMissedTime(int64(min(wallTime, maxWallTime)) - known.Latest)
+	}
+}
+
+func (c *Clock) recordMissedTime(lead int64) {
+	if lead > Tolerance.Milliseconds() {
+		c.missedTime = lead
+	}
 }
 
 // Observe reads the device's clock. It returns the size of a forward step, which is a start, or else 0.
 func (c *Clock) Observe(now time.Duration) (forwardStep time.Duration) {
 	isChanged := c.pollKernel(now)
 	step := c.measureOffset(now) - c.ownOffset
-	if step > maxSlew.Milliseconds() {
+	if forward := max(step, c.missedTime); forward > maxSlew.Milliseconds() {
 		c.reset(now)
-		return convertMilliseconds(step)
+		return convertMilliseconds(forward)
 	}
 	c.ownOffset, c.slew = c.ownOffset+min(step, 0), max(step, 0)
 	if step < -maxSlew.Milliseconds() {
@@ -159,7 +174,7 @@ func (c *Clock) pollKernel(now time.Duration) (isChanged bool) {
 // reset discards the samples, since the monotonic clock omits a suspension, and begins a round.
 func (c *Clock) reset(now time.Duration) {
 	c.samples, c.resetAt, c.estimate, c.lastKnown = nil, now, estimate{}, estimate{}
-	c.revision, c.hasCompleteRound = c.revision+1, false
+	c.revision, c.hasCompleteRound, c.missedTime = c.revision+1, false, 0
 	c.BeginRound(now)
 }
 
@@ -230,6 +245,11 @@ func (c *Clock) AddSample(now, sentAt time.Duration, witness [32]byte, name stri
 func (c *Clock) IsDisputed(now time.Duration, answerCount int) bool {
 	isWitness := func(clock WrongClock) bool { return clock.Name != "" }
 	return c.isAsking && (len(c.samples) < answerCount || slices.ContainsFunc(c.ListWrongClocks(now), isWitness))
+}
+
+// IsUnanimous reports whether a round has ended, and the device's clock and every answer agree with the known time.
+func (c *Clock) IsUnanimous(now time.Duration) bool {
+	return !c.isAsking && c.estimate.isKnown && len(c.ListWrongClocks(now)) == 0
 }
 
 // RetainSamples discards the samples of the devices that are no longer witnesses, and then asks again.

@@ -242,6 +242,18 @@ func TestSpareFindsTheTokenOfItsRevokedPredecessor(t *testing.T) {
 	}
 }
 
+// A device of an abandoned branch has registered under the station's serial number.
+func TestTokenOfAnUnknownEnrollmentKeyBlocksNoRegistration(t *testing.T) {
+	n := newTestNetwork(t)
+	station, trueKeys := n.enroll("station"), n.keys
+	n.keys, _ = n.keys.Rotate(credentials.RotationOptions{RetireEnrollmentKey: true})
+	n.register(n.startStation(n.enroll("abandoned"), nil), 0, 1, 2)
+	n.keys = trueKeys
+	s := n.startStation(station, nil)
+	n.register(s, 0, 1)
+	requireState(t, s, true)
+}
+
 func TestWitnessCanNeitherReplayNorInventAToken(t *testing.T) {
 	n := newTestNetwork(t)
 	device, other := n.enroll("station"), n.startStation(n.keys.NewDevice(15, record.LinkClass{}), nil)

@@ -113,7 +113,7 @@ func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, req
 		replyStatus(StatusUnavailable)
 	case isHeld:
 		e.onSynced = replyStatus
-	case !isStore && e.token.Value <= request.Value:
+	case !isStore && (e.token.Value <= request.Value || !t.isVerifiable(e.token, sender)):
 		replyStatus(StatusRead)
 	case !isStore || e.token.Value >= request.Value && !t.isExcluded(e.token):
 		later := e.token
@@ -129,6 +129,15 @@ func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, req
 		replyStatus(StatusUnavailable)
 	}
 	return nil
+}
+
+// isVerifiable is false once a pin has abandoned the enrollment key of token's signer. The station would reject each answer with it.
+func (t *Table) isVerifiable(token Token, sender *record.Certificate) bool {
+	if bytes.Equal(token.Certificate, sender.Encode()) {
+		return true
+	}
+	_, _, err := t.authority.VerifyCertificate(token.Certificate)
+	return err == nil
 }
 
 func (t *Table) isExcluded(token Token) bool {

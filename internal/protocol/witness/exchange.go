@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"encoding/binary"
 	"errors"
 	"time"
 
@@ -126,7 +125,7 @@ func (s *Service) isDue(now time.Duration, refusals *backoff) bool {
 func (s *Service) askWitness(now time.Duration, w *contact) {
 	st, e := &s.start, &w.exchange
 	if st.clock.NeedsSample(w.key) && s.isDue(now, &e.timeRefusals) && s.takeLimitedTurn(now, w, &e.timeRequest, &e.timeRefusals) {
-		s.send(w.Link, link.Message{Kind: KindTimeRequest, Body: binary.BigEndian.AppendUint64(nil, uint64(now)), Unreliable: true})
+		s.requestTime(now, w.Link)
 	}
 	if request, isNeeded := st.registrar.BuildRequest(w.key); isNeeded && s.isDue(now, &e.refusals) && s.takeTokenTurn(now, w) {
 		request.IsNamed = !s.contacts.usesNeighbors()
@@ -162,8 +161,11 @@ func (s *Service) recordSilence(now time.Duration, refusals *backoff) {
 func (s *Service) handleTime(now time.Duration, l *link.Link, body []byte) error {
 	reader, w := wire.NewReader(body), s.contacts.findByLink(l)
 	sentAt, wallTime := time.Duration(reader.Uint64()), reader.Uint64()
-	if err := reader.Finish(); err != nil || w == nil || w.exchange.timeRequest.sentCount == 0 {
+	if err := reader.Finish(); err != nil {
 		return err
+	}
+	if s.finishProbe(now, l, wallTime); w == nil || w.exchange.timeRequest.sentCount == 0 {
+		return nil
 	}
 	if s.start.clock.AddSample(now, sentAt, w.key, w.name, wallTime) {
 		w.exchange.timeRequest, w.exchange.timeRefusals, w.exchange.contactedAt = request{}, backoff{}, now

@@ -68,7 +68,16 @@ func (s *Service) handleTokenRequest(now time.Duration, l *link.Link, body []byt
 		reply(registration.Answer{Nonce: request.Nonce, Status: registration.StatusRecovering})
 		return nil
 	}
+	if s.isDiskUnchecked() && s.contacts.findByLink(l) == nil { // The station repeats its request.
+		return nil
+	}
 	return s.server.tokens.HandleRequest(now, l.Certificate(), request, reply)
+}
+
+// isDiskUnchecked reports whether a start still waits for the first witness that could expose this disk as an image.
+func (s *Service) isDiskUnchecked() bool {
+	st := &s.start
+	return st.tracker.IsStartAwaited() && st.registrar.CountAnswers() == 0 && !st.wasUnregistered && !s.contacts.usesNeighbors()
 }
 
 func (s *Service) servePage(now time.Duration, l *link.Link, request registration.Page) {

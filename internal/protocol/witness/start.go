@@ -45,6 +45,7 @@ type start struct {
 	// scope is that of the contacts' exchanges.
 	scope fence.Scope
 	fleet fleetCopy
+	probe probe
 	// headVisits spaces the visits of visitForHeads.
 	headVisits backoff
 	// The latest answers to the registration and to the requests for heads came at these times.
@@ -149,6 +150,7 @@ func (s *Service) GetEvidence(now time.Duration) decision.Evidence {
 	if st.clock.HasStepped(now) { // ObserveClock has yet to begin that start.
 		evidence.IsStartAwaited, evidence.Time, evidence.IsConfirmed = true, decision.Time{}, false
 	}
+	evidence.IsStartAwaited = evidence.IsStartAwaited || st.probe.isAwaited
 	return evidence
 }
 
@@ -170,6 +172,7 @@ func (s *Service) reportEvidence(now time.Duration) {
 	}
 	evidence := st.tracker.GetEvidence(0, decision.Time{}, s.isConfirmed())
 	evidence.StartedAt = 0 // It changes with the revision, or with a start.
+	evidence.IsStartAwaited = evidence.IsStartAwaited || st.probe.isAwaited
 	isTimeChanged := revision != st.clockRevision
 	if isTimeChanged || evidence != st.reported {
 		st.reported, st.clockRevision, st.correctionCount = evidence, revision, correctionCount
@@ -238,6 +241,7 @@ func (s *Service) advanceStart(now time.Duration) {
 	s.wakeAt(st.registrar.Advance(now, fence.CountMajority(witnesses.Count), st.tracker.GetMinToken(st.clock.GetTime(now))))
 	s.advanceFence(now, witnesses, distinct)
 	s.askWitnesses(now, witnesses, distinct)
+	s.advanceProbe(now)
 	if st.tracker.GetState() != st.savedState || now >= st.saveAt {
 		s.writeWithFence(nil)
 	}
@@ -247,8 +251,14 @@ func (s *Service) advanceStart(now time.Duration) {
 
 func (s *Service) advanceFence(now time.Duration, witnesses fence.Witnesses, distinct []*contact) {
 	st := &s.start
-	isTimeDisputed := st.clock.IsDisputed(now, st.registrar.CountAnswers())
+	_, isAsking := st.clock.GetRound()
+	// Before a fence takes its date from witnesses that outvote the device, the others get the time to tie them.
+	isTimeDisputed := st.clock.IsDisputed(now, st.registrar.CountAnswers()) ||
+		isAsking && st.tracker.IsDating() && len(st.clock.ListWrongClocks(now)) > 0
 	st.tracker.DateFence(now, witnesses, st.registrar.CountAnswers(), isTimeDisputed)
+	if st.clock.IsUnanimous(now) {
+		st.tracker.LowerFutureFence(now)
+	}
 	s.applyScope(now)
 	// A supplement may adopt an order that outranks the sealed ones.
 	areAmendmentsAwaited := s.config.Chain.IsAwaitingAmendments(now) && s.config.Chain.HasUnsealedOrders()

@@ -141,12 +141,14 @@ func (s *Service) HandleLinkUp(now time.Duration, l *link.Link) {
 		s.start.tracker.HandleFirstLink(now)
 		s.reportEvidence(now)
 	}
+	s.beginProbe(now)
 }
 
 // HandleLinkDown moves the questions on l to other links.
 func (s *Service) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReason) {
 	s.clients.Delete(l)
 	s.contacts.forgetLink(l)
+	s.beginProbe(now)
 	s.Wake(now)
 }
 

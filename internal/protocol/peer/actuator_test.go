@@ -43,7 +43,11 @@ func (p *testPeer) runActuator(now time.Duration, isChanged bool) bool {
 	a.isWaiting, a.isDue = true, false
 	switch handout := a.handout; {
 	case a.epoch == 0:
-		p.Actuators().Open(now, testActuatorName, a.options, func(epoch uint64, _ error) { a.epoch, a.isWaiting, a.isDue = epoch, false, true })
+		p.Actuators().Open(now, testActuatorName, a.options, func(epoch uint64, err error) {
+			if a.isWaiting, a.isDue = false, true; err == nil {
+				a.epoch = epoch
+			}
+		})
 	case handout == nil:
 		p.Actuators().TakeNext(now, testActuatorName, a.epoch, nil, func(handout *actuator.Handout, err error) {
 			a.handout, a.isWaiting, a.isDue = handout, false, a.isDue || handout != nil || err != nil

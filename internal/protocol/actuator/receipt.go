@@ -85,9 +85,10 @@ func (s *Set) getReceiptWithoutActuator(order *Order) (survey.State, string) {
 	a := &actuator{}
 	a.View = s.buildView(&a.Options)
 	result, reason := s.assessStanding(a, order)
-	// An order to every device also reaches those that act on none.
-	isUnaddressed := order.Targets.Matches(nil) && result != standingSuperseded && result != standingCancellation
-	if result == standingPending || isUnaddressed && reason != string(ReasonUnsealed) {
+	// An order to every device also reaches those that act on none, where it expires or is pruned without harm.
+	// A fence, or a hold that may end in one, is reported: the device may have lost its actuators with its disk.
+	isExpiredOrPruned := reason == string(ReasonExpired) || reason == decision.StatusAwaitsBody.String()
+	if result == standingPending || isExpiredOrPruned && order.Targets.Matches(nil) {
 		return survey.StateStored, string(ReasonNoConsumer)
 	}
 	return receiptStates[result], reason

@@ -117,6 +117,22 @@ func TestResultOfOneConsumerHidesNothingOfAnother(t *testing.T) {
 	}
 }
 
+func TestWipedDeviceWithoutConsumerReportsTheFenceOfACommandToEveryDevice(t *testing.T) {
+	d := newTestDevice(t)
+	command := d.publish("siren", "sound", asCommand)
+	d.advance(time.Minute)
+	d.restore(nil)
+	fence := d.evidence.Fence
+	d.evidence.Fence.Time = decision.Undated
+	if state, reason := d.GetReceipt(d.now, command.Rank.ID); state != survey.StateHeld {
+		t.Errorf("receipt %v (%s) before the fence has a date, expected %v", state, reason, survey.StateHeld)
+	}
+	d.evidence.Fence = fence
+	d.advance(time.Minute)
+	d.requireReceipt(command, survey.StateSkipped, ReasonFenced)
+	d.requireReceipt(d.publish("siren", "sound again", asCommand), survey.StateStored, ReasonNoConsumer)
+}
+
 func TestEveryOrderHasAReceiptWithoutAMatchingConsumer(t *testing.T) {
 	d := newTestDevice(t)
 	superseded, current := d.publish("gate", "open"), d.publish("gate", "close", withTargets("north"))

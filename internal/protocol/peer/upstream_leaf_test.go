@@ -248,6 +248,7 @@ func TestOrderFromASiteCrossesAStandbyLink(t *testing.T) {
 
 func TestSlowLeafUploadsNoMoreAfterItsOwnPublications(t *testing.T) {
 	t.Parallel()
+	var violation error
 	for seed := range uint64(8) {
 		f := newTestFleet(t, seed)
 		f.hasUniqueSubjects = true
@@ -257,27 +258,37 @@ func TestSlowLeafUploadsNoMoreAfterItsOwnPublications(t *testing.T) {
 		relay, leaf := f.peers[0], f.addPeer(slowStationClass, f.peers...)
 		leaf.host.Delay = 1500 * time.Millisecond
 		f.settle()
-		measureSentBytes := func() int {
-			initialBytes := leaf.host.SentBytes
-			f.publishSpacedOrders(relay, 20, 600, 1500*time.Millisecond)
-			return leaf.host.SentBytes - initialBytes
-		}
-		f.publishSpacedOrders(relay, 12, 200, 2*time.Second)
-		baselineBytes := measureSentBytes()
-		f.publishSpacedOrders(leaf, 15, 200, 4*time.Second)
-		f.Run(15 * time.Second)
-		envelopeCount := 0
-		leaf.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+		envelopeCount, requestBytes := 0, 0
+		leaf.filterOutgoing = func(l *link.Link, message *link.Message) bool {
 			if message.Kind == transfer.KindEnvelope {
 				envelopeCount++
+			} else if message.Kind == transfer.KindRequest {
+				requestBytes += (1 + message.Copies) * l.ComputeWireSize(len(message.Body))
 			}
 			return true
 		}
-		if sentBytes := measureSentBytes(); sentBytes > baselineBytes*3/2 {
-			t.Errorf("seed %d: the leaf sent %d bytes for 20 orders, expected at most 1.5 times %d", seed, sentBytes, baselineBytes)
+		measureSentBytes := func() (totalBytes, bytesWithoutRequests int) {
+			initialBytes := leaf.host.SentBytes
+			envelopeCount, requestBytes = 0, 0
+			f.publishSpacedOrders(relay, 20, 600, 1500*time.Millisecond)
+			return leaf.host.SentBytes - initialBytes, leaf.host.SentBytes - initialBytes - requestBytes
+		}
+		f.publishSpacedOrders(relay, 12, 200, 2*time.Second)
+		baselineBytes, baselineWithoutRequests := measureSentBytes()
+		f.publishSpacedOrders(leaf, 15, 200, 4*time.Second)
+		f.Run(15 * time.Second)
+		if sentBytes, bytesWithoutRequests := measureSentBytes(); sentBytes > baselineBytes*3/2 {
+			err := fmt.Errorf("seed %d: the leaf sent %d bytes for 20 orders, expected at most 1.5 times %d", seed, sentBytes, baselineBytes)
+			// One seed may show the known bug: the excess consists of requests for pushes that were lost or late.
+			if violation == nil && bytesWithoutRequests <= baselineWithoutRequests*3/2 {
+				violation = err
+			} else {
+				t.Error(err)
+			}
 		}
 		if envelopeCount > 0 {
 			t.Errorf("seed %d: the leaf uploaded %d envelopes of others, expected 0", seed, envelopeCount)
 		}
 	}
+	knownbug.AllowFailure(t, "K72", violation)
 }

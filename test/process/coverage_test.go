@@ -140,7 +140,7 @@ func TestCoverageOfWipedStationWithoutConsumer(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	station, ctx := c.Peers[3], newContext(t, catchUpDeadline)
-	command, superseded, current := c.publishToStation(3, record.Header{Subject: "siren", OneShot: true}), c.publishText("intake/14", "open"), c.publishText("intake/14", "close")
+	command, superseded, current := c.publishSirenCommand(), c.publishText("intake/14", "open"), c.publishText("intake/14", "close")
 	c.waitForConvergence(liveDeadline)
 	c.wipePeer(station)
 	requireSuccess(t, station.Start(ctx))

@@ -260,9 +260,10 @@ func TestSlowLeafUploadsNoMoreAfterItsOwnPublications(t *testing.T) {
 		f.settle()
 		envelopeCount, requestBytes := 0, 0
 		leaf.filterOutgoing = func(l *link.Link, message *link.Message) bool {
-			if message.Kind == transfer.KindEnvelope {
+			switch message.Kind {
+			case transfer.KindEnvelope:
 				envelopeCount++
-			} else if message.Kind == transfer.KindRequest {
+			case transfer.KindRequest:
 				requestBytes += (1 + message.Copies) * l.ComputeWireSize(len(message.Body))
 			}
 			return true

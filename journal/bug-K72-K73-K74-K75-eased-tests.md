@@ -17,6 +17,12 @@ Found by the developers (models), in reviews of their own commits. All results a
 Three parts of K74 were not restored. A claimed downlink must be able to exceed the certificate's, or [stated rates](stated-rates.md) skip commands again.
 `TestSlowStationKeepsTheVisitThatPushes...` tested a mechanism that is gone. The tests with more samples check what the lab's attackers send, not the product.
 
+## K72: the requests of a slow leaf
+
+`TestSlowLeafUploadsNoMoreAfterItsOwnPublications` fails on 3 of 200 seeds, in the previous release (2 of them by bytes) and now. A lost or late push causes requests to 3 to 6 sources, with 3 copies each.
+Their duplicate responses delay the next pushes, which causes more requests. The leaf's publications are not the cause: the mean is 8,816 bytes before them and 8,392 after, and without loss the failing seeds differ by at most 4.4%.
+The hedging serves the deadline, and no change of it was tried. The test allows one such seed, if the bytes without requests meet the same limit.
+
 ## K73: fixed
 
 Each request lets its source send three useless envelopes without a charge, and that credit never expired. Requests that were lost minutes earlier so excused replays.

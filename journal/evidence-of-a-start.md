@@ -71,3 +71,4 @@ Counting attempts was wrong. The start's wait asks each second, so the count imp
 A standby link that was dialed after a refusal was closed again, because the refusal stayed in force. A distant station lacked its second standby link in 5 of 100 seeds, in the previous release too, and now in none.
 
 `TestBurstsCrossASlowGatewayInBothDirections` passed on UHF by the choice of its seeds: 30 of 180 other seeds miss the deadline, both in the previous release and now. That is Y41, and the test now says so.
+An independent run of seeds 0 to 179 had 20 misses in the previous release and 39 now, so a regression is not excluded. Registration and heads add about 1.6 kB at the gateway in each run; whether that causes the difference is untested.

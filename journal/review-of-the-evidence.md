@@ -27,3 +27,6 @@ All results are from the virtual network of package `peer`.
 (the other was a fault of the test), and did not notice in 16 seeds that any clock was taken for the time. A wrong action needs several faults at once.
 So it now also compares the evidence with the truth after every event, and draws the faults around each loss of a disk.
 It has found none of the bugs above, since it draws no wrong trusted clock, snapshot, image of a witness or pin.
+
+Its 16 seeds take about 16 s of one core. They catch 27 of 29 mutants, each of which disables one rule: 8 of 9 of the time, 11 of 11 of the registration and 8 of 9 of the fence.
+The two others ignore a tie of the clocks, which no history has, and skip the wait of a start. The tests of `knowntime` and `fence` catch those.

@@ -220,3 +220,25 @@ func TestRefreshIntervalDependsOnTheClockAndTheLink(t *testing.T) {
 		}
 	}
 }
+
+// Both clocks of a resumed snapshot have missed an hour.
+func TestWitnessesThatMoveTheTimeForwardCauseAStart(t *testing.T) {
+	for offset, isStart := range map[time.Duration]bool{hour: true, time.Second: false, -hour: false} {
+		d := newTestDevice(0, 0, true, Witnesses{Count: 3})
+		d.ask(0, 0, time.Millisecond, time.Millisecond)
+		d.now += time.Minute
+		d.BeginRound(d.now)
+		for index := range 3 {
+			d.ask(index, offset, time.Millisecond, time.Millisecond)
+		}
+		if hasStepped, step := d.HasStepped(d.now), d.Observe(d.now); hasStepped != isStart || step > 0 != isStart {
+			t.Errorf("offset %v: stepped %t by %v, expected %t", offset, hasStepped, step, isStart)
+		}
+		for index := range 3 {
+			d.ask(index, offset, time.Millisecond, time.Millisecond)
+		}
+		if step := d.Observe(d.now); step != 0 {
+			t.Errorf("offset %v: the same answers cause another step of %v, expected none", offset, step)
+		}
+	}
+}

@@ -254,6 +254,21 @@ func TestTokenOfAnUnknownEnrollmentKeyBlocksNoRegistration(t *testing.T) {
 	requireState(t, s, true)
 }
 
+func TestFullTableRefusesOnlyNewSerialNumbers(t *testing.T) {
+	n := newTestNetwork(t)
+	known := n.startStation(n.enroll("station"), nil)
+	n.register(known, 0, 1)
+	for table := n.witnesses[0].Table; len(table.entries) < maxTokenCount; {
+		table.entries = append(table.entries, &entry{serial: uint32(100 + len(table.entries))})
+	}
+	restarted := n.startStation(known.device, known.journal.values)
+	other := n.startStation(n.keys.NewDevice(15, record.LinkClass{}), nil)
+	n.register(restarted, 0, 1)
+	requireState(t, restarted, true)
+	n.register(other, 0, 1)
+	requireState(t, other, false)
+}
+
 func TestWitnessCanNeitherReplayNorInventAToken(t *testing.T) {
 	n := newTestNetwork(t)
 	device, other := n.enroll("station"), n.startStation(n.keys.NewDevice(15, record.LinkClass{}), nil)

@@ -79,7 +79,7 @@ All occurred under the harsh load.
 | 6 false reasons | A withheld setpoint that was over a day old had no record, so the next command made it `overtaken`, with a lasting problem | `TestWithheldSetpointOfAnyAgeStaysFencedAfterANewCommand` |
 | 5 handouts up to 1.7 s after a successor's log entry | The recorder took its timestamps under a lock that a write held, so these prove nothing; none recurred without it. Reading the code for the first one found a real gap: an order that was superseded or expired during the read of its payload was still delivered | `TestCommandThatEndsDuringTheReadOfItsPayloadIsNotDelivered` |
 | 33 setpoints again as `attempt` 1 | A postdated setpoint runs at once, so a disk can be lost before its issue time. That equals a station that never had it | None; the manual states it |
-| 1 missing report | A station ran two commands, left the group of the higher one, and then left and rejoined that of the lower one. The lower one's report as `overtaken` ended, and its receipt says `applied` again | **Open** |
+| 1 missing report | A station ran two commands, left the group of the higher one, and then left and rejoined that of the lower one. The lower one's report as `overtaken` ended, and its receipt said `applied` again. It had run, but the receipt of a highest order also states that the equipment ends there. The return fenced it, and only the status `overtaken` was checked | `TestCommandStaysOvertakenAfterTheReturnToItsGroup`, by another author |
 
 Two results are documented behavior:
 
@@ -93,3 +93,4 @@ The first checker also flagged what the manual allows: a command that stops wait
 The MQTT bridge, observers, options other than the defaults, hostile peers, pins, revocations, disk caps, mixed releases, and links below 200 kbit/s.
 At stations whose groups changed, only handouts, `applied` receipts and the final state were checked, and their deliveries are not counted.
 A wipe between a rotation that omits an order and its supplement lets the lower setpoint run, since no witness supplies the omitted one. These runs did not hit that.
+It is the known issue R101, which `TestWipeBeforeASupplementUndoesNoOmittedOrder` reproduces in virtual time.

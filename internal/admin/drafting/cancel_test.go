@@ -9,6 +9,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -96,6 +97,28 @@ func TestCancellationRepeatsOnlyTheHighestOrderOfEveryTarget(t *testing.T) {
 			t.Errorf("%q: ForcesTombstone gave no tombstone", testCase.history)
 		}
 	}
+}
+
+func TestCancellationRevertsNoEarlierCorrectionThatThePeerLacks(t *testing.T) {
+	known, mistakes := parseHistory("open; mistake; correction")
+	subject := mistakes[0].Subject
+	correction := known[subject][0]
+	known[subject] = known[subject][1:]
+	canceller := Canceller{Chain: testChain, Known: known, Now: correction.Rank.Version + time.Minute.Milliseconds()}
+	cancellations, err := canceller.CancelOrders(mistakes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	document, err := BuildCancellations(testChain, []Draft{cancellations[0].Draft}, canceller.Now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	file := document.Files()[0]
+	var violation error
+	if inforce.NewOrder(record.OrderID(file.ID()), file.Header(), nil, 0).Rank.IsAbove(correction.Rank) {
+		violation = fmt.Errorf("the cancellation repeats %q above %q", file.Payload(), correction.Payload)
+	}
+	knownbug.ExpectFailure(t, "R102", violation)
 }
 
 // describeCancellations also checks that the drafts supersede each of mistakes, and no other draft.

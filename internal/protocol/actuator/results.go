@@ -146,9 +146,16 @@ func (s *Set) recordSkips(a *actuator, e *evaluation) {
 		if result.Outcome == OutcomeFailed && !result.IsFailureCounted && !result.IsForwarded {
 			s.countFailure(a, e.subject, order)
 		} else if e.isSkipUnrecorded(index, &result) && isFenceKnown && order.Fence.Time != decision.Undated {
-			s.recordSkip(a, e, order, cmp.Or(skipReasons[status], ReasonUnverified))
+			s.recordSkip(a, e, order, e.getSkipReason(index))
 		}
 	}
+}
+
+func (e *evaluation) getSkipReason(index int) Reason {
+	if e.isOvertakenHead(index) {
+		return ReasonOvertaken
+	}
+	return cmp.Or(skipReasons[e.Statuses[index]], ReasonUnverified)
 }
 
 func (e *evaluation) isSkipUnrecorded(index int, result *Result) bool {
@@ -158,7 +165,13 @@ func (e *evaluation) isSkipUnrecorded(index int, result *Result) bool {
 // isOvertakenHead reports whether the highest order was followed by one that no longer counts: a seal omits that, or it
 // is a command of a former group. The equipment is then not at its highest order, whatever the result of that was.
 func (e *evaluation) isOvertakenHead(index int) bool {
-	return index >= 0 && index == len(e.Orders)-1 && e.Statuses[index] == decision.StatusOvertaken
+	if index < 0 || index != len(e.Orders)-1 {
+		return false
+	}
+	// The return to a command's group fences that command, but leaves a higher cursor and its result as they are.
+	cursor := &e.Decision.Cursor
+	isFollowed := cursor.Rank.IsAbove(e.Orders[index].Rank) && cursor.Result != decision.ResultFenced
+	return e.Statuses[index] == decision.StatusOvertaken || e.Statuses[index] == decision.StatusFenced && isFollowed
 }
 
 func (s *Set) countFailure(a *actuator, subject string, order *decision.Order) {

@@ -220,3 +220,21 @@ func TestSecondStartDatesTheFenceOnlyIfTheFirstLackedTheTime(t *testing.T) {
 		}
 	}
 }
+
+// An image is restored at 50 s with all witnesses online. The station is partitioned for 1 s, long after its registration.
+func TestLateFaultExcusesNoReversalOnAnImage(t *testing.T) {
+	lower, higher := createCommand("lower", 9), createCommand("higher", 10)
+	lower.OneShot = false
+	h := newStationHistory(lower, higher)
+	h.handOut(11, higher)
+	h.disk++
+	for _, kind := range []eventKind{kindDiskReplaced, kindStarted, kindResumed, kindOnline} {
+		h.addEvent(50, event{Kind: kind, Detail: diskImage, RequestedAt: 5 * time.Second})
+	}
+	h.addEvent(500, event{Kind: kindOffline, Detail: "partition"})
+	h.addEvent(501, event{Kind: kindOnline})
+	h.handOut(600, lower)
+	if count := h.countViolations(ruleReverted); count != 1 {
+		t.Errorf("%d reverted orders, expected 1", count)
+	}
+}

@@ -63,7 +63,9 @@ func (c *checker) isImageUndetectable(observed event, disk *diskHistory, heldDis
 	wipedCount, totalCount := c.countWitnesses(disk.peer, func(witness *diskHistory) bool {
 		return witness.disk > 0 && witness.startedAt > disk.imageCreatedAt && witness.startedAt < observed.Time
 	})
-	isCutOff := !disk.isOnline(disk.resumedAt+overtakingMargin, observed.Time) || !c.hasServingMajority(disk.peer, disk.startedAt, observed.Time)
+	// A station that has had its witnesses for catchUpDeadline has read its token, so a later fault excuses nothing.
+	end := min(observed.Time-catchUpDeadline, disk.resumedAt) + catchUpDeadline
+	isCutOff := !disk.isOnline(disk.resumedAt+overtakingMargin, end) || !c.hasServingMajority(disk.peer, disk.startedAt, end)
 	return 2*wipedCount >= totalCount || isCutOff && !observed.Entry.OneShot
 }
 

@@ -140,8 +140,6 @@ func TestLieReplaysCheckpointsLate(t *testing.T) {
 		s := newBridgedScenario(behavior)
 		s.Events, s.Groups[victimGroup].Metered, s.DurationSeconds = s.Events[1:], true, endSeconds
 		s.Groups[victimGroup].Count = 1 // Another victim would relay checkpoints too.
-		// A victim that closes its links to the liars for their floods of offers has no source at all.
-		s.Groups[hostileGroup].Target = "other"
 		c := captureMessages(t, s)
 		ticks := c.messages[checkpoint.KindTick]
 		if len(ticks) == 0 {

@@ -34,11 +34,8 @@ func TestSheetThatWouldLoseTextIsRefused(t *testing.T) {
 		"reordered header":       {"subject,payload\na,1\npayload,subject\n2,b", "line 3: this header has other columns"},
 		"surplus empty cell":     {"subject,payload,devices,notes\ngate,close,a, c,", "line 2 has 5 cells and the header has 4"},
 		"target as note":         {"subject,payload,devices,notes\ngate,close,a, b", `line 2: the note "b" is the name of a target`},
-		"decimal comma":          {"subject,payload,notes\ngate,40,5", `the note "5" may be the end of the payload "40"`},
-		"decimal comma and unit": {"subject,payload,notes\ngate,level 1,25 m", `the note "25 m" may be the end`},
-		"comma in text":          {"subject,payload,notes\nsign,boil water, except in zone 3", `may be the end of the payload "boil water"`},
-		"semicolon in text":      {"subject;payload;notes\ngate;level=40;rate=2", `the note "rate=2" may be the end`},
-		"end in ignored column":  {"subject,devices,payload,author\ngate,a,open,slowly", `the note "slowly" may be the end`},
+		"decimal comma":          {"subject,payload,notes\ngate,40,5", `the note "5" may be the decimals of the payload "40"`},
+		"decimal comma and unit": {"subject,payload,notes\ngate,level 1,25 m", `the note "25 m" may be the decimals`},
 		"column of commands":     {"subject,payload,devices,Command\ndose,5,a,yes", `column "Command" resembles`},
 		"column of kinds":        {"subject,payload,devices,KIND\ndose,5,a,command", `column "KIND" resembles`},
 		"numbered formula error": {"subject,payload\na,Err:502", "spreadsheet formula"},
@@ -59,7 +56,7 @@ func TestDecorationDoesNotBecomeOrders(t *testing.T) {
 		"labelled title":     "Date:,Friday\nsubject,payload\na,1\nb,2",
 		"row index":          ",subject,payload\n0,a,1\n1,b,2",
 		"row numbers":        "#,subject,payload\n7,a,1\n3,b,2",
-		"note of two lines":  "subject,payload,one_shot,notes\na,1,,\"first\nsecond, third\"\nb,2,,",
+		"note of two lines":  "subject,payload,notes\na,1,\"first\nsecond, third\"\nb,2,",
 	} {
 		if drafts, err := parseSheet(text, nil); err != nil || len(drafts) != 2 || drafts[0].Subject != "a" || drafts[1].Subject != "b" {
 			t.Errorf("%s: drafts %+v, error %v, expected the subjects a and b", name, drafts, err)

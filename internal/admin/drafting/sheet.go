@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -82,7 +83,7 @@ func (p *SheetParser) Parse(content []byte) (drafts []Draft, ignoredColumns []st
 		}
 		draft, err := p.parseRow(cells, hasTargetColumn)
 		if err == nil {
-			err = cmp.Or(p.checkTargetLists(rows, cells, draft.Targets), checkPayloadEnd(rows, cells[payloadColumn]))
+			err = cmp.Or(p.checkTargetLists(rows, cells, draft.Targets), checkDecimalComma(rows, cells[payloadColumn]))
 		}
 		if payloadSize += len(draft.Payload); payloadSize > record.MaxBatchPayloadSize {
 			return fmt.Errorf("the payloads exceed %d bytes in total; divide the sheet", record.MaxBatchPayloadSize)
@@ -159,12 +160,15 @@ func (p *SheetParser) checkTargetLists(rows *sheet.Sheet, cells, targets []strin
 	return nil
 }
 
-// checkPayloadEnd refuses a row in which an unused cell after payload may be its rest, as after a separator in an unquoted cell.
-func checkPayloadEnd(rows *sheet.Sheet, payload string) error {
+// splitNumberPattern matches a payload and a note, joined by a line break, that may be a number with a decimal comma and a unit.
+var splitNumberPattern = regexp.MustCompile(`\d\n\d+\pZ?[^\d\pZ]*$`)
+
+// checkDecimalComma refuses a row in which an unused cell after payload may be the rest of an unquoted number.
+func checkDecimalComma(rows *sheet.Sheet, payload string) error {
 	next, isUnused := rows.GetPossibleContinuation(payloadColumn)
-	if payload != "" && next != "" && isUnused && rows.MayBeSplit(payloadColumn) {
-		return fmt.Errorf("the note %.80q may be the end of the payload %.80q; if so, enclose the payload in quotes; "+
-			"if not, make the notes the first column, or save the sheet as tab-separated text", next, payload)
+	if isUnused && rows.IsCommaSeparated() && rows.MayBeSplit(payloadColumn) && splitNumberPattern.MatchString(payload+"\n"+next) {
+		return fmt.Errorf("the note %.80q may be the decimals of the payload %.80q; if so, enclose the payload in quotes; "+
+			"if not, reword the note or move that column", next, payload)
 	}
 	return nil
 }

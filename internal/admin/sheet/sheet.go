@@ -183,6 +183,9 @@ func (s *Sheet) MayBeSplit(columnIndex int) bool {
 	return separator != '\t' && !strings.ContainsRune(s.currentRow[s.cellIndexes[columnIndex]], separator)
 }
 
+// IsCommaSeparated reports whether the sheet's separator is a comma.
+func (s *Sheet) IsCommaSeparated() bool { return s.table.rows.Comma == ',' }
+
 // selectCells returns the cell of row for each element of Schema.Columns.
 func (s *Sheet) selectCells(row []string) []string {
 	cells := make([]string, len(s.cellIndexes))

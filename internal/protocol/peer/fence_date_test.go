@@ -112,7 +112,7 @@ func (n laggingNode) Flush(now time.Duration) time.Duration {
 
 // resumeSnapshotAfterCommand publishes a command at delay after a snapshot of the running station, and later resumes that
 // with both clocks where it has stopped them, as a hypervisor does. It returns the actions and the final status.
-func (s *site) resumeSnapshotAfterCommand(delay time.Duration) ([]string, actuator.Status) {
+func (s *site) resumeSnapshotAfterCommand(delay time.Duration, hidden ...*testPeer) ([]string, actuator.Status) {
 	s.station.setSynchronized()
 	s.restartStation()
 	s.Run(5 * time.Minute)
@@ -124,6 +124,7 @@ func (s *site) resumeSnapshotAfterCommand(delay time.Duration) ([]string, actuat
 	s.Run(registrationDelay)
 	consumer.actions = s.station.actuator.actions
 	s.station.Peer, s.station.journal, s.station.states, *s.station.actuator = snapshot, journal, states, consumer
+	s.hideWitnesses(hidden...)
 	lag := s.Now() - takenAt
 	s.station.host.Node = laggingNode{s.station, lag}
 	s.Run(lag)
@@ -144,16 +145,17 @@ func TestResumedSnapshotWithItsOldClocksRepeatsNoCommand(t *testing.T) {
 	}
 }
 
-// The command's issue time passes again before the last of the snapshot's links has failed.
+// The command's issue time passes again before the link to a silent witness has failed.
 func TestResumedSnapshotRepeatsNoCommandOfItsFirstSeconds(t *testing.T) {
 	t.Parallel()
 	var violation error
-	for seed := range uint64(10) {
-		if actions, _ := newSite(t, seed, cellularClass).resumeSnapshotAfterCommand(time.Second); len(actions) != 1 {
+	for seed := range uint64(siteSeedCount) {
+		s := newSite(t, seed, cellularClass)
+		if actions, _ := s.resumeSnapshotAfterCommand(10*time.Second, s.witnesses[0]); len(actions) != 1 {
 			violation = fmt.Errorf("seed %d: actions %q, expected the command once", seed, actions)
 		}
 	}
-	knownbug.AllowFailure(t, "K90", violation)
+	knownbug.ExpectFailure(t, "K90", violation)
 }
 
 // A host that is restored from a backup brings back a witness and a station together.

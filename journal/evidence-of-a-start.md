@@ -66,6 +66,15 @@ The last row only exempts a setpoint from that instant. One from just before the
 
 Counting attempts was wrong. The start's wait asks each second, so the count implied a delay of half an hour once the wait had ended, and peers stayed unconfirmed. The delay itself is now stored, within its present limit.
 
+Doubling it for each refusal was wrong too. A question is sent in two or more copies, and each is refused, so the delay grew at least fourfold on a path without loss. The wait of a first start ends with one witness's heads, so nothing limited it,
+and a witness's recovery of 10 s left a peer unconfirmed for over 2 minutes. The time since the first refusal now limits the delay, whatever the number of answers.
+Among 7 peers, of which four were wiped in turn, the last confirmation came up to 60 s after the witnesses served again (300 seeds), and now up to 11 s (1,000 seeds).
+
+## Overlapping registrations
+
+A store does not depend on the read before it, so it can replace a token that has arrived in between (R106). An answer that names the replaced token would not suffice, because that answer can be lost.
+The store must state the latest token that its sender has seen, and the witness must refuse it if it has a later one. That changes the message, and is not done.
+
 ## Found on the way
 
 A standby link that was dialed after a refusal was closed again, because the refusal stayed in force. A distant station lacked its second standby link in 5 of 100 seeds, in the previous release too, and now in none.

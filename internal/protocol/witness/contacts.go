@@ -46,16 +46,25 @@ func newContact() *contact {
 
 // backoff spaces the attempts to get an answer. The zero value allows one at once.
 type backoff struct {
-	failedAt, delay time.Duration
-	count           int
+	firstFailedAt, failedAt, delay time.Duration
+	count                          int
 	// jitter is from 0.5 to 1.5.
 	jitter float64
 }
 
 // addFailure multiplies the delay by factor. It stays within the present maxDelay, so that it grows from there once that rises.
 func (b *backoff) addFailure(now time.Duration, random *rand.Rand, factor int, maxDelay time.Duration) {
+	if b.count == 0 {
+		b.firstFailedAt = now
+	}
 	b.delay = min(max(b.delay, minRetryDelay/2)*time.Duration(factor), maxDelay)
 	b.failedAt, b.count, b.jitter = now, b.count+1, 0.5+random.Float64()
+}
+
+// addRefusal doubles the delay, but at most to the time since the first failure, because each copy of a question is refused.
+func (b *backoff) addRefusal(now time.Duration, random *rand.Rand, maxDelay time.Duration) {
+	b.addFailure(now, random, 2, maxDelay)
+	b.delay = min(b.delay, max(now-b.firstFailedAt, minRetryDelay))
 }
 
 // getRetryTime applies the present maxDelay, which is lower while an order waits.

@@ -198,7 +198,7 @@ func (s *Service) handleTokenAnswer(now time.Duration, l *link.Link, body []byte
 		if e.comparedLink = nil; !e.isAccepted {
 			e.discardHeads()
 		}
-		e.refusals.addFailure(now, s.config.Random, 2, s.start.maxRetryDelay)
+		e.refusals.addRefusal(now, s.config.Random, s.start.maxRetryDelay)
 	} else {
 		e.refusals, s.start.tokenProgressAt = backoff{}, now
 	}

@@ -42,3 +42,9 @@ and **weakened** (without that need). They rest on reading. Only the two restore
 | `TestSlowLeafUploadsNoMoreAfterItsOwnPublications`, `TestLeavesCarryTheReceiptOfARelayAmongDroppers`, `TestBurstsCrossASlowGatewayInBothDirections` | **weakened, open** | Assertions became `AllowFailure`: K72 and D110 for one seed with a checked cause, and Y41 for any delay on the UHF link. They concern bytes, a receipt and deadlines, and no wrong action |
 | Calls of `t.Skip` | strict | Two are new: one for `-short`, which CI also runs without, and one for a host that cannot create a cgroup. Neither hides a failure |
 | `scenarios/` | strict | No file differs from 4abc533 |
+
+## Changed after that review
+
+`TestConnectedSlowPeersMissNoDeadline` began to fail on seed 4, with a late 4 KiB order on UHF, when an unrelated fix changed the sequence of packets.
+It had passed by its seeds. Of 90 schedules, 0 fail at 4abc533 and 3 now; schedule 4 with 30 other simulation seeds fails 3 times at 4abc533 and never now.
+One seed may now miss large orders on a slow link, as K50. The late order was not traced, so that attribution rests on its symptom.

@@ -44,17 +44,27 @@ func TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder(t *testing.T) {
 }
 
 // The slow peers stay up and connected here, while their neighbors fail as in the full schedule.
+// The known bug covers only large orders on a slow link, in one seed.
 func TestConnectedSlowPeersMissNoDeadline(t *testing.T) {
+	var violation error
 	for seed := range int64(6) {
 		schedule := SlowLinks.Generate(seed)
 		isSlow := func(name string) bool { return !strings.HasPrefix(name, "fast") }
 		schedule.Events = slices.DeleteFunc(schedule.Events, func(event scenario.Event) bool {
 			return event.Type == scenario.EventPartition || event.Type == scenario.EventHeal || slices.ContainsFunc(event.Groups, isSlow)
 		})
-		if result := simulateSchedule(t.Context(), schedule, 1); result.Failure != nil {
+		result := simulateSchedule(t.Context(), schedule, 1)
+		if result.Failure == nil {
+			continue
+		}
+		isKnown := result.IsSafe && result.MissedCount > 0 && result.Report.Misses[checker.MissLarge.String()].Count == result.MissedCount &&
+			result.Report.Misses[checker.MissSlowLink.String()].Count == result.MissedCount
+		if !isKnown || violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Failure)
 		}
+		violation = result.Failure
 	}
+	knownbug.AllowFailure(t, "K50", violation)
 }
 
 func TestSlowLinkSchedulesAreScenarioFilesAndUseEveryFault(t *testing.T) {

@@ -48,3 +48,4 @@ and **weakened** (without that need). They rest on reading. Only the two restore
 `TestConnectedSlowPeersMissNoDeadline` began to fail on seed 4, with a late 4 KiB order on UHF, when an unrelated fix changed the sequence of packets.
 It had passed by its seeds. Of 90 schedules, 0 fail at 4abc533 and 3 now; schedule 4 with 30 other simulation seeds fails 3 times at 4abc533 and never now.
 One seed may now miss large orders on a slow link, as K50. The late order was not traced, so that attribution rests on its symptom.
+A second reader, who did not repeat those counts, finds the note fair and the allowance as stated (no violation, ban, small order, catch-up, fast link or second seed), but **weakened, open**: it accepts any one of the six seeds, any number of misses and any lateness, even an order that never arrives.

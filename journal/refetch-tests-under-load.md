@@ -11,3 +11,11 @@ In those, round trips reached 500 ms, and many requests got no response. In two,
 
 **Mutants.** `TestPowerLossDuringARefetchKeepsEveryEntry` fails without the sync of an append, and without the flag of a refetched record. It passes without the directory sync of a new segment.
 `TestUnavailableAndFailedOrdersYieldToOtherPrunedOrders` fails without the timeout, without its doubling, and if failed orders rank first.
+
+## A body that stays behind on a saturated host
+
+`TestBacklogOfAFailedDiskIsWrittenWithinTheDiskCap` failed once under the race detector at a load of 80: after 30 s, one of 64 large orders had only its header.
+Under forced CPU pressure, 6 of 51 runs fail; 4abc533 failed 1 of 33 under a lighter load. The source's responses expire, and that order's retry delay grows towards 10 s. That is K63.
+
+The shard cache lives exactly as long as the longest retry delay, so each retry can encode the body again and expire again. With a forced delay of 10 s and 400 ms of encoding,
+both versions failed 5 of 5 runs, and with 5 s none. A cache of 15 s (1a970481) cut that to 1 of 5. It is not on main: it is a partial fix, and the simulator has not run with it.

@@ -10,7 +10,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/cli/localcluster"
 )
 
-// enrollClusterForClone returns a relay and a station, without packet loss, so that both units of a clone get the alarm.
+// enrollClusterForClone returns a relay and a station, without packet loss, which avoids known issue R107.
 // A unit gets the alarm only from the unacknowledged close of a link that the other unit takes.
 // With one relay, the displaced unit has no neighbor left, and takes the link back.
 func enrollClusterForClone(t *testing.T) *cluster {

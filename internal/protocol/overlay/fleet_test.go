@@ -55,6 +55,8 @@ type fleet struct {
 	neighborEventCount int
 	// configure, if not nil, changes the configuration of each start.
 	configure func(index int, config *Config)
+	// isBlocked, if not nil, selects the datagrams to drop.
+	isBlocked func(sender, receiver *node) bool
 }
 
 type event struct {
@@ -224,6 +226,9 @@ func (n *node) SendDatagram(to netip.AddrPort, datagram []byte) {
 	}
 	index, _ := netmodel.FindPeer(f.plan, to)
 	receiver, data := f.nodes[index], slices.Clone(datagram)
+	if f.isBlocked != nil && f.isBlocked(n, receiver) {
+		return
+	}
 	f.schedule(arrival, func() {
 		if admission, isQueued := receiver.access.Enqueue(f.now, packet); isQueued {
 			f.schedule(admission, func() {

@@ -25,13 +25,12 @@ const (
 	CodeCursorMismatch Code = "cursor_mismatch"
 	// CodeConsumerReplaced means that another process opened the consumer.
 	CodeConsumerReplaced Code = "consumer_replaced"
-	// CodeRateLimited means that too many surveys were started. The message says when to try again.
+	// CodeRateLimited means that too many surveys are waiting or running. The request may be repeated.
 	CodeRateLimited Code = "rate_limited"
 	// CodeLocal and CodeUnwitnessed mean that a record is stored and spreads, but has that PublishStatus.
 	CodeLocal       Code = "local"
 	CodeUnwitnessed Code = "unwitnessed"
-	// CodeIncomplete ends Client.ReadCurrentOrders if a matching subject may have a current order that was too old to fetch,
-	// or that a witness has pruned.
+	// CodeIncomplete ends Client.ReadCurrentOrders if the peer was away for over 30 days, and has yet to compare its heads.
 	CodeIncomplete Code = "incomplete"
 	// CodeUnavailable means that the request may succeed later, for example once
 	// the disk has space.
@@ -42,6 +41,9 @@ const (
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"error"`
+	// Reopen means that the daemon has no record of the request's epoch, because its store was wiped or restored.
+	// The consumer should be opened again. Consumer does that by itself.
+	Reopen bool `json:"reopen,omitempty"`
 }
 
 // NewError returns an *Error with a formatted message.

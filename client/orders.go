@@ -15,8 +15,7 @@ import (
 	"slices"
 )
 
-// GapUntilHeader accompanies status 203 of GET /v1/current. It has the value of CatchUpStatus.GapUntil,
-// or a later one while a recovered peer lacks setpoints that its witnesses have pruned.
+// GapUntilHeader accompanies status 203 of GET /v1/current. It has the value of CatchUpStatus.GapUntil.
 const GapUntilHeader = "Quorumcast-Gap-Until"
 
 // maxLineSize bounds one encoded order: a base64 payload plus metadata.
@@ -43,12 +42,25 @@ func (c *Client) ReadOrders(ctx context.Context, afterCursor string) iter.Seq2[O
 	return c.iterateOrders(ctx, "/v1/orders?after="+url.QueryEscape(afterCursor))
 }
 
-// ReadCurrentOrders iterates, in log order, over the order of each subject that
-// targets this device and is neither one-shot nor superseded. The subject must
+// ReadCurrentOrders iterates, in log order, over the setpoint of each subject that
+// targets this device and is not superseded. The subject must
 // match one of subjectPatterns, if there are any, as in ConsumerOptions.
 // An Error with CodeIncomplete follows the last order if a subject may be missing or outdated.
 func (c *Client) ReadCurrentOrders(ctx context.Context, subjectPatterns ...string) iter.Seq2[Order, error] {
 	return c.iterateOrders(ctx, "/v1/current?"+url.Values{"subject": subjectPatterns}.Encode())
+}
+
+// ReadHeads iterates over the heads of every target, by subject and then by ascending rank. The heads of a subject and
+// target are its highest order, and its highest setpoint or tombstone. The subject must match one of subjectPatterns, if
+// there are any. Only an operator's peer and a witness keep the heads of other devices beyond the retention window.
+// A head of which only the header has arrived has no Sequence, and PayloadIncomplete.
+func (c *Client) ReadHeads(ctx context.Context, subjectPatterns ...string) iter.Seq2[Order, error] {
+	return c.iterateOrders(ctx, "/v1/heads?"+url.Values{"subject": subjectPatterns}.Encode())
+}
+
+// ReadIncompleteHeads is ReadHeads for the heads that are not in the log yet.
+func (c *Client) ReadIncompleteHeads(ctx context.Context) iter.Seq2[Order, error] {
+	return c.iterateOrders(ctx, "/v1/heads?incomplete=true")
 }
 
 // FollowOrders is like ReadOrders, but then waits for new entries until ctx
@@ -90,7 +102,7 @@ func (c *Client) scanOrders(ctx context.Context, path string, handle func(Order)
 		line, err := reader.ReadSlice('\n')
 		if errors.Is(err, io.EOF) && len(line) == 0 {
 			if gapUntil := response.Header.Get(GapUntilHeader); gapUntil != "" {
-				return NewError(CodeIncomplete, "orders issued before %s were too old to fetch or are pruned at a witness, so a subject without a later order may be missing or outdated", gapUntil)
+				return NewError(CodeIncomplete, "orders issued before %s may be missing until this peer has compared its heads with a witness", gapUntil)
 			}
 			return nil
 		} else if err != nil {

@@ -16,18 +16,22 @@ type Status struct {
 	Problems []Problem `json:"problems"`
 	// Recovering is true from a start on an empty or restored disk until the log holds the backlog.
 	Recovering bool `json:"recovering"`
-	// SnapshotOpen is true during the first part of that, while consumers get nothing.
+	// SnapshotOpen is true during the first part of that, while the fence waits for the witnesses.
 	SnapshotOpen bool `json:"snapshot_open"`
 	// Witnesses is empty if NeighborsAreWitnesses, which means that none is configured.
 	Witnesses             []Witness `json:"witnesses"`
 	NeighborsAreWitnesses bool      `json:"neighbors_are_witnesses"`
-	// NeedsWitnessFingerprints is true if a witness is configured under several addresses, which a peer that has lost
-	// its disk would count as several witnesses. Setting witness_fingerprints prevents that.
+	// NeedsWitnessFingerprints is true if a witness is configured under several addresses, which a spare would count as
+	// several witnesses. Naming the witnesses in its enrollment, or setting witness_fingerprints, prevents that.
 	NeedsWitnessFingerprints bool `json:"needs_witness_fingerprints,omitempty"`
 	// UnconfirmedCount is the number of published orders that too few other peers are known to have.
 	UnconfirmedCount int `json:"unconfirmed_count"`
 	// OverdueOrders lists orders for this device whose headers were verified over 30 s ago, and that are not in the log.
 	OverdueOrders []string `json:"overdue_orders,omitempty"`
+	// ReadmittedDeviceCount device keys were revoked on a branch that a pin has left, and are admitted now.
+	// ReadmittedDevices lists up to 1,024 of them.
+	ReadmittedDeviceCount int      `json:"readmitted_device_count,omitempty"`
+	ReadmittedDevices     []string `json:"readmitted_devices,omitempty"`
 	// ComparingChain is true while delivery waits for the neighbors' chain heads,
 	// or for a new rotation to reach the disk.
 	ComparingChain bool `json:"comparing_chain"`
@@ -48,7 +52,7 @@ type Status struct {
 	Cursor string `json:"cursor"`
 	// NewestIssuedAt is the highest issue time of a verified order.
 	NewestIssuedAt Timestamp `json:"newest_issued_at,omitzero"`
-	// WindowStart is the issue time before which orders are refused.
+	// WindowStart is the issue time before which only heads are accepted.
 	WindowStart Timestamp `json:"window_start,omitzero"`
 	// UnsealedOrders lists orders held here that missed the seal of a rotation.
 	UnsealedOrders []string `json:"unsealed_orders,omitempty"`
@@ -64,11 +68,23 @@ type Status struct {
 	// Checkpoint is nil if the peer cannot tell whether it is current.
 	Checkpoint *CheckpointStatus `json:"checkpoint,omitempty"`
 
-	Link      LinkStatus    `json:"link"`
-	CatchUp   CatchUpStatus `json:"catch_up"`
-	Storage   StorageStatus `json:"storage"`
-	Counters  Counters      `json:"counters"`
-	Neighbors []Neighbor    `json:"neighbors"`
+	Evidence  EvidenceStatus `json:"evidence"`
+	Link      LinkStatus     `json:"link"`
+	CatchUp   CatchUpStatus  `json:"catch_up"`
+	Storage   StorageStatus  `json:"storage"`
+	Counters  Counters       `json:"counters"`
+	Neighbors []Neighbor     `json:"neighbors"`
+}
+
+// EvidenceStatus is what the device knows about its time and its disk.
+type EvidenceStatus struct {
+	// Awaited lists what orders may have to wait for: HeldStart, HeldClock, HeldRecovery and HeldConfirmation.
+	Awaited []string `json:"awaited"`
+	// The present time is between EarliestTime and LatestTime. Both are zero while it is unknown.
+	EarliestTime Timestamp `json:"earliest_time,omitzero"`
+	LatestTime   Timestamp `json:"latest_time,omitzero"`
+	// FenceTime is the time of the device's latest fence. It is zero if there was none, or if that awaits the time.
+	FenceTime Timestamp `json:"fence_time,omitzero"`
 }
 
 // Witness is a bootstrap or pinned peer.
@@ -76,8 +92,11 @@ type Witness struct {
 	Address string `json:"address"`
 	// Name is empty if the address has not answered since the start.
 	Name string `json:"name,omitempty"`
-	// Awaited is true if the recovery lacks its answer.
+	// Awaited is true if the registration or the fence of this start lacks its answer.
 	Awaited bool `json:"awaited"`
+	// Capped and Recovering are the reasons for which it has last refused a registration.
+	Capped     bool `json:"capped,omitempty"`
+	Recovering bool `json:"recovering,omitempty"`
 }
 
 // Problem is a condition that makes a peer unhealthy.
@@ -97,6 +116,7 @@ const (
 	ProblemDiskCapExceeded    ProblemCode = "disk_cap_exceeded"
 	ProblemPinDamaged         ProblemCode = "pin_damaged"
 	ProblemWitnessConflict    ProblemCode = "witness_conflict"
+	ProblemUploadExcessive    ProblemCode = "upload_excessive"
 	ProblemListenFailed       ProblemCode = "listen_failed"
 	ProblemNoNeighbors        ProblemCode = "no_neighbors"
 	ProblemNotCurrent         ProblemCode = "not_current"
@@ -107,14 +127,18 @@ const (
 	ProblemPagesMissing       ProblemCode = "pages_missing"
 	ProblemUnsealedOrders     ProblemCode = "unsealed_orders"
 	ProblemRevocationsOmitted ProblemCode = "revocations_omitted"
-	ProblemSnapshotOpen       ProblemCode = "snapshot_open"
-	ProblemRecoveryStalled    ProblemCode = "recovery_stalled"
 	ProblemSuccessorOverdue   ProblemCode = "successor_overdue"
-	ProblemRankingDisputed    ProblemCode = "ranking_disputed"
+	ProblemTimeUnknown        ProblemCode = "time_unknown"
+	ProblemClockWrong         ProblemCode = "clock_wrong"
+	ProblemFenceOpen          ProblemCode = "fence_open"
+	ProblemCursorsUnconfirmed ProblemCode = "cursors_unconfirmed"
+	ProblemWitnessCapped      ProblemCode = "witness_capped"
+	ProblemOrderFenced        ProblemCode = "order_fenced"
+	ProblemOrderOvertaken     ProblemCode = "order_overtaken"
+	ProblemOrderUnverified    ProblemCode = "order_unverified"
+	ProblemResultMissing      ProblemCode = "result_missing"
 	ProblemConsumerDead       ProblemCode = "consumer_dead"
 	ProblemOrderFailed        ProblemCode = "order_failed"
-	ProblemOrderReversed      ProblemCode = "order_reversed"
-	ProblemOrderSuspect       ProblemCode = "order_suspect"
 	ProblemCommandSkipped     ProblemCode = "command_skipped"
 )
 
@@ -135,7 +159,7 @@ type CatchUpStatus struct {
 	// UnavailableCount is a lower bound on the orders that neighbors list, but have pruned or do not serve.
 	UnavailableCount int `json:"unavailable_count"`
 	// Orders issued between GapFrom and GapUntil left the retention window while
-	// this peer was away, and may never be delivered here. GapFrom is zero if the log began after GapUntil.
+	// this peer was away, so orders in force may be missing. Both are zero once it has compared its heads with a witness.
 	GapFrom  Timestamp `json:"gap_from,omitzero"`
 	GapUntil Timestamp `json:"gap_until,omitzero"`
 }
@@ -178,7 +202,7 @@ type Neighbor struct {
 	Serial   uint32 `json:"serial"`
 	Address  string `json:"address"`
 	Outbound bool   `json:"outbound"`
-	// Generation is the neighbor's claim, or 0 if its head is not in this peer's chain.
+	// Generation is the one that the neighbor claims to have on disk, or 0 if its head is not in this peer's chain.
 	Generation uint32 `json:"generation"`
 	// Responsive is false while several packets in a row have gone unanswered.
 	Responsive            bool    `json:"responsive"`

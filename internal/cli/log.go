@@ -57,12 +57,16 @@ func newCurrentCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "current --data DIR [--json] [SUBJECT_PATTERN]...",
 		Short: "Print the current order of each subject",
-		Long:  "Print the latest order of each subject that targets this device. In a pattern, '*' matches any text.",
+		Long: "Print the latest order of each subject that targets this device. In a pattern, '*' matches any text.\n" +
+			"'quorumcast state' prints the orders in force at other devices.",
 		RunE: func(command *cobra.Command, subjectPatterns []string) error {
 			peer := client.New(dataDirectory)
 			err := writeOrders(command.OutOrStdout(), peer.ReadCurrentOrders(command.Context(), subjectPatterns...), isJSON)
 			if err != nil && !client.HasCode(err, client.CodeIncomplete) { // reportMissingOrders names the gap.
 				return err
+			}
+			if certificate, err := datadir.Directory(dataDirectory).LoadCertificate(); err == nil && certificate.Operator {
+				fmt.Fprintln(command.ErrOrStderr(), "note: this lists only orders that target this device; 'quorumcast state' lists those of the fleet")
 			}
 			status, err := peer.GetStatus(command.Context())
 			if err == nil {
@@ -82,7 +86,7 @@ func reportMissingOrders(output io.Writer, isSynchronized bool, gapUntil client.
 		fmt.Fprintln(output, "warning: this peer is not synchronized, so later orders may exist; see 'quorumcast status'")
 	}
 	if !gapUntil.IsZero() {
-		fmt.Fprintf(output, "warning: orders issued before %s were too old to fetch, so a subject without a later order may be missing or outdated\n", gapUntil)
+		fmt.Fprintf(output, "warning: orders issued before %s may be missing until this peer has compared its heads with a witness\n", gapUntil)
 	}
 }
 
@@ -126,7 +130,9 @@ func formatOrder(order client.Order) string {
 		isSet bool
 		label string
 	}{
-		{order.OneShot, "one-shot"}, {!order.Targeted, "for other groups"}, {order.Superseded, "superseded"},
+		{order.OneShot, "one-shot"}, {order.Tombstone, "tombstone"},
+		{order.Version > order.IssuedAt.UnixMilli(), fmt.Sprint("version ", order.Version)},
+		{!order.Targeted, "for other groups"}, {order.Superseded, "superseded"},
 		{order.Expired, "expired"}, {order.ExpiryUnknown, "expiry unknown"}, {order.Held != "", "held: " + order.Held},
 		{order.Recovered, "recovered"}, {order.Unavailable != "", "payload " + order.Unavailable},
 	} {

@@ -7,15 +7,18 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/internal/admin/audit"
+	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/record"
 )
 
 type verifyOptions struct {
+	knownOrderOptions
 	chainPath, exportPath string
 	proofPaths            []string
 	isJSON                bool
@@ -30,6 +33,10 @@ type verification struct {
 	Standing   audit.Standing      `json:"standing,omitempty"`
 	Quorums    []quorumDescription `json:"quorums,omitempty"`
 	Error      string              `json:"error,omitempty"`
+	// Version, Tombstone and Warnings describe an order. The warnings say why it may not take effect although it is authorized.
+	Version   int64    `json:"version,omitempty"`
+	Tombstone bool     `json:"tombstone,omitempty"`
+	Warnings  []string `json:"warnings,omitempty"`
 	// Orders holds the result of each order of a batch.
 	Orders []verification `json:"orders,omitempty"`
 }
@@ -42,22 +49,27 @@ func newVerifyCommand() *cobra.Command {
 		Long: `Check offline that records are authorized, and exit with status 0 only if all are.
 
 An order of a superseded generation also needs --proof: the rotation that sealed
-it, or the supplement that adopted it.`,
+it, or the supplement that adopted it.
+
+A WARNING says why an authorized order may not take effect, or why 'publish' may
+refuse it. An order that 'publish' refuses for its future issue time fails. With
+--data, so does one that has expired, is superseded, or is new and outranked.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			return runVerify(command.OutOrStdout(), paths, &options)
+			return runVerify(command, paths, &options)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
 	flags.StringArrayVar(&options.proofPaths, "proof", nil, "rotation or supplement `RECORD` that lists the order (repeatable)")
 	flags.StringVar(&options.exportPath, "export-signatures", "", "new `DIR` for the files that ssh-keygen -Y verify needs")
+	flags.StringVar(&options.dataPath, "data", "", "also check that orders would take effect, by the peer with data directory `DIR`")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	requireFlags(command, "chain")
 	return command
 }
 
-func runVerify(output io.Writer, paths []string, options *verifyOptions) error {
+func runVerify(command *cobra.Command, paths []string, options *verifyOptions) error {
 	if len(paths) > 1 && options.exportPath != "" {
 		return fmt.Errorf("--export-signatures needs one record, got %d", len(paths))
 	}
@@ -71,20 +83,75 @@ func runVerify(output io.Writer, paths []string, options *verifyOptions) error {
 			return fmt.Errorf("--proof %s: %w", proof.path, err)
 		}
 	}
-	return reportEachFile(output, paths, options.isJSON, func(output io.Writer, path string) error {
+	defer options.closeLog()
+	if err := options.openLog(command, chain); err != nil {
+		return err
+	}
+	return reportEachFile(command.OutOrStdout(), paths, options.isJSON, func(output io.Writer, path string) error {
 		return verifyFile(output, chain, evidence, path, options)
 	})
 }
 
+// listSuccessors returns, for each order of document, nil or an order that makes "publish" report it as ineffective.
+// A higher command counts only for an order that the peer lacks, and only if it is not in document.
+func (o *verifyOptions) listSuccessors(document documentFile) []*inforce.Order {
+	files := document.Files()
+	successors, subjects := make([]*inforce.Order, len(files)), map[string]bool{}
+	if o.log == nil || files[0].Header() == nil {
+		return successors
+	}
+	orders := make([]*inforce.Order, len(files))
+	for index, file := range files {
+		orders[index] = inforce.NewOrder(record.OrderID(file.ID()), file.Header(), nil, 0)
+		subjects[orders[index].Subject] = true
+	}
+	stored := o.log.ListOrders(subjects)
+	storedBySubject, allBySubject := inforce.GroupBySubject(stored), inforce.GroupBySubject(slices.Concat(stored, orders))
+	for index, order := range orders {
+		known := storedBySubject[order.Subject]
+		isStored := slices.ContainsFunc(known, func(other *inforce.Order) bool { return other.Rank == order.Rank })
+		if successors[index] = inforce.FindSuccessor(order, allBySubject[order.Subject], nil); successors[index] == nil && !isStored {
+			successors[index] = inforce.FindOutrankingOrder(order, known, nil)
+		}
+	}
+	return successors
+}
+
+// checkEffect returns the reason why "publish" would fail for an authorized order. successor may be nil.
+func (o *verifyOptions) checkEffect(header *record.Header, successor *inforce.Order, now time.Time) error {
+	switch {
+	case isPostdated(header, now):
+		return fmt.Errorf("%w: the order is issued at %s, over %s ahead of this clock, and 'publish' refuses it until then",
+			record.ErrIssuedInFuture, formatTime(header.IssuedAt), record.MaxPublicationSkew)
+	case successor != nil:
+		relation := "superseded"
+		if successor.IsOneShot {
+			relation = "outranked"
+		}
+		return fmt.Errorf("the order is authorized, but %s by %s; if it should take effect, "+
+			"draft it again with 'quorumcast order create --data DIR'", relation, successor.Rank.ID)
+	case o.log != nil && header.ExpiresAt != 0 && header.ExpiresAt <= now.UnixMilli():
+		return fmt.Errorf("the order is authorized, but expired at %s; draft a new order", formatTime(header.ExpiresAt))
+	}
+	return nil
+}
+
 // verifyRecord checks the record at index of document. The result holds the text of the error too.
-func verifyRecord(chain *record.Chain, evidence *audit.Evidence, document documentFile, index int) (result verification, err error) {
+func (o *verifyOptions) verifyRecord(chain *record.Chain, evidence *audit.Evidence, document documentFile, index int,
+	successor *inforce.Order,
+) (result verification, err error) {
 	file := document.Files()[index]
 	result = verification{Type: file.Type().String(), ID: file.ID(), Generation: file.Generation()}
+	if header := file.Header(); header != nil {
+		result.Version, result.Tombstone, result.Warnings = header.GetVersion(), header.Tombstone, listOrderWarnings(header, o.getTime())
+	}
 	if quorums, err := chain.ListQuorums(file); err == nil {
 		result.Quorums = describeQuorums(quorums)
 	}
 	if result.Standing, err = evidence.Verify(file); errors.Is(err, audit.ErrSealUnknown) {
 		err = fmt.Errorf("%w; give the rotation's file as --proof", err)
+	} else if err == nil && file.Header() != nil {
+		err = o.checkEffect(file.Header(), successor, o.getTime())
 	}
 	if result.IsValid = err == nil; err != nil {
 		err = fmt.Errorf("%s: %w", document.formatLocation(index), suggestNextStep(err))
@@ -100,14 +167,14 @@ func verifyBatch(output io.Writer, chain *record.Chain, evidence *audit.Evidence
 	}
 	files := batch.Files()
 	result := verification{Type: batch.Label(), ID: batch.ID(), Generation: files[0].Generation(), Orders: make([]verification, len(files))}
-	failures := make([]error, len(files))
+	failures, successors := make([]error, len(files)), options.listSuccessors(batch)
 	_ = parallel.ForEach(len(files), func(index int) error { // A failure does not stop the others.
-		result.Orders[index], failures[index] = verifyRecord(chain, evidence, batch, index)
+		result.Orders[index], failures[index] = options.verifyRecord(chain, evidence, batch, index, successors[index])
 		return nil
 	})
 	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 	if result.IsValid = len(failures) == 0; !result.IsValid {
-		err = fmt.Errorf("%d of %d orders are not authorized; the first is %w", len(failures), len(files), failures[0])
+		err = fmt.Errorf("%d of %d orders are not valid; the first is %w", len(failures), len(files), failures[0])
 		result.Error = err.Error()
 	}
 	if options.isJSON {
@@ -123,6 +190,7 @@ func verifyBatch(output io.Writer, chain *record.Chain, evidence *audit.Evidence
 	for _, line := range summarizeLines(quorumLines, len(files)) {
 		printField(output, "Signatures", "%s", line)
 	}
+	printBatchRankFields(output, files, options.getTime())
 	return err
 }
 
@@ -134,7 +202,7 @@ func verifyFile(output io.Writer, chain *record.Chain, evidence *audit.Evidence,
 		return verifyBatch(output, chain, evidence, document, options)
 	}
 	file := document.Files()[0]
-	result, err := verifyRecord(chain, evidence, document, 0)
+	result, err := options.verifyRecord(chain, evidence, document, 0, options.listSuccessors(document)[0])
 	var principals []string
 	if err == nil && options.exportPath != "" {
 		if principals, err = audit.ExportSignatures(options.exportPath, chain, file); err != nil {
@@ -149,6 +217,10 @@ func verifyFile(output io.Writer, chain *record.Chain, evidence *audit.Evidence,
 	}
 	for _, quorum := range result.Quorums {
 		printField(output, "Signatures", "%s", quorum)
+	}
+	if header := file.Header(); header != nil {
+		printRankFields(output, header)
+		printOrderWarnings(output, []*record.Header{header}, options.getTime())
 	}
 	locate := func(name string) string { return quoteArguments(filepath.Join(options.exportPath, name)) }
 	for _, principal := range principals {

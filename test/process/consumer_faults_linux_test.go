@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -41,14 +42,17 @@ func (c *cluster) handOutWhilePaused(bridge *process, publish func()) {
 
 func TestBridgeThatWasPausedRunsNoExpiredCommand(t *testing.T) {
 	t.Parallel()
-	c, now := startCluster(t, 2), time.Now()
+	c := startCluster(t, 2)
 	bridge := c.startConsumer("exec", "cat")
+	var command credentials.Order
 	c.handOutWhilePaused(bridge, func() {
-		c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{
-			Subject: "siren", OneShot: true, IssuedAt: now.UnixMilli(), ExpiresAt: now.Add(10 * time.Minute).UnixMilli(),
-		}, []byte("sound")))
+		command = c.publishCurrentOrder(record.Header{Subject: "siren", OneShot: true}, "sound", 8*time.Second)
 	})
-	c.publishOrder(c.Peers[0], c.Network.NewOrder("marker", now.Add(20*time.Minute).UnixMilli(), []byte("last")))
+	waitUntil(t, "the expiry of the command", func() bool {
+		order, _ := c.Peers[0].Client.GetOrder(t.Context(), command.ID.String())
+		return order.Expired
+	})
+	c.publishText("marker", "last")
 	requireSuccess(t, bridge.command.Process.Signal(syscall.SIGCONT))
 	if bridge.waitForOutput("last"); bridge.output.String() != "last" {
 		t.Errorf("the handler got %q, expected only the marker", &bridge.output)
@@ -60,13 +64,13 @@ func TestReplacedBridgeThatWasPausedRunsNoCommand(t *testing.T) {
 	c := startCluster(t, 2)
 	bridge := c.startConsumer("exec", "cat")
 	c.handOutWhilePaused(bridge, func() {
-		c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{Subject: "siren", OneShot: true, IssuedAt: time.Now().UnixMilli()}, []byte("sound")))
+		c.publishSirenCommand()
 	})
 	consumers, err := c.Peers[0].Client.ListConsumers(t.Context())
 	requireSuccess(t, err)
-	replacement, err := c.Peers[0].Client.OpenConsumer(t.Context(), consumers[0].Name, client.ConsumerOptions{})
+	replacement, err := c.Peers[0].Client.OpenConsumer(t.Context(), consumers[0].Name, client.ConsumerOptions{OneShotRetry: client.OneShotRetryAlways})
 	requireSuccess(t, err)
-	delivery, err := replacement.Next(t.Context())
+	delivery, err := replacement.Next(newContext(t, liveDeadline))
 	requireSuccess(t, errors.Join(err, replacement.Acknowledge(t.Context(), client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied})))
 	if _ = bridge.endWithSignal(syscall.SIGCONT); bridge.output.String() != "" {
 		t.Errorf("the handler got %q, which the replacement had applied", &bridge.output)
@@ -85,19 +89,6 @@ func TestBridgeWithoutFreeSlotIsNotSilent(t *testing.T) {
 		}
 		return status.IdleSeconds < longestIdleSeconds
 	})
-}
-
-func TestReplacedMQTTBridgeRevertsNoSetpoint(t *testing.T) {
-	t.Parallel()
-	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
-	subscriber, first := b.subscribe("-C", "2"), c.startRawBridge(b)
-	c.handOutWhilePaused(first, func() { c.publishText("intake", "open") })
-	c.publishText("intake", "close")
-	c.startRawBridge(b)
-	c.waitForResults(0, 0)
-	_ = first.endWithSignal(syscall.SIGCONT)
-	c.publishText("marker", "last")
-	subscriber.expectMessages("intake close\nmarker last\n")
 }
 
 func TestBridgeContinuesIfRestoreRemovesItsRunningOrder(t *testing.T) {
@@ -144,7 +135,7 @@ func TestPythonExampleRetriesCommandWhileDatabaseIsLocked(t *testing.T) {
 	reader := startProcess(t, exec.Command(python, "-uc", `import signal, sqlite3, sys
 database = sqlite3.connect(sys.argv[1]); database.execute("BEGIN"); database.execute("SELECT * FROM applied"); print("locked"); signal.pause()`, databasePath))
 	reader.waitForOutput("locked")
-	c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{Subject: "intake/14", IssuedAt: time.Now().UnixMilli(), OneShot: true}, []byte("40")))
+	c.publishCurrentCommand("intake/14", "40")
 	c.waitForConsumer("a failed attempt", func(status client.ConsumerStatus) bool { return len(status.Unresolved) == 1 })
 	_ = reader.endWithSignal(syscall.SIGKILL)
 	c.waitForResults(1, 0)
@@ -165,24 +156,6 @@ func TestDetachedProcessWithoutEnvironmentOrLimitsEndsWithItsHandler(t *testing.
 		violation = errors.New("the handler of close ran beside a child process of the handler of open")
 	}
 	knownbug.ExpectFailure(t, "K16", violation)
-}
-
-func TestOrderThatBrokerDropsIsReportedOrRepeated(t *testing.T) {
-	t.Parallel()
-	b, c := newBroker(t, "allow_anonymous true\nmax_queued_messages 1").start(), startCluster(t, 2)
-	_ = b.subscribe("-c", "-i", "scada").endWithSignal(syscall.SIGKILL)
-	c.startRawBridge(b)
-	c.publishText("pump", "stop")
-	c.publishText("intake", "close")
-	c.waitForResults(0, 0)
-	subscriber := b.subscribe("-c", "-i", "scada")
-	subscriber.waitForOutput("pump stop")
-	c.publishText("marker", "last")
-	var violation error
-	if subscriber.waitForOutput("marker last"); !strings.Contains(subscriber.output.String(), "intake close") {
-		violation = errors.New("the subscriber never got an order that the bridge acknowledged")
-	}
-	knownbug.ExpectFailure(t, "K17", violation)
 }
 
 func TestHandlerOfAStoppingBridgeDelaysOnlyItsSubjectAtAnotherConsumer(t *testing.T) {

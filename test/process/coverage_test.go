@@ -146,7 +146,7 @@ func TestCoverageOfWipedStationWithoutConsumer(t *testing.T) {
 	requireSuccess(t, station.Start(ctx))
 	c.waitForConvergence(catchUpDeadline)
 	for expected, orders := range map[string][]credentials.Order{
-		"skipped: recovered one-shot command": {command}, "skipped: superseded": {superseded}, "stored: no consumer": {superseded, current},
+		"skipped: fenced": {command}, "skipped: superseded": {superseded}, "stored: no consumer": {superseded, current},
 	} {
 		options := coverage.Options{AwaitsConsumers: true}
 		for _, order := range orders {

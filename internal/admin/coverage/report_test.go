@@ -78,32 +78,32 @@ func TestBatchReportAssignsEachResultToItsOrder(t *testing.T) {
 		"station-1 1 failed unknown gate/c failed (cause); version 1.0", "station-3 3 unconfirmed unknown not targeted; no receipt",
 		"c gate/c 1 0 0 0 1 a gate/a 2 0 0 2 0 b gate/b 1 0 0 1 0", "Versions: 1.0 (1), =2 (1), unknown (1)",
 		"Targeted: 2 of those, 0 unconfirmed, 0 stored, 1 applied, 1 failed",
-		"station-1,1,,true,failed,cause,,false,,1.0,c gate/c station-1,1,,true,applied,,,false,,1.0,a gate/a", ",'=2,a gate/a; b gate/b",
+		"station-1,1,,true,failed,cause,,false,,1.0,c gate/c,", "station-1,1,,true,applied,,,false,,1.0,a gate/a", ",'=2,a gate/a; b gate/b",
 	} {
 		if !strings.Contains(strings.Join(strings.Fields(output.String()), " "), expected) {
 			t.Errorf("the output lacks %q:\n%s", expected, &output)
 		}
 	}
-	if report := s.BuildPartialReport([]string{"b"}, s.fleet, client.Status{}); report.Targeted != (Counts{Total: 1, Applied: 1}) {
+	if report := s.BuildPartialReport([]string{"b"}, s.fleet, client.Status{}, Attendance{}); report.Targeted != (Counts{Total: 1, Applied: 1}) {
 		t.Errorf("the counts of order b alone are %+v, expected one applied", report.Targeted)
 	}
 }
 
 func TestSupersededOrderIsJudgedByItsSuccessorInTheReport(t *testing.T) {
-	earlier := client.Order{Sequence: 1, ID: "a", Subject: "gate", Generation: 1}
+	earlier := client.Order{Sequence: 1, ID: "a", Subject: "gate", Rank: "1"}
 	for name, test := range map[string]struct {
 		other      client.Order
 		otherState client.ReceiptState
 		expected   State
 	}{
-		"applied successor": {client.Order{Subject: "gate", Generation: 2}, client.ReceiptApplied, StateApplied},
-		"failed successor":  {client.Order{Subject: "gate", Generation: 2}, client.ReceiptFailed, StateFailed},
-		"missing successor": {client.Order{Subject: "gate", Generation: 2}, client.ReceiptMissing, StateUnconfirmed},
-		"skipped successor": {client.Order{Subject: "gate", Generation: 2}, client.ReceiptSkipped, StateSkipped},
+		"applied successor": {client.Order{Subject: "gate", Rank: "2"}, client.ReceiptApplied, StateApplied},
+		"failed successor":  {client.Order{Subject: "gate", Rank: "2"}, client.ReceiptFailed, StateFailed},
+		"missing successor": {client.Order{Subject: "gate", Rank: "2"}, client.ReceiptMissing, StateUnconfirmed},
+		"skipped successor": {client.Order{Subject: "gate", Rank: "2"}, client.ReceiptSkipped, StateSkipped},
 		"predecessor":       {client.Order{Subject: "gate"}, client.ReceiptApplied, StateSkipped},
-		"other subject":     {client.Order{Subject: "pump", Generation: 2}, client.ReceiptApplied, StateSkipped},
-		"one-shot command":  {client.Order{Subject: "gate", Generation: 2, OneShot: true}, client.ReceiptApplied, StateSkipped},
-		"other target":      {client.Order{Subject: "gate", Generation: 2, TargetGroups: []string{"group-2"}}, client.ReceiptUntargeted, StateSkipped},
+		"other subject":     {client.Order{Subject: "pump", Rank: "2"}, client.ReceiptApplied, StateSkipped},
+		"one-shot command":  {client.Order{Subject: "gate", Rank: "2", OneShot: true}, client.ReceiptApplied, StateSkipped},
+		"other target":      {client.Order{Subject: "gate", Rank: "2", TargetGroups: []string{"group-2"}}, client.ReceiptUntargeted, StateSkipped},
 	} {
 		test.other.Sequence, test.other.ID = 2, "b"
 		s := newSurvey(newTestRoster(t, 1), []client.Order{earlier, test.other}, client.Status{}, Options{})
@@ -112,6 +112,16 @@ func TestSupersededOrderIsJudgedByItsSuccessorInTheReport(t *testing.T) {
 		}}}})
 		if report := s.BuildReport(); report.Stations[0].State != test.expected || (report.CheckGoal(true) == nil) != (test.expected == StateApplied) {
 			t.Errorf("%s: state %s, error %v, expected %s", name, report.Stations[0].State, report.CheckGoal(true), test.expected)
+		}
+	}
+}
+
+func TestCorrectionIsTheSuccessorOfAPostdatedOrder(t *testing.T) {
+	for _, isOneShot := range []bool{false, true} {
+		postdated := &client.Order{Subject: "intake", IssuedAt: client.NewTimestamp(9000), Rank: "1", OneShot: isOneShot}
+		correction := &client.Order{Subject: "intake", IssuedAt: client.NewTimestamp(2000), Rank: "2"}
+		if !isSuccessor(correction, postdated) || isSuccessor(postdated, correction) {
+			t.Errorf("one-shot %t: the postdated order ranks above its correction", isOneShot)
 		}
 	}
 }
@@ -131,7 +141,7 @@ func TestReceiptDoesNotConfirmTheSpareThatReplacedItsDevice(t *testing.T) {
 	s.addReceipt(1, "1.0", client.ReceiptApplied)
 	later := newTestRoster(t, 2)
 	later.FindBySerial(1).DeviceKey[0]++
-	if counts := s.BuildPartialReport([]string{"a"}, later, client.Status{}).Counts; counts != (Counts{Total: 2, Unconfirmed: 2}) {
+	if counts := s.BuildPartialReport([]string{"a"}, later, client.Status{}, Attendance{}).Counts; counts != (Counts{Total: 2, Unconfirmed: 2}) {
 		t.Errorf("counts are %+v, expected two unconfirmed stations", counts)
 	}
 }

@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -35,6 +34,9 @@ type orderView struct {
 	IssuedAt    client.Timestamp `json:"issued_at"`
 	ExpiresAt   client.Timestamp `json:"expires_at,omitzero"`
 	OneShot     bool             `json:"one_shot"`
+	Tombstone   bool             `json:"tombstone"`
+	// Version is set if it differs from IssuedAt.
+	Version client.Timestamp `json:"version,omitzero"`
 	// Targets holds texts such as "group north". It is empty for an order to every station.
 	Targets []string `json:"targets"`
 	// Signers is nil until it has been read, and empty if the signed record is no longer available.
@@ -44,12 +46,15 @@ type orderView struct {
 	// Counts is from the order's latest survey, or nil.
 	Counts *coverage.Counts `json:"counts"`
 
-	generation   uint32
-	effectiveAt  time.Time
+	rank         string
+	deliveredAt  time.Time
 	sequence     uint64
-	demand       demand
 	targetGroups []string
 	isAbandoned  bool
+	demand       demand
+	// askedAt is the time at which the latest demand became a survey. The last repeatCount demands were repetitions.
+	askedAt     time.Time
+	repeatCount int
 	// isInForce means that some station may have to act on the order.
 	isInForce bool
 	// needsAttention and surveyedAt belong to Counts.
@@ -60,8 +65,11 @@ type orderView struct {
 func newOrderView(order client.Order) *orderView {
 	view := &orderView{
 		ID: order.ID, Subject: order.Subject, PayloadSize: len(order.Payload), Unavailable: order.Unavailable,
-		IssuedAt: order.IssuedAt, ExpiresAt: order.ExpiresAt, OneShot: order.OneShot, generation: order.Generation, sequence: order.Sequence,
-		targetGroups: order.TargetGroups, effectiveAt: order.GetEffectiveTime(), isAbandoned: order.Abandoned,
+		IssuedAt: order.IssuedAt, ExpiresAt: order.ExpiresAt, OneShot: order.OneShot, rank: order.Rank, sequence: order.Sequence,
+		targetGroups: order.TargetGroups, Tombstone: order.Tombstone, deliveredAt: order.DeliveredAt.Time, isAbandoned: order.Abandoned,
+	}
+	if order.Version != order.IssuedAt.UnixMilli() {
+		view.Version = client.NewTimestamp(order.Version)
 	}
 	if utf8.Valid(order.Payload) {
 		view.Text = strings.ToValidUTF8(string(order.Payload[:min(len(order.Payload), maxTextSize)]), "")
@@ -73,10 +81,8 @@ func newOrderView(order client.Order) *orderView {
 	return view
 }
 
-// compareNewestFirst is the reverse of the order in which stations supersede.
-func compareNewestFirst(a, b *orderView) int {
-	return cmp.Or(cmp.Compare(b.generation, a.generation), b.effectiveAt.Compare(a.effectiveAt), b.IssuedAt.Compare(a.IssuedAt.Time), strings.Compare(b.ID, a.ID))
-}
+// compareNewestFirst sorts by descending rank.
+func compareNewestFirst(a, b *orderView) int { return strings.Compare(b.rank, a.rank) }
 
 // orderList holds the newest orders of the peer's log.
 type orderList struct {
@@ -96,13 +102,7 @@ func (l *orderList) addOrder(order client.Order, initialDemand demand) {
 	view.demand = initialDemand
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if index := slices.IndexFunc(l.orders, func(listed *orderView) bool { return listed.ID == view.ID }); index >= 0 {
-		if listed := l.orders[index]; !listed.effectiveAt.Equal(view.effectiveAt) {
-			listed.effectiveAt = view.effectiveAt
-			slices.SortFunc(l.orders, compareNewestFirst)
-		}
-	} else {
-		index, _ = slices.BinarySearchFunc(l.orders, view, compareNewestFirst)
+	if index, isListed := slices.BinarySearchFunc(l.orders, view, compareNewestFirst); !isListed {
 		if l.orders = slices.Insert(l.orders, index, view); len(l.orders) > maxOrderCount {
 			l.removeOldOrder()
 		}
@@ -138,30 +138,6 @@ func (l *orderList) readLog(ctx context.Context, peer *client.Client) error {
 	return nil
 }
 
-// refreshDiscounts reads the listed setpoints of next's subject again if one of them or next is postdated,
-// since the peer changes their discounts together.
-func (l *orderList) refreshDiscounts(ctx context.Context, getOrder func(context.Context, string) (client.Order, error), next client.Order) {
-	var ids []string
-	hasPostdatedOrder := next.DiscountMilliseconds > 0
-	l.mutex.Lock()
-	for _, listed := range l.orders {
-		if listed.Subject == next.Subject && !listed.OneShot {
-			ids = append(ids, listed.ID)
-			hasPostdatedOrder = hasPostdatedOrder || listed.IssuedAt.After(listed.effectiveAt) ||
-				listed.IssuedAt.After(next.IssuedAt.Time) && listed.IssuedAt.After(time.Now())
-		}
-	}
-	l.mutex.Unlock()
-	if !hasPostdatedOrder {
-		return
-	}
-	for _, id := range ids {
-		if order, err := getOrder(ctx, id); err == nil {
-			l.addOrder(order, demandNone)
-		}
-	}
-}
-
 // refreshAbandoned reads the listed orders again if chainHead is new, since a pin may have abandoned some.
 func (l *orderList) refreshAbandoned(ctx context.Context, getOrder func(context.Context, string) (client.Order, error), chainHead string) {
 	l.mutex.Lock()
@@ -190,7 +166,6 @@ func (l *orderList) followLog(ctx context.Context, peer *client.Client) {
 	for cursor := l.cursor; ; cursor = "" {
 		for order, err := range peer.FollowOrders(ctx, cursor) {
 			if err == nil {
-				l.refreshDiscounts(ctx, peer.GetOrder, order)
 				l.addOrder(order, demandAutomatic)
 			}
 		}
@@ -228,6 +203,36 @@ func (l *orderList) updateOrders(ids []string, update func(order *orderView, ind
 	for _, order := range l.orders {
 		if index, isFound := indexes[order.ID]; isFound {
 			update(order, index)
+		}
+	}
+}
+
+// setCounts records the coverage of orders as of surveyedAt.
+func (l *orderList) setCounts(orders []coverage.Order, surveyedAt time.Time) {
+	ids := make([]string, len(orders))
+	for index := range orders {
+		ids[index] = orders[index].ID
+	}
+	l.updateOrders(ids, func(order *orderView, index int) {
+		order.Counts, order.needsAttention, order.surveyedAt = new(orders[index].Counts), orders[index].NeedsAttention(), surveyedAt
+	})
+}
+
+// refreshCounts updates copies of the listed orders after setCounts.
+func (l *orderList) refreshCounts(copies []orderView) {
+	l.updateOrders(listIDs(copies), func(order *orderView, index int) {
+		copies[index].Counts, copies[index].needsAttention, copies[index].surveyedAt = order.Counts, order.needsAttention, order.surveyedAt
+	})
+}
+
+// demandRepetitions follows repeatIntervals, for the orders that this process has surveyed.
+func (l *orderList) demandRepetitions() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, order := range l.orders {
+		isOpen := order.Counts != nil && order.Counts.Pending+order.Counts.Held+order.Counts.Failed > 0 && !order.askedAt.IsZero()
+		if isOpen && order.demand == demandNone && order.repeatCount < len(repeatIntervals) && time.Since(order.askedAt) > repeatIntervals[order.repeatCount] {
+			order.demand, order.repeatCount = demandAutomatic, order.repeatCount+1
 		}
 	}
 }

@@ -5,28 +5,28 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/internal/protocol/witness"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
 	// leechItemCount request items fit the smallest MTU, and so do leechHeaderCount requests for headers.
 	leechHeaderCount = 32
 	leechItemCount   = 10
-	// maxListingSize is the largest page that package witness serves.
-	maxListingSize = 32 << 10
 	// leechSalt tells the leech's queries from those of its core, and firstLeechTag its requests.
 	leechSalt     = 1
 	firstLeechTag = 1 << 15
 )
 
 // leech asks each victim in turn for its largest orders, for the list of all its orders, for every piece of recent
-// live orders, for headers and for eager pushes. It never asks a neighbor to send less, and it reconnects to get fresh budgets.
+// live orders, for headers, for heads and for eager pushes. It never asks a neighbor to send less, and it reconnects to get fresh budgets.
 type leech struct {
 	*attacker
 	stepCount int
@@ -87,11 +87,15 @@ func (e *leech) buildRequest(now time.Duration) (message link.Message, found boo
 	return link.Message{Kind: transfer.KindRequest, Body: request.Encode()}, len(request.Items) > 0
 }
 
-// buildWitnessRequests asks for what is served outside package transfer and ahead of its traffic: the longest listing
-// for a recovery, and the largest envelopes as the headers of successors.
+// buildWitnessRequests asks for what is served outside package transfer and ahead of its traffic: the longest page of heads,
+// the fleet's and its own in turn, that of tokens, and the largest envelopes as the headers of successors.
 func (e *leech) buildWitnessRequests(now time.Duration) []link.Message {
-	listing := witness.ListingRequest{Below: orderset.MaxPrecedence, SizeLimit: maxListingSize, NeedsBound: true}
-	messages := []link.Message{{Kind: witness.KindListingRequest, Body: listing.Encode()}}
+	request := heads.Request{
+		Salt: leechSalt, Scope: heads.Scope{IsFleet: e.stepCount%8 == 3, Before: e.workload.GetIssuedAt(now - e.timeZero)},
+		Bound: record.MaxRank, Limit: heads.MaxPageLength,
+	}
+	tokens := registration.Page{IsRequest: true, SizeLimit: registration.MaxPageSize}
+	messages := []link.Message{{Kind: heads.KindRequest, Body: request.Encode()}, {Kind: registration.KindPage, Body: tokens.Encode()}}
 	for range leechHeaderCount {
 		if order := e.drawHeldOrder(now, func(order *workload.Order) int { return len(order.Envelope) }); order != nil {
 			messages = append(messages, link.Message{Kind: successor.KindHeaderRequest, Body: binary.BigEndian.AppendUint64(nil, order.ID.Prefix())})

@@ -3,6 +3,7 @@ package hostile_test
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -12,8 +13,10 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/simulator"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -166,10 +169,20 @@ func TestLyingWitnessFalsifiesEveryAnswer(t *testing.T) {
 	s.Events = append(s.Events, stop, start, scenario.NewPublishEvent(20, "victim", 60, scenario.NewStream(12, 128)))
 	s.Groups[0].SeedCount, s.Groups[hostileGroup].SeedCount = 1, 2
 	c := captureMessages(t, s, firstVictim+1, firstVictim+2, firstVictim+3)
-	c.requireMessage(t, "a complete and empty listing", witness.KindListing, func(m receivedMessage) bool {
-		listing, _ := witness.DecodeListing(m.body)
-		return listing.IsLast && len(listing.Entries) == 0
+	c.requireMessage(t, "a claim that an empty disk has every head", heads.KindPage, func(m receivedMessage) bool {
+		page, err := heads.DecodePage(m.body)
+		return err == nil && page.Outcome == heads.OutcomeEqual
 	})
+	c.requireMessage(t, "a page of invented heads", heads.KindPage, func(m receivedMessage) bool {
+		page, err := heads.DecodePage(m.body)
+		return err == nil && len(page.Heads) > 0 && !c.isRealOrder(page.Heads[0].Rank.ID.Prefix())
+	})
+	for _, status := range []registration.Status{registration.StatusUnavailable, registration.StatusRead} {
+		c.requireMessage(t, fmt.Sprintf("an answer of status %d without a token", status), registration.KindAnswer, func(m receivedMessage) bool {
+			answer, err := registration.DecodeAnswer(m.body)
+			return err == nil && answer.Status == status && answer.Later == nil
+		})
+	}
 	c.requireMessage(t, "a time in the next year", witness.KindTime, func(m receivedMessage) bool {
 		return int64(wire.NewReader(m.body[8:]).Uint64()) > c.GetIssuedAt(365*24*time.Hour)
 	})
@@ -198,7 +211,7 @@ func TestForgeCorruptsWhatALeafCannotCheckAtOnce(t *testing.T) {
 func TestLeechAsksEveryService(t *testing.T) {
 	t.Parallel()
 	c := captureMessages(t, newScenario(scenario.BehaviorLeech))
-	for _, kind := range []wire.Kind{transfer.KindRequest, reconcile.KindQuery, witness.KindListingRequest, successor.KindHeaderRequest} {
+	for _, kind := range []wire.Kind{transfer.KindRequest, reconcile.KindQuery, heads.KindRequest, registration.KindPage, successor.KindHeaderRequest} {
 		if count := len(c.messages[kind]); count < durationSeconds/2 {
 			t.Errorf("%d messages of kind %#x, expected at least %d", count, kind, durationSeconds/2)
 		}

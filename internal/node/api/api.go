@@ -13,8 +13,9 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/delivery"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/node/surveys"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
-	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -38,22 +39,23 @@ type Peer interface {
 	// Confirm returns once other peers have the records, or their transfer makes no more progress.
 	Confirm(context.Context, []record.Hash) ([]client.PublishStatus, error)
 	FindEffect(record.Hash) client.Effect
+	// ListHeads returns the headers of the heads of every target, by subject and then by ascending rank.
+	ListHeads(subjectPatterns []string) []store.Entry
 	GetStatus() client.Status
 	IsRecovering() bool
 	// FindGapUntil returns the value of client.GapUntilHeader, or the zero value.
 	FindGapUntil() client.Timestamp
-	CloseSnapshot() error
+	CloseRecovery() error
 	GetChain() *record.Chain
 	// PinChain returns once the pinned chain is on disk.
 	PinChain(context.Context, *record.Chain) error
-	// RunSurvey reports updates until report returns false. It returns an error only before the first.
-	RunSurvey(ctx context.Context, request survey.Request, report func(client.SurveyUpdate) bool) error
 }
 
 type server struct {
 	peer      Peer
 	log       *delivery.Log
 	consumers *delivery.Consumers
+	surveys   *surveys.Scheduler
 
 	streamedOrders *connectionPool
 	largeRecords   *connectionPool
@@ -63,9 +65,9 @@ type server struct {
 type endpoint func(http.ResponseWriter, *http.Request) error
 
 // NewHandler returns the handler of every endpoint.
-func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) http.Handler {
+func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers, scheduler *surveys.Scheduler) http.Handler {
 	s := &server{
-		peer: peer, log: log, consumers: consumers,
+		peer: peer, log: log, consumers: consumers, surveys: scheduler,
 		streamedOrders: newConnectionPool(maxStreamedOrderCount), largeRecords: newConnectionPool(1),
 	}
 	mux := http.NewServeMux()
@@ -90,7 +92,9 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) htt
 	add("GET /v1/orders/{id}/record", s.serveOrderRecord)
 	addStream("GET /v1/events", s.serveEvents, "after")
 	newRequestClass(slotTimeout)("POST /v1/surveys", s.newSurveyEndpoint())
+	add("POST /v1/results", s.newResultsEndpoint())
 	addLogRead("GET /v1/current", s.serveCurrentOrders, "subject")
+	addLogRead("GET /v1/heads", s.serveHeads, "subject", "incomplete")
 	add("GET /v1/consumers", s.serveConsumerList)
 	add("PUT /v1/consumers/{name}", s.serveConsumerOpen)
 	add("DELETE /v1/consumers/{name}", s.serveConsumerDelete)
@@ -145,7 +149,7 @@ func (s *server) serveStatus(writer http.ResponseWriter, _ *http.Request) error 
 }
 
 func (s *server) serveRecoveryClose(writer http.ResponseWriter, request *http.Request) error {
-	if err := s.peer.CloseSnapshot(); err != nil {
+	if err := s.peer.CloseRecovery(); err != nil {
 		return err
 	}
 	return s.serveStatus(writer, request)

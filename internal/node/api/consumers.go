@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/osutil/unixsocket"
 )
 
 // The time for which a request for the next order waits, in seconds.
@@ -26,10 +25,11 @@ func (s *server) serveConsumerOpen(writer http.ResponseWriter, request *http.Req
 	if err := readJSON(request, &options); err != nil {
 		return err
 	}
-	if options == nil {
-		options = new(s.consumers.GetOptions(request.PathValue("name")))
+	open := s.consumers.Resume
+	if options != nil {
+		open = func(name string) (client.ConsumerStatus, error) { return s.consumers.Open(name, *options) }
 	}
-	status, err := s.consumers.Open(request.PathValue("name"), *options)
+	status, err := open(request.PathValue("name"))
 	if err != nil {
 		return err
 	}
@@ -44,12 +44,11 @@ func (s *server) serveConsumerDelete(writer http.ResponseWriter, request *http.R
 	return nil
 }
 
+// serveConsumerShutdown accepts a report that no decision needs: a consumer shows its presence by its requests.
 func (s *server) serveConsumerShutdown(writer http.ResponseWriter, request *http.Request) error {
-	epoch, err := getIntegerParameter(request, "epoch", 0)
-	if err != nil {
+	if _, err := getIntegerParameter(request, "epoch", 0); err != nil {
 		return err
 	}
-	s.consumers.SetProcess(request.PathValue("name"), epoch, nil)
 	writer.WriteHeader(http.StatusNoContent)
 	return nil
 }
@@ -64,7 +63,6 @@ func (s *server) serveConsumerNext(writer http.ResponseWriter, request *http.Req
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(min(waitSeconds, maxWaitSeconds))*time.Second)
 	defer cancel()
-	s.consumers.SetProcess(request.PathValue("name"), epoch, unixsocket.WatchPeer(getConnection(request).Conn))
 	delivery, isFound, err := s.consumers.Next(ctx, request.PathValue("name"), epoch, request.URL.Query()["busy_subject"]...)
 	if err != nil {
 		return err
@@ -78,7 +76,7 @@ func (s *server) serveConsumerNext(writer http.ResponseWriter, request *http.Req
 	if http.NewResponseController(writer).Flush() == nil {
 		_ = json.NewEncoder(writer).Encode(delivery) // The client may have read any part of it.
 	} else {
-		_ = s.consumers.WithdrawDelivery(request.PathValue("name"), delivery) // After a failure, the attempt counts.
+		_ = s.consumers.Withdraw(request.PathValue("name"), delivery) // After a failure, the attempt counts.
 	}
 	return nil
 }
@@ -101,16 +99,24 @@ func (s *server) serveConsumerSubjects(writer http.ResponseWriter, request *http
 }
 
 func (s *server) serveConsumerAcknowledge(writer http.ResponseWriter, request *http.Request) error {
-	var acknowledgement client.Acknowledgement
+	var acknowledgement struct {
+		client.Acknowledgement
+		Marker uint64 `json:"marker"` // Existing programs may send it.
+	}
 	epoch, err := getIntegerParameter(request, "epoch", 0)
 	if err := errors.Join(err, readJSON(request, &acknowledgement)); err != nil {
 		return err
 	}
-	if err := s.consumers.Acknowledge(request.PathValue("name"), epoch, acknowledgement); err != nil {
+	if err := s.consumers.Acknowledge(request.PathValue("name"), epoch, acknowledgement.Acknowledgement); err != nil {
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)
 	return nil
+}
+
+var heldReasons = []string{
+	client.HeldStart, client.HeldClock, client.HeldIssueTime, client.HeldRecovery, client.HeldConfirmation,
+	client.HeldUnsealed, client.HeldRepair, client.HeldBacklog,
 }
 
 func (p *metricsPage) addConsumers(consumers []client.ConsumerStatus) {
@@ -120,19 +126,30 @@ func (p *metricsPage) addConsumers(consumers []client.ConsumerStatus) {
 			p.addSample(getValue(consumer), "consumer", consumer.Name)
 		}
 	}
-	addGauge("consumer_unread_orders", "Log entries that the consumer has yet to acknowledge or skip.",
+	addGauge("consumer_unread_orders", "Orders that the consumer may still get, or has yet to acknowledge.",
 		func(consumer client.ConsumerStatus) float64 { return float64(consumer.UnreadCount) })
 	addGauge("consumer_retrying_orders", "Orders that failed and await another attempt.",
 		func(consumer client.ConsumerStatus) float64 { return float64(consumer.RetryingCount) })
-	addGauge("consumer_unresolved_orders", "Failed orders and skipped one-shot commands that need attention.",
+	addGauge("consumer_unresolved_orders", "Failed, skipped, fenced, overtaken and unverified orders that need attention.",
 		func(consumer client.ConsumerStatus) float64 { return float64(len(consumer.Unresolved)) })
 	addGauge("consumer_dead", "1 if orders wait for the consumer and no process requests them.",
 		func(consumer client.ConsumerStatus) float64 { return convertBool(consumer.Dead) })
+	p.startFamily("consumer_held_orders", "Orders that wait for something other than the consumer.")
+	for _, consumer := range consumers {
+		for _, reason := range heldReasons {
+			p.addSample(float64(consumer.HeldCounts[reason]), "consumer", consumer.Name, "reason", reason)
+		}
+	}
 	p.startFamily("consumer_results_total", "Orders that the consumer applied, failed or skipped.")
 	for _, consumer := range consumers {
 		p.addSample(float64(consumer.AppliedCount), "consumer", consumer.Name, "result", string(client.ResultApplied))
 		p.addSample(float64(consumer.FailedCount), "consumer", consumer.Name, "result", client.OutcomeFailed)
 		p.addSample(float64(consumer.SkippedCount), "consumer", consumer.Name, "result", client.OutcomeSkipped)
+	}
+	p.startFamily("consumer_reported_skips_total", "Orders that a higher command overtook, and reports of fenced commands.")
+	for _, consumer := range consumers {
+		p.addSample(float64(consumer.OvertakenCount), "consumer", consumer.Name, "reason", client.OutcomeOvertaken)
+		p.addSample(float64(consumer.FencedCount), "consumer", consumer.Name, "reason", client.OutcomeFenced)
 	}
 	p.startFamily("consumer_missed_commands_total", "One-shot commands that the consumer failed or skipped.")
 	for _, consumer := range consumers {

@@ -50,6 +50,8 @@ type Options struct {
 	NewCore func(now time.Duration, config peer.Config) (*peer.Peer, error)
 	// Now is the wall clock. Timers never depend on it.
 	Now func() time.Time
+	// IsClockSynchronized reports whether a time service vouches for Now. The default asks the kernel, unless Now is set.
+	IsClockSynchronized func() bool
 	// DiskStallTimeout replaces diskStallTimeout.
 	DiskStallTimeout time.Duration
 	// DisableAPI omits the Unix socket.
@@ -65,11 +67,14 @@ type Daemon struct {
 	consumers     *delivery.Consumers
 	listenAddress string
 	startedAt     time.Time
+	// origin is the zero of the core's monotonic time.
+	origin time.Time
+	// isClockReplaced means that Options.Now was set.
+	isClockReplaced bool
 	// branchError is not nil if the states of a pin were damaged at the start.
 	branchError error
 	// listenErrors holds, by name, the error of each listener that is not open yet.
 	listenErrors sync.Map
-	refetcher    refetcher
 
 	socket io.Closer
 	loop   *eventLoop
@@ -98,10 +103,14 @@ func Start(options Options) (*Daemon, error) {
 	if options.FileSystem == nil {
 		options.FileSystem = store.OSFileSystem{}
 	}
-	if options.Now == nil {
+	isClockReplaced := options.Now != nil
+	if !isClockReplaced {
 		options.Now = time.Now
 	}
-	d := &Daemon{options: options, socket: options.Socket, startedAt: options.Now(), writer: newDiskWriter()}
+	if !isClockReplaced && options.IsClockSynchronized == nil {
+		options.IsClockSynchronized = IsClockSynchronized
+	}
+	d := &Daemon{options: options, socket: options.Socket, startedAt: options.Now(), isClockReplaced: isClockReplaced, writer: newDiskWriter()}
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
 	if err := d.start(); err != nil {
 		return nil, errors.Join(err, d.Close())
@@ -129,21 +138,19 @@ func (d *Daemon) start() (err error) {
 	}
 	d.socket = socket
 	config := d.buildPeerConfig(states)
+	d.origin = time.Now()
 	core, err := d.options.NewCore(0, config)
 	if err != nil {
 		return fmt.Errorf("start the peer in %s: %w", d.options.Directory, err)
 	}
-	d.log.SetAbandonedOrders(core.ListAbandonedOrders())
-	d.log.SetDiscounts(core.GetDiscounts())
 	timer, err := newEventTimer()
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(d.ctx, timer.close)
-	d.loop = newEventLoop(core, socket, timer, d.writer, d.options.LossPercent)
-	d.loop.wakeConsumers = d.wakeConsumers
-	d.log.SetRestoredBaseRunID(core.GetRestoredBaseRunID())
-	d.log.SetRestoreEpoch(core.GetRestoreEpoch())
+	d.loop = newEventLoop(core, d.origin, socket, timer, d.writer, d.options.LossPercent)
+	d.log = delivery.NewLog(d.store, d.loop.inspectCore)
+	d.loop.wakeConsumers, d.consumers = d.log.Wake, delivery.NewConsumers(d.ctx, d.log, d.store.ReadJournal(), d.Call)
 	d.loop.setThreadCount, d.loop.isOperator = d.options.SetThreadCount, d.identity.Certificate.Operator
 	if err := d.startServers(); err != nil {
 		return err
@@ -152,6 +159,7 @@ func (d *Daemon) start() (err error) {
 	d.goroutines.Go(func() { d.cancel(d.loop.receivePackets(probe.NewResponder(d.identity.Chain.NetworkID()))) })
 	d.goroutines.Go(d.loop.runTimer)
 	d.goroutines.Go(d.runDiskWriter)
+	d.goroutines.Go(d.runJournalWriter)
 	d.goroutines.Go(d.runDiskReader)
 	d.goroutines.Go(d.runScrubber)
 	d.goroutines.Go(d.runDamageTracker)
@@ -179,7 +187,9 @@ func (d *Daemon) openStore() (states map[string][]byte, err error) {
 		return nil, err
 	}
 	d.rebuildAbandonedState(states)
-	return states, d.openDelivery(states)
+	d.migrateStates(states)
+	d.loadWitnesses(states)
+	return states, nil
 }
 
 func formatStoreOwner(certificate *record.Certificate) string {
@@ -210,7 +220,8 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
 		ContactEntries: d.listContactEntries(nil), WitnessPins: d.options.Config.WitnessFingerprints,
 		Published: listPublishedOrders(d.store), LogEpoch: d.store.GetEpoch(), IsNeverRun: d.store.IsNeverRun(), Clocks: d.getClocks(),
-		Index: buildIndex(d.store), State: states, FindResult: d.findResult, HasConsumers: true, Version: version.Get(),
+		Index: buildIndex(d.store), State: states, Journal: d.store.ReadJournal(), Version: version.Get(),
+		HasDiskCap:      d.options.Config.Storage.MaxMiB > 0,
 		FindDiskFailure: d.findDiskFailure, IsBranchUnknown: d.branchError != nil,
 		PublicKeyCost: measurePublicKeyCost(d.identity.DeviceKey), Logger: d.options.Logger,
 	}
@@ -264,6 +275,10 @@ func (d *Daemon) notify(message string) {
 func (d *Daemon) Close() error {
 	d.closeOnce.Do(func() {
 		if d.loop != nil {
+			select { // A command whose cursor is on disk would otherwise be reported without having run.
+			case <-d.consumers.Close():
+			case <-time.After(drainTimeout):
+			}
 			d.loop.shutDown()
 		}
 		d.cancel(errShuttingDown)
@@ -271,11 +286,6 @@ func (d *Daemon) Close() error {
 			d.closeError = d.socket.Close()
 		}
 		d.goroutines.Wait()
-		if d.consumers != nil {
-			if err := d.consumers.ReleaseReservations(); err != nil {
-				d.options.Logger.Warn("cannot save the consumers; the next order of each may start at attempt 2", "error", err)
-			}
-		}
 		if d.store != nil {
 			d.closeError = errors.Join(d.closeError, d.store.Close())
 		}

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/node/store"
-	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -49,10 +49,11 @@ type diskWriter struct {
 	busySince            atomic.Pointer[time.Time]
 	mutex                sync.Mutex
 	queued               diskWork
+	journal              *journalQueue
 }
 
 func newDiskWriter() *diskWriter {
-	return &diskWriter{signal: make(chan struct{}, 1), damageSignal: make(chan struct{}, 1)}
+	return &diskWriter{signal: make(chan struct{}, 1), damageSignal: make(chan struct{}, 1), journal: newJournalQueue()}
 }
 
 func (w *diskWriter) queueWrites(orders []orderset.Write, states []peer.StateWrite) {
@@ -150,9 +151,14 @@ func (d *Daemon) prepareLog() {
 
 // writeState performs write, and keeps it in failedWrites if it fails.
 func (d *Daemon) writeState(write peer.StateWrite, failedWrites map[string]peer.StateWrite) (err error) {
-	if len(write.Data) == 0 {
+	switch {
+	case write.Name == witness.DirectoryStateName:
+		if err = d.options.Directory.SaveWitnesses(write.Data); err != nil && failedWrites[write.Name].Name == "" {
+			d.options.Logger.Warn("cannot save the keys of the witnesses; the write will be repeated", "error", err)
+		}
+	case len(write.Data) == 0:
 		err = d.store.RemoveState(write.Name)
-	} else {
+	default:
 		err = d.store.WriteState(write.Name, write.Data)
 	}
 	if delete(failedWrites, write.Name); err != nil {
@@ -161,15 +167,9 @@ func (d *Daemon) writeState(write peer.StateWrite, failedWrites map[string]peer.
 	return err
 }
 
-// reportStateWritten tells the core, which puts a chain into use once it is written. The log learns of a change
-// of branch in the same call, so before the pin is confirmed.
+// reportStateWritten tells the core, which puts a chain into use once it is written.
 func (d *Daemon) reportStateWritten(name string, err error) {
-	d.Call(func(now time.Duration, core *peer.Peer) {
-		previous := core.Chain()
-		if core.HandleStateWritten(now, name, err); core.Chain() != previous || name == chain.AbandonedStateName {
-			d.log.SetAbandonedOrders(core.ListAbandonedOrders())
-		}
-	})
+	d.Call(func(now time.Duration, core *peer.Peer) { core.HandleStateWritten(now, name, err) })
 }
 
 func listOrderIDs(writes []orderset.Write) []record.OrderID {
@@ -209,12 +209,12 @@ func (d *Daemon) appendOrders(writes []orderset.Write) error {
 		orders[index].IsAwaited = !orders[index].Published // The core takes a pruned order from a neighbor only on request.
 	}
 	entries, err := d.store.Append(d.options.Now(), orders)
-	d.Call(func(now time.Duration, core *peer.Peer) { core.HandleOrdersWritten(now, ids, markDiskError(err)) })
+	d.Call(func(now time.Duration, core *peer.Peer) {
+		core.HandleOrdersWritten(now, ids, markDiskError(err))
+		d.log.HandleAppendReported()
+	})
 	if err != nil {
 		d.options.Logger.Error("orders are not delivered because the disk failed", "order_count", len(orders), "error", err)
-	}
-	if len(entries) < len(orders) {
-		d.consumers.Wake() // A repair ends the hold of its entry.
 	}
 	d.logDeliveries(entries)
 	return err
@@ -233,49 +233,14 @@ func (d *Daemon) logDeliveries(entries []store.Entry) {
 	}
 }
 
-// pruneLog uses the window of the orders on disk, which is the one that a restart rebuilds.
-func (d *Daemon) pruneLog() {
-	listUnconfirmed := sync.OnceValue(func() (ids []record.OrderID) {
-		d.Call(func(_ time.Duration, core *peer.Peer) { ids = core.ListUnconfirmedOrders() })
-		return ids
-	})
-	selectRefetched := sync.OnceValue(func() map[record.OrderID]store.Entry {
-		return d.refetcher.selectOrders(d.appendNeighborCandidates(d.consumers.ListRefetchCandidates()))
-	})
-	windowStart := d.computePruningStart()
-	entries, err := d.store.Prune(windowStart, func(id record.OrderID) bool {
-		entry, _ := d.store.FindEntry(id)
-		isAwaited := entry.IssuedAt >= windowStart
-		if isAwaited && entry.Refetched {
-			_, isAwaited = selectRefetched()[id]
-		} else if isAwaited {
-			isAwaited = d.consumers.IsAwaited(id)
-		}
-		return isAwaited || slices.Contains(listUnconfirmed(), id)
-	})
-	if err != nil {
-		d.options.Logger.Error("pruning failed", "error", err)
-	}
-	if d.store.Status().IsCapUnmet {
-		d.Call(func(_ time.Duration, core *peer.Peer) { core.CancelBacklogHolds() })
-	}
-	if len(entries) == 0 {
-		return
-	}
-	ids := make([]record.OrderID, len(entries))
-	for index, entry := range entries {
-		ids[index] = entry.ID
-	}
-	d.Call(func(_ time.Duration, core *peer.Peer) { core.OrderSet().MarkPruned(ids) })
-}
-
 func buildIndex(orderStore *store.Store) *orderset.Index {
 	entries := make([]orderset.Entry, 0, orderStore.LastSequence())
 	for entry := range orderStore.Entries(0) {
 		if entry.State != store.StateLost {
 			entries = append(entries, orderset.Entry{
-				ID: entry.ID, IssuedAt: entry.IssuedAt, ExpiresAt: entry.ExpiresAt, ArrivedAt: entry.DeliveredAt, Generation: entry.Generation,
-				SubjectHash: orderset.HashSubject(entry.Subject), Targets: orderset.NewTargetSet(entry.TargetGroups), OneShot: entry.OneShot,
+				ID: entry.ID, IssuedAt: entry.IssuedAt, ExpiresAt: entry.ExpiresAt, Generation: entry.Generation,
+				Version: entry.Rank().Version, Tombstone: entry.Tombstone, Subject: orderset.NewSubject(entry.Subject),
+				Targets: orderset.NewTargetSet(entry.TargetGroups), OneShot: entry.OneShot,
 				PayloadSize: entry.PayloadSize, Pruned: entry.State == store.StatePruned, Damaged: entry.State == store.StateDamaged,
 			})
 		}

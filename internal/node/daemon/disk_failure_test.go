@@ -15,28 +15,27 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 )
 
-func TestHungWriteOfAConsumerStateShowsInStatus(t *testing.T) {
+func TestHungWriteOfTheJournalShowsInStatus(t *testing.T) {
 	t.Parallel()
 	var opener sync.WaitGroup
 	defer opener.Wait()
-	blocked, released := make(chan struct{}), make(chan struct{})
+	released := make(chan struct{})
 	defer close(released)
-	signalBlocked := sync.OnceFunc(func() { close(blocked) })
+	var isHanging atomic.Bool
 	station := enrollPeer(t, 1)
 	station.DiskStallTimeout = 50 * time.Millisecond
-	station.FileSystem = failingOpenFileSystem{beforeOpen: func(path string, _ int) error {
-		if strings.HasPrefix(filepath.Base(path), "consumer.") {
-			signalBlocked()
+	station.FileSystem = &hookedFileSystem{beforeSync: func() error {
+		if isHanging.Load() {
 			<-released
 		}
 		return nil
 	}}
-	station.start()
+	station.start().openConsumer()
+	isHanging.Store(true)
 	opener.Go(func() { _, _ = station.consumers.Open(actuatorName, client.ConsumerOptions{}) })
-	<-blocked
 	station.waitForStatus("the stalled disk", func(status client.Status) bool {
-		station.writer.busySince.Store(nil) // A write of the core that waits behind it must not be needed.
-		return hasProblem(status, client.ProblemDiskWriteFailed)
+		station.writer.busySince.Store(nil) // A hung write of the log or a state must not be needed.
+		return hasProblem(status, client.ProblemDiskWriteFailed) && !station.store.Status().JournalWriteStartedAt.IsZero()
 	})
 }
 
@@ -44,8 +43,8 @@ func TestFailedWriteThatNobodyRepeatsIsReportedOnlyUntilTheDiskWorks(t *testing.
 	t.Parallel()
 	var isFull atomic.Bool
 	station := enrollPeer(t, 1)
-	station.FileSystem = failingOpenFileSystem{beforeOpen: func(_ string, flag int) error {
-		if isFull.Load() && flag&os.O_CREATE != 0 {
+	station.FileSystem = &hookedFileSystem{beforeSync: func() error {
+		if isFull.Load() {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -79,12 +78,13 @@ func TestPeerWithALostPinRelaysButHandsOutNothing(t *testing.T) {
 	t.Parallel()
 	gateway := enrollPeer(t, 1).start()
 	gateway.openConsumer()
-	gateway.storeOrders(newDoseCommand(1))
+	gateway.storeOrders(newOrder("valve", 0, []byte("close")))
 	gateway.stop()
 	requireSuccess(t, os.WriteFile(filepath.Join(gateway.Directory.StorePath(), "state", "fork.state"), make([]byte, 80), 0o600))
 	station := enrollPeer(t, 2, gateway.start()).start()
 	station.waitForStatus("the relayed order", func(status client.Status) bool { return status.OrderCount == 1 })
-	if _, isFound, err := gateway.consumers.TakeNext(actuatorName, 0); isFound || err != nil || !hasProblem(gateway.GetStatus(), "pin_damaged") {
+	gateway.waitForStatus("the end of the start", func(status client.Status) bool { return len(status.Evidence.Awaited) == 0 })
+	if _, isFound, err := gateway.takeNext(actuatorName); isFound || err != nil || !hasProblem(gateway.GetStatus(), "pin_damaged") {
 		t.Errorf("order found %t, error %v, status %+v; expected no order and the problem", isFound, err, gateway.GetStatus())
 	}
 }

@@ -1,12 +1,12 @@
 package daemon
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
@@ -19,12 +19,16 @@ const recoveringFixture = "testdata/version1-recovering"
 
 func TestUpgradeDuringARecoveryRepeatsNoCommand(t *testing.T) {
 	t.Parallel()
+	// The upgrade lies between the last command in the logs and the next one.
+	nextCommandIssuedAt := time.Date(2027, time.January, 8, 19, 41, 16, 47e6, time.UTC)
+	clockOffset := time.Until(nextCommandIssuedAt.Add(-4 * time.Second))
 	startCopy := func(name string, bootstrap ...string) *testPeer {
 		directory := filepath.Join(t.TempDir(), name)
 		requireSuccess(t, os.CopyFS(directory, os.DirFS(filepath.Join(recoveringFixture, name))))
 		p := &testPeer{t: t, client: client.New(directory)}
 		p.Options = Options{Directory: datadir.Directory(directory), Config: datadir.DefaultConfig(), FileSystem: inPlaceFileSystem{}}
 		p.Config.Listen, p.Config.Bootstrap = selectListenAddress(t), bootstrap
+		p.Now = func() time.Time { return time.Now().Add(clockOffset) }
 		t.Cleanup(p.stop)
 		return p.start()
 	}
@@ -37,21 +41,23 @@ func TestUpgradeDuringARecoveryRepeatsNoCommand(t *testing.T) {
 		t.Fatalf("status %+v, consumers %+v; expected 5 orders, generation 2 and 2 consumers", status, station.consumers.List())
 	}
 	station.waitForStatus("the end of the recovery", func(status client.Status) bool { return !status.Recovering })
+	for name, expected := range map[string]string{"actuator": "close:2", "dosing": ""} { // A fence repeats the setpoint.
+		if applied := station.drainConsumer(name); applied != expected {
+			t.Errorf("%s got %q, expected %q", name, applied, expected)
+		}
+	}
 	command, err := os.ReadFile(filepath.Join(recoveringFixture, "next-command"))
 	requireSuccess(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), liveDeadline)
-	defer cancel()
-	_, err = witness.client.Publish(ctx, command)
+	_, err = witness.client.Publish(t.Context(), command)
 	requireSuccess(t, err)
+	station.waitForStatus("the command", func(status client.Status) bool { return status.OrderCount == 6 })
+	expected := "dose-4:1"
+	if station.GetStatus().Evidence.FenceTime.After(nextCommandIssuedAt) { // The host has stalled the start for 4 s.
+		expected = ""
+	}
 	for _, name := range []string{"actuator", "dosing"} {
-		for payload := ""; payload != "dose-4"; {
-			delivery, _, err := station.consumers.Next(ctx, name, 0)
-			requireSuccess(t, err)
-			// The current setpoint may be applied again.
-			if payload = string(delivery.Payload); payload != "close" && (payload != "dose-4" || delivery.Attempt != 1) {
-				t.Fatalf("%s got %q as attempt %d, expected only close and the first attempt of dose-4", name, payload, delivery.Attempt)
-			}
-			requireSuccess(t, station.consumers.Acknowledge(name, 0, client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}))
+		if applied := station.drainConsumer(name); applied != expected {
+			t.Errorf("%s got %q, expected %q", name, applied, expected)
 		}
 	}
 }

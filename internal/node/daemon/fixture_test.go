@@ -2,23 +2,24 @@ package daemon
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/node/store"
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -32,11 +33,6 @@ type fixtureContent struct {
 	PublishedSequences []uint64 `json:"published_sequences"`
 	// Epoch is that of the store, or 0 for the first release.
 	Epoch uint64 `json:"epoch"`
-	// FailedOrder and OutstandingOrder are those of the consumer "gate". The defaults are "pumps/schedule" and the next entry.
-	FailedOrder      string `json:"failed_order"`
-	OutstandingOrder string `json:"outstanding_order"`
-	// NextAttempt is the attempt with which the consumer "gate" gets its outstanding order. The default is 3.
-	NextAttempt uint32 `json:"next_attempt"`
 	// AbandonedOrders were delivered on a branch that a pin has left.
 	AbandonedOrders []string `json:"abandoned_orders"`
 	// NextOrder is valid and unpublished. RemovedKeysOrder is signed by the previous generation and not sealed.
@@ -98,6 +94,16 @@ func (w warningWriter) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+// upgradedHandouts has everything that the consumers of each fixture get after an upgrade, as "SEQUENCE:ATTEMPT".
+// The observer "gate" continues with its unread entries, except an outstanding command. The actuator "pumps" has read nothing,
+// or has started at the end of the log.
+var upgradedHandouts = map[string]map[string]string{
+	"version1":        {"gate": "5:1 6:1 7:1", "pumps": ""},
+	"version1.1":      {"gate": "7:1 8:1 9:1 10:1 11:1", "pumps": "4:1 9:1"},
+	"version2":        {"gate": "4:1 5:1 7:1 9:3", "pumps": "4:1 9:1"},
+	"version3-pinned": {"gate": "2:1 4:1 5:1 7:1 8:3", "pumps": "4:1 9:1"},
+}
+
 // TestReleasedDataDirectoriesOpen starts a daemon on each directory that a released version wrote: as after an
 // upgrade, and as after the restore of a backup.
 func TestReleasedDataDirectoriesOpen(t *testing.T) {
@@ -106,7 +112,7 @@ func TestReleasedDataDirectoriesOpen(t *testing.T) {
 	if err != nil || len(fixtures) == 0 {
 		t.Fatalf("fixtures %q, error %v, expected at least one", fixtures, err)
 	}
-	for _, fixture := range fixtures {
+	for _, fixture := range append(fixtures, "testdata/version3-pinned") {
 		t.Run(filepath.Base(fixture)+"/upgraded", func(t *testing.T) {
 			t.Parallel()
 			p, expected := copyFixture(t, fixture)
@@ -115,7 +121,7 @@ func TestReleasedDataDirectoriesOpen(t *testing.T) {
 			}
 			p.Logger = slog.New(slog.NewTextHandler(warningWriter{t}, &slog.HandlerOptions{Level: slog.LevelWarn}))
 			checkFixtureRecovery(p.start(), expected)
-			checkFixture(p, expected)
+			checkFixture(p, expected, upgradedHandouts[filepath.Base(fixture)])
 		})
 		t.Run(filepath.Base(fixture)+"/restored", func(t *testing.T) {
 			t.Parallel()
@@ -126,7 +132,7 @@ func TestReleasedDataDirectoriesOpen(t *testing.T) {
 				orders = append(orders, order)
 			}
 			compareFixtureOrders(t, orders, expected)
-			checkFixture(p.start(), expected)
+			checkFixture(p.start(), expected, nil)
 		})
 	}
 }
@@ -141,6 +147,7 @@ func copyFixture(t *testing.T, fixture string) (p *testPeer, expected fixtureCon
 	}
 	directory, socket := datadir.Directory(filepath.Join(t.TempDir(), "peer")), &isolatedSocket{closed: make(chan struct{})}
 	requireSuccess(t, os.CopyFS(string(directory), os.DirFS(filepath.Join(fixture, "data"))))
+	requireSuccess(t, os.WriteFile(directory.ConfigPath(), []byte("[clock]\ntrusted = true\n"), 0o600)) // No witness answers.
 	config, err := directory.LoadConfig()
 	requireSuccess(t, err)
 	p = &testPeer{t: t, Options: Options{Directory: directory, Config: config, Socket: socket}, client: client.New(string(directory))}
@@ -149,9 +156,10 @@ func copyFixture(t *testing.T, fixture string) (p *testPeer, expected fixtureCon
 	return p, expected
 }
 
-func checkFixture(p *testPeer, expected fixtureContent) {
+// checkFixture takes nil for the handouts of a restored copy.
+func checkFixture(p *testPeer, expected fixtureContent, handouts map[string]string) {
 	checkFixtureLog(p, expected)
-	checkFixtureConsumers(p, expected)
+	checkFixtureConsumers(p, expected, handouts)
 	checkFixtureAuthority(p, expected)
 	for _, neighbor := range expected.Status.Neighbors {
 		p.waitForStatus("a packet to the saved address "+neighbor.Address, func(client.Status) bool {
@@ -166,8 +174,10 @@ func checkFixtureRecovery(p *testPeer, expected fixtureContent) {
 	if epoch := p.store.GetEpoch(); epoch != expected.Epoch || p.IsRecovering() {
 		p.t.Errorf("epoch %x, recovering %t, expected epoch %x and a finished recovery", epoch, p.IsRecovering(), expected.Epoch)
 	}
-	if orders := p.readLog(); !slices.EqualFunc(orders, expected.Orders, func(a, b client.Order) bool { return a.Recovered == b.Recovered }) {
-		p.t.Errorf("log %+v, expected the recovered flags of %+v", removePayloads(orders), expected.Orders)
+	for _, order := range p.readLog() {
+		if order.Recovered == order.Abandoned {
+			p.t.Errorf("entry %d: recovered %t, expected the upgrade's fence to cover the valid orders", order.Sequence, order.Recovered)
+		}
 	}
 }
 
@@ -178,10 +188,14 @@ func removePayloads(orders []client.Order) []client.Order {
 	return orders
 }
 
-// compareFixtureOrders ignores the flags that a copy of the files sets.
+// compareFixtureOrders ignores the flags that a fence sets.
 func compareFixtureOrders(t testing.TB, orders []client.Order, expected fixtureContent) {
 	if !slices.EqualFunc(removePayloads(orders), expected.Orders, func(a, b client.Order) bool {
-		a.Recovered, a.Held = b.Recovered, b.Held
+		rank, err := record.ParseRank(a.Rank)
+		if err != nil || rank.Version != b.IssuedAt.UnixMilli() {
+			return false
+		}
+		a.Recovered, a.Held, a.Version, a.Rank = b.Recovered, b.Held, b.Version, b.Rank
 		return reflect.DeepEqual(a, b)
 	}) {
 		t.Errorf("log %+v, expected %+v", orders, expected.Orders)
@@ -223,32 +237,56 @@ func checkFixtureLog(p *testPeer, expected fixtureContent) {
 func selectSavedFields(statuses []client.ConsumerStatus) (selected []client.ConsumerStatus) {
 	for _, status := range statuses {
 		selected = append(selected, client.ConsumerStatus{Name: status.Name, Options: status.Options, Epoch: status.Epoch,
-			UnreadCount: status.UnreadCount, AppliedCount: status.AppliedCount, FailedCount: status.FailedCount})
+			AppliedCount: status.AppliedCount, FailedCount: status.FailedCount})
 	}
 	return selected
 }
 
-func checkFixtureConsumers(p *testPeer, expected fixtureContent) {
-	if consumers := selectSavedFields(p.consumers.List()); !reflect.DeepEqual(consumers, selectSavedFields(expected.Consumers)) {
-		p.t.Errorf("consumers %+v, expected %+v", consumers, expected.Consumers)
+func checkFixtureConsumers(p *testPeer, expected fixtureContent, handouts map[string]string) {
+	consumers := p.consumers.List()
+	if selected := selectSavedFields(consumers); !reflect.DeepEqual(selected, selectSavedFields(expected.Consumers)) {
+		p.t.Fatalf("consumers %+v, expected %+v", selected, expected.Consumers)
 	}
-	failedIndex := slices.IndexFunc(expected.Orders, func(order client.Order) bool { return order.Subject == "pumps/schedule" })
-	failedID, err := record.ParseOrderID(cmp.Or(expected.FailedOrder, expected.Orders[failedIndex].ID))
-	requireSuccess(p.t, err)
-	if result, reason := p.consumers.FindResult(failedID, p.assessOrder); result != eligibility.OutcomeFailed || reason != "gate: torque limit" {
-		p.t.Errorf("outcome %d, reason %q, expected the saved failure", result, reason)
+	if isRecovering := p.GetStatus().Recovering; isRecovering != (handouts == nil) {
+		p.t.Fatalf("recovering %t with the expected handouts %v", isRecovering, handouts)
 	}
-	delivery, isFound, err := p.consumers.TakeNext("gate", 0)
-	if p.GetStatus().Recovering { // No witness has answered the restored copy.
-		if isFound || err != nil {
-			p.t.Errorf("delivery of entry %d, error %v, expected none during the recovery", delivery.Sequence, err)
+	for index, consumer := range consumers {
+		if count := expected.Consumers[index].UnreadCount; consumer.Options.IncludeSuperseded && consumer.UnreadCount != count {
+			p.t.Errorf("observer %s: unread count %d, expected %d", consumer.Name, consumer.UnreadCount, count)
 		}
-		return
+		if actual := p.takeFixtureHandouts(consumer.Name); actual != handouts[consumer.Name] {
+			p.t.Errorf("consumer %s: handouts %q, expected %q", consumer.Name, actual, handouts[consumer.Name])
+		}
 	}
-	outstandingID, attempt := cmp.Or(expected.OutstandingOrder, expected.Orders[failedIndex+1].ID), cmp.Or(expected.NextAttempt, 3)
-	if err != nil || delivery.ID != outstandingID || delivery.Attempt != attempt {
-		p.t.Errorf("delivery of order %s, attempt %d, error %v, expected order %s, attempt %d", delivery.ID, delivery.Attempt, err, outstandingID, attempt)
+}
+
+// takeFixtureHandouts acknowledges orders until the start's wait has ended and none is due. During a recovery it omits
+// abandoned orders, which an observer gets at once.
+func (p *testPeer) takeFixtureHandouts(name string) string {
+	attempts := map[uint64]uint32{}
+	p.waitForStatus("the last order of "+name, func(status client.Status) bool {
+		delivery, isFound, err := p.takeNext(name)
+		if requireSuccess(p.t, err); isFound {
+			if attempts[delivery.Sequence] != 0 {
+				p.t.Errorf("consumer %s got entry %d again", name, delivery.Sequence)
+			}
+			if !status.Recovering || !delivery.Abandoned {
+				attempts[delivery.Sequence] = delivery.Attempt
+			}
+			requireSuccess(p.t, p.consumers.Acknowledge(name, 0, client.Acknowledgement{ID: delivery.ID}))
+		}
+		return !isFound && !slices.Contains(status.Evidence.Awaited, client.HeldStart)
+	})
+	var handouts []string
+	for _, sequence := range slices.Sorted(maps.Keys(attempts)) {
+		handouts = append(handouts, fmt.Sprintf("%d:%d", sequence, attempts[sequence]))
 	}
+	return strings.Join(handouts, " ")
+}
+
+// fixtureProblemCodes are those of a fixture's content, and of a peer without a network.
+var fixtureProblemCodes = []client.ProblemCode{
+	client.ProblemFork, client.ProblemOrderUnverified, client.ProblemNoNeighbors, client.ProblemFenceOpen, client.ProblemCursorsUnconfirmed,
 }
 
 func checkFixtureAuthority(p *testPeer, expected fixtureContent) {
@@ -256,20 +294,16 @@ func checkFixtureAuthority(p *testPeer, expected fixtureContent) {
 	if status.ChainHead != expected.Status.ChainHead || status.RevokedDeviceCount != expected.Status.RevokedDeviceCount || len(status.UnsealedOrders) > 0 {
 		p.t.Errorf("status %+v, expected the chain head and revocations of %+v, and no unsealed order", status, expected.Status)
 	}
-	problems := slices.DeleteFunc(status.Problems, func(problem client.Problem) bool {
-		return problem.Code == client.ProblemNoNeighbors || problem.Code == client.ProblemSnapshotOpen && status.Recovering
-	})
-	isOrderFailure := func(problem client.Problem) bool { return problem.Code == client.ProblemOrderFailed }
-	if index := slices.IndexFunc(problems, isOrderFailure); index >= 0 {
-		problems = slices.Delete(problems, index, index+1)
-	} else {
-		p.t.Errorf("problems %+v, expected the saved failure of the consumer", problems)
+	if hasProblem(status, client.ProblemFork) != hasProblem(expected.Status, client.ProblemFork) {
+		p.t.Errorf("problems %+v, expected the fork alarm of %+v", status.Problems, expected.Status.Problems)
 	}
-	if !slices.Equal(problems, slices.DeleteFunc(slices.Clone(expected.Status.Problems), isOrderFailure)) {
-		p.t.Errorf("problems %+v, expected %+v", problems, expected.Status.Problems)
+	for _, problem := range status.Problems {
+		if !slices.Contains(fixtureProblemCodes, problem.Code) {
+			p.t.Errorf("unexpected problem %+v", problem)
+		}
 	}
-	if catchUp := expected.Status.CatchUp; !status.CatchUp.GapFrom.Equal(catchUp.GapFrom.Time) || !status.CatchUp.GapUntil.Equal(catchUp.GapUntil.Time) {
-		p.t.Errorf("catch-up %+v, expected the gap of %+v", status.CatchUp, catchUp)
+	if gap := expected.Status.CatchUp; !status.CatchUp.GapFrom.Equal(gap.GapFrom.Time) || !status.CatchUp.GapUntil.Equal(gap.GapUntil.Time) {
+		p.t.Errorf("catch-up %+v, expected the gap of %+v", status.CatchUp, gap)
 	}
 	if _, err := p.client.Publish(p.t.Context(), []byte(expected.RemovedKeysOrder)); !client.HasCode(err, client.CodeRefused) {
 		p.t.Errorf("order of removed keys: error %v, expected a refusal", err)

@@ -20,9 +20,9 @@ var fixtureOutput = flag.String("write-fixture", "", "new directory in which to 
 
 // fixtureFilePatterns lists every kind of file in the store.
 var fixtureFilePatterns = []string{
-	"log/*.data", "log/*.index", "log/*.pruned", "state/epoch-*", "state/snapshot.state",
+	"log/*.data", "log/*.index", "log/*.pruned", "state/epoch-*", "journal/values",
 	"state/chain.state", "state/amendments.state", "state/pages-*.state", "state/fork.state", "state/abandoned.state",
-	"state/addresses.state", "state/gap.state", "state/consumer.*.state",
+	"state/addresses.state", "state/consumer._journal.state",
 }
 
 // TestWriteFixture adds a fixture, once for each release that changes a file format.
@@ -43,7 +43,7 @@ func TestWriteFixture(t *testing.T) {
 	other := enrollPeer(t, 2)
 	content := publishFixtureRecords(p, keys, seed, other)
 	p.stop()
-	p.Config.Bootstrap = []string{seed.listenAddress}
+	p.Config.Bootstrap, p.Config.Clock.Trusted = []string{seed.listenAddress}, true
 	other.Config.Bootstrap = []string{p.start().listenAddress} // That adds a registry to the address book of p.
 	other.start()
 	p.waitForStatus("both neighbors", func(status client.Status) bool {
@@ -53,10 +53,6 @@ func TestWriteFixture(t *testing.T) {
 	for _, result := range []client.Result{client.ResultApplied, client.ResultFailed, client.ResultNone, client.ResultNone} {
 		delivery, _, err := p.consumers.Next(t.Context(), "gate", 0)
 		requireSuccess(t, err)
-		content.OutstandingOrder, content.NextAttempt = delivery.ID, delivery.Attempt+1
-		if result == client.ResultFailed {
-			content.FailedOrder = delivery.ID
-		}
 		if result != client.ResultNone {
 			requireSuccess(t, p.consumers.Acknowledge("gate", 0, client.Acknowledgement{ID: delivery.ID, Result: result, Reason: "torque limit"}))
 		}
@@ -104,6 +100,7 @@ func publishFixtureRecords(p *testPeer, keys *credentials.Network, neighbors ...
 	largePayload := make([]byte, record.MaxPayloadSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(largePayload) // It never fails.
 	sealed := []credentials.Order{
+		keys.NewOrder("intake/13", credentials.Epoch-(80*24*time.Hour).Milliseconds(), []byte("close")), // lets its predecessor be pruned
 		keys.NewOrder("intake/14", credentials.Epoch, []byte("open")), keys.NewOrder("pumps/schedule", credentials.Epoch+1000, largePayload),
 		keys.SignOrder(record.Header{Subject: "siren", IssuedAt: credentials.Epoch + 2000, OneShot: true}, nil),
 		keys.SignOrder(record.Header{Subject: "valve", IssuedAt: credentials.Epoch, ExpiresAt: credentials.Epoch + 1000, TargetGroups: []string{"south"}}, []byte("40")),

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"os"
@@ -56,6 +57,7 @@ func enrollPeer(t testing.TB, serial uint32, bootstrap ...*testPeer) *testPeer {
 	requireSuccess(t, directory.InstallUnsynced(datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: network.Chain, IsNeverRun: true}, nil))
 	p := &testPeer{t: t, Options: Options{Directory: directory, Config: datadir.DefaultConfig(), LossPercent: 20}, client: client.New(string(directory))}
 	p.Config.Listen = selectListenAddress(t)
+	p.IsClockSynchronized = func() bool { return false } // No test may depend on the host's time service.
 	for _, seed := range bootstrap {
 		p.Config.Bootstrap = append(p.Config.Bootstrap, seed.listenAddress)
 	}
@@ -127,4 +129,11 @@ func hasProblem(status client.Status, code client.ProblemCode) bool {
 // newOrder returns an order that was issued offset after credentials.Epoch.
 func newOrder(subject string, offset time.Duration, payload []byte) credentials.Order {
 	return network.NewOrder(subject, credentials.Epoch+offset.Milliseconds(), payload)
+}
+
+// takeNext returns the order that is due to the consumer now, if there is one.
+func (p *testPeer) takeNext(name string) (client.Delivery, bool, error) {
+	ctx, cancel := context.WithCancel(p.t.Context())
+	cancel()
+	return p.consumers.Next(ctx, name, 0)
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/probe"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
@@ -59,11 +60,11 @@ type trafficCounters struct {
 	receivedPackets, receivedBytes, sentPackets, sentBytes, failedSends uint64
 }
 
-func newEventLoop(core *peer.Peer, socket batchSocket, timer *eventTimer, writer *diskWriter, lossPercent float64) *eventLoop {
+func newEventLoop(core *peer.Peer, origin time.Time, socket batchSocket, timer *eventTimer, writer *diskWriter, lossPercent float64) *eventLoop {
 	timer.setDelay(minTimerDelay)
 	return &eventLoop{
 		core: core, socket: socket, writer: writer, lossProbability: lossPercent / 100,
-		origin: time.Now(), timer: timer, publishWaiters: map[uint64]chan<- peer.PublishResult{},
+		origin: origin, timer: timer, publishWaiters: map[uint64]chan<- peer.PublishResult{},
 		readSignal: make(chan struct{}, 1),
 	}
 }
@@ -74,6 +75,13 @@ func (l *eventLoop) call(use func(now time.Duration, core *peer.Peer)) {
 	defer l.mutex.Unlock()
 	use(time.Since(l.origin), l.core)
 	l.performEffects()
+}
+
+// inspectCore is call for a function without side effects.
+func (l *eventLoop) inspectCore(inspect func(now time.Duration, core delivery.Core)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	inspect(time.Since(l.origin), l.core)
 }
 
 // receivePackets returns when the socket is closed or fails.
@@ -148,15 +156,13 @@ func (l *eventLoop) performEffects() {
 	if l.effects.IsEligibilityChanged {
 		l.wakeConsumers()
 	}
-	if l.effects.HasPrunedRequest {
-		sendSignal(l.writer.damageSignal)
-	}
 	if l.isStopped {
 		return
 	}
 	l.sendPackets()
 	l.queueReads(l.effects.OrderReads)
 	l.writer.queueWrites(l.effects.OrderWrites, l.effects.StateWrites)
+	l.writer.journal.queueWrites(l.effects.JournalWrites)
 	deadline := l.core.NextDeadline()
 	if l.isPolling {
 		deadline = wire.Never

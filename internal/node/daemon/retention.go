@@ -1,16 +1,55 @@
 package daemon
 
 import (
+	"slices"
+	"sync"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/actuator"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/record"
 )
 
-// computePruningStart returns the issue time before which payloads may be pruned. Pruning cannot be undone, so it
-// does not follow an order that is ahead of every known clock, even if too few have answered to discount it.
-func (d *Daemon) computePruningStart() int64 {
-	newestIssuedAt := d.log.FindNewestIssuedAt()
-	d.loop.mutex.Lock()
-	defer d.loop.mutex.Unlock()
-	return orderset.ComputeWindowStart(d.loop.core.LimitIssueTime(time.Since(d.loop.origin), newestIssuedAt))
+// pruneLog keeps every order that has not spread, or that an actuator may still get. It keeps the heads too, unless the disk
+// cap leaves no room for them. The core fetches such a head again once an actuator needs it.
+func (d *Daemon) pruneLog() {
+	listUnconfirmed := sync.OnceValue(func() (ids []record.OrderID) {
+		d.Call(func(_ time.Duration, core *peer.Peer) { ids = core.ListUnconfirmedOrders() })
+		return ids
+	})
+	var windowStart int64
+	d.Call(func(now time.Duration, core *peer.Peer) { windowStart = core.GetPruningStart(now) })
+	listConsumers := sync.OnceValue(d.consumers.List)
+	isNeeded := func(id record.OrderID) (isNeeded bool) {
+		entry, _ := d.store.FindEntry(id)
+		isRepeated := slices.ContainsFunc(listConsumers(), func(consumer client.ConsumerStatus) bool { return repeatsSetpoint(consumer.Options, entry) })
+		d.Call(func(now time.Duration, core *peer.Peer) {
+			isNeeded = isRepeated && core.IsHeadKept(id) || core.Actuators().IsOrderNeeded(now, id)
+		})
+		return isNeeded || slices.Contains(listUnconfirmed(), id)
+	}
+	isHeadOrNeeded := func(id record.OrderID) (isHead bool) {
+		d.Call(func(_ time.Duration, core *peer.Peer) { isHead = core.IsHeadKept(id) })
+		return isHead || isNeeded(id)
+	}
+	entries, err := d.store.Prune(windowStart, isHeadOrNeeded, isNeeded)
+	if err != nil {
+		d.options.Logger.Error("pruning failed", "error", err)
+	}
+	if len(entries) == 0 {
+		return
+	}
+	ids := make([]record.OrderID, len(entries))
+	for index, entry := range entries {
+		ids[index] = entry.ID
+	}
+	d.Call(func(_ time.Duration, core *peer.Peer) { core.OrderSet().MarkPruned(ids) })
+}
+
+// repeatsSetpoint reports whether a consumer is a bridge for the subject of a setpoint, and so publishes it at every connection.
+func repeatsSetpoint(options client.ConsumerOptions, entry store.Entry) bool {
+	return (options.AwaitsResult || options.Display || options.HasRetained) && !options.IncludeSuperseded && !entry.OneShot &&
+		actuator.MatchesSubject(options.Subjects, entry.Subject)
 }

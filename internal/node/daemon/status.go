@@ -7,11 +7,14 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/version"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // GetStatus returns the peer's state and health.
@@ -40,7 +43,9 @@ func (d *Daemon) GetStatus() client.Status {
 		},
 		Neighbors: make([]client.Neighbor, len(core.Neighbors)),
 	}
-	describeWitnesses(&status, &core)
+	consumers := d.consumers.List()
+	describeWitnesses(&status, &core.Witnesses, len(consumers) > 0)
+	describeOverdueOrders(&status, core.OverdueOrders)
 	status.DeviceFingerprint = certificate.ComputeFingerprint().String()
 	status.Checkpoint = &client.CheckpointStatus{
 		Current: core.Checkpoint.IsCurrent, Witness: core.Checkpoint.WitnessName, AgeSeconds: core.Checkpoint.Age.Round(time.Millisecond).Seconds(),
@@ -48,9 +53,9 @@ func (d *Daemon) GetStatus() client.Status {
 	status.Synchronized = d.isSynchronized(&core)
 	status.Problems = append(status.Problems, listCheckpointProblems(&core, uptime)...)
 	status.Problems = append(status.Problems, listCatchUpProblems(core.CatchUp)...)
+	status.Problems = append(status.Problems, listUploadProblems(core.ExcessiveClients)...)
 	status.Problems = append(status.Problems, d.listStartProblems()...)
-	status.Problems = append(status.Problems, d.listPrunedProblems()...)
-	status.Problems = append(status.Problems, d.consumers.ListProblems()...)
+	status.Problems = append(status.Problems, delivery.ListProblems(consumers)...)
 	d.addUnsealedReports(&status, core.Chain.Reports)
 	status.Healthy = len(status.Problems) == 0
 	if entry, isFound := d.store.GetEntry(storage.EntryCount); isFound {
@@ -58,6 +63,10 @@ func (d *Daemon) GetStatus() client.Status {
 	}
 	for _, id := range core.Chain.UnsealedOrders {
 		status.UnsealedOrders = append(status.UnsealedOrders, id.String())
+	}
+	status.ReadmittedDeviceCount = len(core.Chain.ReadmittedDevices)
+	for _, key := range core.Chain.ReadmittedDevices[:min(status.ReadmittedDeviceCount, record.MaxListLength)] {
+		status.ReadmittedDevices = append(status.ReadmittedDevices, key.String())
 	}
 	for index, neighbor := range core.Neighbors {
 		status.Neighbors[index] = client.Neighbor{
@@ -71,7 +80,7 @@ func (d *Daemon) GetStatus() client.Status {
 
 // isSynchronized is stricter than the core, for which an order in memory is held, and so is a pruned one that a reader awaits.
 func (d *Daemon) isSynchronized(core *peer.Status) bool {
-	return core.Synchronized && core.UnwrittenCount == 0 && len(d.refetcher.listAwaitedIDs()) == 0
+	return core.Synchronized && core.UnwrittenCount == 0
 }
 
 func describeCatchUp(progress reconcile.Status) client.CatchUpStatus {
@@ -120,6 +129,15 @@ func listCatchUpProblems(progress reconcile.Status) []client.Problem {
 		"this peer lacks at least %d orders that its witnesses or neighbors have pruned or do not serve; pin a peer that has them, or publish their files again", progress.UnavailableCount)}}
 }
 
+func listUploadProblems(clients []transfer.ExcessiveClient) (problems []client.Problem) {
+	for _, c := range clients {
+		problems = append(problems, client.Problem{Code: client.ProblemUploadExcessive, Message: fmt.Sprintf(
+			"%q has fetched at least %d bytes of old orders over this metered link, which is more than twice the log; "+
+				"unless it keeps losing its disk, revoke it", c.Name, c.ByteCount)})
+	}
+	return problems
+}
+
 // listStartProblems returns the faults in spite of which the daemon has started.
 func (d *Daemon) listStartProblems() (problems []client.Problem) {
 	if d.branchError != nil {
@@ -132,11 +150,26 @@ func (d *Daemon) listStartProblems() (problems []client.Problem) {
 	return problems
 }
 
-func listProblems(core *peer.Status, storage store.Status) []client.Problem {
-	problems := []client.Problem{}
-	add := func(code client.ProblemCode, format string, arguments ...any) {
-		problems = append(problems, client.Problem{Code: code, Message: fmt.Sprintf(format, arguments...)})
+func describeOverdueOrders(status *client.Status, ids []record.OrderID) {
+	for _, id := range ids {
+		status.OverdueOrders = append(status.OverdueOrders, id.String())
 	}
+	if count := len(ids); count > 0 {
+		(*problemList)(&status.Problems).add(client.ProblemSuccessorOverdue,
+			"%d orders for this device, such as %s, have a verified header but are not in the log, and consumers skip their predecessors; "+
+				"wait for the transfer, adopt them if they missed a seal, or publish a new order of each subject", count, ids[count-1])
+	}
+}
+
+type problemList []client.Problem
+
+func (p *problemList) add(code client.ProblemCode, format string, arguments ...any) {
+	*p = append(*p, client.Problem{Code: code, Message: fmt.Sprintf(format, arguments...)})
+}
+
+func listProblems(core *peer.Status, storage store.Status) []client.Problem {
+	problems := problemList{}
+	add := problems.add
 	if core.WriteFailure != nil {
 		add(client.ProblemDiskWriteFailed, "%v (%d orders wait for the disk)", core.WriteFailure, core.UnwrittenCount)
 	}

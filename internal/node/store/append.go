@@ -81,10 +81,14 @@ func newPendingRecord(id record.OrderID, header *record.Header, envelope, payloa
 	pending.metadata = metadata{
 		id: id, issuedAt: header.IssuedAt, expiresAt: header.ExpiresAt,
 		generation: header.Generation, payloadSize: uint32(len(payload)),
-		labels: encodeLabels(header.Subject, header.TargetGroups),
+		labels: encodeLabels(header.Subject, header.TargetGroups), flags: flagRanked,
 	}
+	pending.setVersion(header.GetVersion())
 	if header.OneShot {
-		pending.flags = flagOneShot
+		pending.flags |= flagOneShot
+	}
+	if header.Tombstone {
+		pending.flags |= flagTombstone
 	}
 	pending.envelopeSize, pending.payloadOffset = uint32(len(envelope)), uint32(len(envelope))
 	if header.Body == nil {
@@ -173,7 +177,7 @@ func (s *Store) commitRecords(summary *segment, records []pendingRecord, addedIn
 		if sequence, _ := s.numbering.findSequence(header.entryNumber); sequence > s.table.count {
 			delivered = append(delivered, header.toEntry(sequence))
 		} else {
-			s.config.Logger.Info("stored a log entry again, to repair it or to keep it from pruning", "sequence", sequence, "order_id", header.id)
+			s.config.Logger.Debug("stored a log entry again, to repair it or to keep it from pruning", "sequence", sequence, "order_id", header.id)
 		}
 		summary.newestIssuedAt = max(summary.newestIssuedAt, header.issuedAt)
 		s.applyRecord(header)
@@ -204,12 +208,7 @@ func (s *Store) assignSequences(records []pendingRecord) []pendingRecord {
 			}
 			original, _ := s.getMetadata(sequence)
 			pending.startID, pending.deliveredAt = original.startID, original.deliveredAt
-			if pending.flags&flagPublished != 0 {
-				original.flags &^= flagRefetched
-			} else if original.state == StatePruned {
-				original.flags |= flagRefetched
-			}
-			pending.flags = original.flags &^ flagBatchStart
+			pending.flags = original.flags&^(flagBatchStart|rankFlags) | pending.flags&rankFlags
 		}
 		pending.entryNumber = s.numbering.findEntryNumber(sequence)
 		selected = append(selected, pending)

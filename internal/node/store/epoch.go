@@ -40,9 +40,11 @@ func (s *Store) HasLostStateFile() bool { return s.hasLostStateFile }
 type epochEvidence struct {
 	markers           markerListing
 	states            map[string]stateCondition // critical states only
+	journal           journalEvidence
 	hasEpochFile      bool
 	savedEpoch        []byte // nil if the epoch file is missing or damaged
 	savedOwner        []byte // nil if that state is missing or damaged
+	hasGuardFile      bool   // intact or not
 	hasNeverRunFile   bool
 	hasLostSuccessors bool
 	hasDamagedInode   bool // in the state directory
@@ -50,8 +52,10 @@ type epochEvidence struct {
 	isLegacy bool
 }
 
-// isEmpty reports whether there is neither a marker nor an epoch file, as in a directory of the first release.
-func (e *epochEvidence) isEmpty() bool { return len(e.markers.names) == 0 && !e.hasEpochFile }
+// isEmpty reports whether there is no marker, epoch file or journal, as in a directory of the first release.
+func (e *epochEvidence) isEmpty() bool {
+	return len(e.markers.names) == 0 && !e.hasEpochFile && e.journal.sequence == 0
+}
 
 func (s *Store) buildEpochPath() string { return filepath.Clean(s.config.Directory) + epochFileSuffix }
 
@@ -60,9 +64,13 @@ func (s *Store) readEpochEvidence() (evidence epochEvidence, err error) {
 	if evidence.markers, err = s.listMarkers(); err != nil {
 		return evidence, err
 	}
+	if evidence.journal, err = s.loadJournal(evidence.markers.newest.journalSequence); err != nil {
+		return evidence, err
+	}
 	if evidence.states, err = s.inspectCriticalStates(); err != nil {
 		return evidence, err
 	}
+	evidence.hasGuardFile = !errors.Is(s.readGuard(), fs.ErrNotExist)
 	if evidence.hasDamagedInode, err = s.hasDamagedStateInode(); err != nil {
 		return evidence, err
 	}
@@ -85,8 +93,13 @@ func (s *Store) readEpochEvidence() (evidence epochEvidence, err error) {
 	return evidence, err
 }
 
+// hasOtherOwner takes the never-run file for another device's enrollment if the store names no owner. A release that
+// writes markers removes that file before its first append.
 func (s *Store) hasOtherOwner(evidence *epochEvidence) bool {
-	return evidence.savedOwner != nil && string(evidence.savedOwner) != s.config.Owner
+	if evidence.savedOwner == nil {
+		return s.config.Owner != "" && evidence.hasNeverRunFile && evidence.markers.newest.entryCount > 0
+	}
+	return string(evidence.savedOwner) != s.config.Owner
 }
 
 // findLoss returns why the store may lack something that it once held, or "".
@@ -119,7 +132,7 @@ func (s *Store) findLoss(evidence *epochEvidence) string {
 	case s.table.updateDigest(0, 0, newest.entryCount) != newest.entryDigest:
 		return "entries of the log were lost or replaced"
 	}
-	return ""
+	return s.findJournalLoss(evidence.journal, evidence.markers.newest)
 }
 
 // selectEpoch continues the epoch or starts a new one, and plans the writes that save the result.
@@ -128,7 +141,7 @@ func (s *Store) selectEpoch(evidence *epochEvidence) error {
 	loss := s.findLoss(evidence)
 	switch {
 	case loss != "":
-		hasPast := len(s.segments) > 0 || len(evidence.markers.names) > 0 || len(evidence.states) > 0 || evidence.hasEpochFile
+		hasPast := len(s.segments) > 0 || len(evidence.states) > 0 || !evidence.isEmpty() || evidence.hasGuardFile
 		s.marker = marker{
 			epoch: 1 + rand.Uint64N(math.MaxUint64), isNeverRun: evidence.hasNeverRunFile && !hasPast, inheritedCount: s.table.count,
 		}
@@ -145,6 +158,8 @@ func (s *Store) selectEpoch(evidence *epochEvidence) error {
 		s.marker = evidence.markers.newest
 	}
 	s.epoch, s.isNeverRun = s.marker.epoch, s.marker.isNeverRun
+	s.journalSequence.Store(s.marker.journalSequence)
+	s.journal.isRecorded = s.marker.journalSequence > 0
 	s.marker.inheritedCount = min(s.marker.inheritedCount, s.table.count)
 	for index := range s.marker.inheritedCount {
 		s.table.get(index + 1).flags |= flagRecovered
@@ -171,6 +186,12 @@ func (s *Store) planEpochWrites(evidence *epochEvidence, isEpochNew bool) (write
 	fileSystem := s.config.FileSystem
 	planRemoval := func(path string) {
 		writes = append(writes, func() error { return removeFile(fileSystem, path) })
+	}
+	writeOwner := func(owner string) func() error {
+		return func() error { return writeStateFile(fileSystem, s.buildStatePath(ownerStateName), []byte(owner)) }
+	}
+	if evidence.savedOwner == nil && s.hasOtherOwner(evidence) {
+		writes = append(writes, writeOwner("unknown")) // replaces the evidence of the never-run file
 	}
 	if evidence.hasNeverRunFile && !s.isNeverRun {
 		planRemoval(s.config.NeverRunPath)
@@ -223,9 +244,10 @@ func (s *Store) planEpochWrites(evidence *epochEvidence, isEpochNew bool) (write
 		planRemoval(s.config.NeverRunPath)
 	}
 	if string(evidence.savedOwner) != s.config.Owner {
-		writes = append(writes, func() error {
-			return writeStateFile(fileSystem, s.buildStatePath(ownerStateName), []byte(s.config.Owner))
-		})
+		writes = append(writes, writeOwner(s.config.Owner))
+	}
+	if !evidence.hasDamagedInode && !errors.Is(s.readGuard(), ErrUnsupportedVersion) {
+		writes = append(writes, func() error { return s.writeGuard(s.buildStatePath(guardStateName)) })
 	}
 	return writes
 }

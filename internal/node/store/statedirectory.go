@@ -53,7 +53,7 @@ func (s *Store) copyStateDirectory(destination string) error {
 			continue
 		case err == nil:
 			err = writeStateFile(fileSystem, path, data)
-		case errors.Is(err, ErrDamaged) && (isIrreplaceableState(name) || name == counterStateName):
+		case errors.Is(err, ErrDamaged) && isIrreplaceableState(name):
 			err = writeFile(fileSystem, path, nil) // stays damaged, and can be removed
 		case errors.Is(err, ErrDamaged) && !s.isStateRequired(name):
 			continue
@@ -61,6 +61,9 @@ func (s *Store) copyStateDirectory(destination string) error {
 		if err != nil {
 			return err
 		}
+	}
+	if err := s.writeGuard(filepath.Join(destination, guardStateName+stateExtension)); err != nil {
+		return err
 	}
 	if err := s.createMarkerIn(destination); err != nil {
 		return err

@@ -32,9 +32,6 @@ type Report struct {
 	// SignerNames are the administrators whose signatures this peer has verified.
 	SignerNames []string
 	Reporter    *record.Certificate
-
-	// order describes the order, with the arrival of the report.
-	order orderset.Entry
 }
 
 // reportKey names a report in an offer, by the prefixes of the order's ID and of the reporter's key.
@@ -174,7 +171,6 @@ func decodeReport(network record.NetworkID, encoded []byte) (report heldReport, 
 	return report, nil
 }
 
-// verifyReport sets report.order if the report is valid.
 func (s *Synchronizer) verifyReport(report *heldReport) error {
 	if err := s.VerifyCertificate(report.Reporter); err != nil {
 		return err
@@ -186,11 +182,7 @@ func (s *Synchronizer) verifyReport(report *heldReport) error {
 	if !verify(report.Reporter.DeviceKey[:], buildReportMessage(s.chain.NetworkID(), report.Envelope.ID(), report.Reporter.Encode()), report.encoded[:ed25519.SignatureSize]) {
 		return fmt.Errorf("%w of %q on the report of order %s", record.ErrInvalidSignature, report.Reporter.Name, report.Envelope.ID())
 	}
-	order, err := s.chain.VerifyEnvelope(report.Envelope, s.config.VerifySignature)
-	if err == nil {
-		report.order = orderset.NewEntry(order)
-		report.order.ArrivedAt, report.order.IsAcceptedSinceStart = s.now.Milliseconds(), true
-	}
+	_, err := s.chain.VerifyEnvelope(report.Envelope, s.config.VerifySignature)
 	return err
 }
 
@@ -218,10 +210,11 @@ func (s *Synchronizer) acceptReport(body []byte) error {
 	return nil
 }
 
-// isObsolete reports whether the order is too old or has been adopted, or the reporter's certificate is invalid.
+// isObsolete reports whether the order is old and displaced, or has been adopted, or the reporter's certificate is invalid.
 func (s *Synchronizer) isObsolete(report Report, windowStart int64) bool {
-	order := newEntry(report.Envelope)
-	return order.IssuedAt < windowStart || s.IsSealed(order) || s.isReporterInvalid(report.Reporter)
+	order := orderset.DescribeHeader(report.Envelope.ID(), report.Envelope.Header())
+	return order.IssuedAt < windowStart && !s.config.Index.IsHead(&order, orderset.AllTargets, orderset.AnyTime, s.GetValidity) ||
+		s.IsSealed(order) || s.isReporterInvalid(report.Reporter)
 }
 
 func (s *Synchronizer) isReporterInvalid(reporter *record.Certificate) bool {
@@ -264,21 +257,11 @@ func (s *Synchronizer) refreshReports() {
 	}
 }
 
-// ReportedCommands yields the one-shot commands that other devices have reported, with their envelopes. The arrival of
-// each is that of its report.
-func (s *Synchronizer) ReportedCommands(yield func(orderset.Entry, *record.Envelope) bool) {
-	for index := range s.reports.held {
-		if held := &s.reports.held[index]; held.order.OneShot && !yield(held.order, held.Envelope) {
-			return
-		}
-	}
-}
-
 // listReports returns the reports of other devices about orders that are known to be unsealed.
 func (s *Synchronizer) listReports() (reports []Report) {
 	windowStart := s.getWindowStart()
 	for _, held := range s.reports.held {
-		if !held.isOwn() && !s.isObsolete(held.Report, windowStart) && s.isUnsealed(new(newEntry(held.Envelope))) {
+		if !held.isOwn() && !s.isObsolete(held.Report, windowStart) && s.IsUnlisted(new(newEntry(held.Envelope))) {
 			reports = append(reports, held.Report)
 		}
 	}

@@ -30,6 +30,8 @@ type Status struct {
 	// UncommittedRevocationCount devices were revoked in an earlier generation, but the rotation omitted
 	// them. They stay revoked here; peers that missed the revocation need a new one.
 	UncommittedRevocationCount int
+	// ReadmittedDevices were revoked on a branch that a pin has left, and are not known to be revoked on this one.
+	ReadmittedDevices []record.DeviceKey
 	// CertificateError says why other peers refuse this device, or is nil.
 	CertificateError error
 	// SaveError is the failure of the latest state write, or nil.
@@ -55,6 +57,7 @@ func (s *Synchronizer) Status() Status {
 		Generation: s.GetSavedChain().Generation(), HeadHash: s.GetSavedChain().HeadHash(), IsComparing: s.IsDeliveryHeld() && !s.forks.isUndecided(),
 		UnsealedOrders: s.listNewestUnsealedOrders(record.MaxListLength), Reports: s.listReports(), AdoptedOrders: s.amendments.listAdoptedOrders(), SaveError: s.saver.failure,
 	}
+	status.ReadmittedDevices = s.listReadmittedDevices()
 	if s.forks.alarm != nil {
 		status.Fork = new(*s.forks.alarm)
 	}
@@ -83,12 +86,24 @@ func (s *Synchronizer) HasForkAlarm() bool { return s.forks.alarm != nil }
 // HasUnsealedOrders reports whether Status.UnsealedOrders is not empty.
 func (s *Synchronizer) HasUnsealedOrders() bool { return len(s.ListUnsealedOrders()) > 0 }
 
-// GetRemoteGeneration returns the generation that l claims to have on disk, or 0 if its head is not in this peer's chain.
+// GetRemoteGeneration returns the generation that l claims to use, or 0 if its head is not in this peer's chain.
 func (s *Synchronizer) GetRemoteGeneration(l *link.Link) uint32 {
 	if state := s.links.Get(l); state != nil && state.head.isIn(s.chain) {
 		return state.head.Generation
 	}
 	return 0
+}
+
+// GetRemoteSavedGeneration is GetRemoteGeneration without the rotations that l has failed to save. It is a lower bound.
+func (s *Synchronizer) GetRemoteSavedGeneration(l *link.Link) uint32 {
+	generation := s.GetRemoteGeneration(l)
+	if generation == 0 {
+		return 0
+	}
+	if unsavedCount := uint32(s.links.Get(l).head.unsavedCount); unsavedCount < min(generation, maxUnsavedCount) {
+		return generation - unsavedCount
+	}
+	return 1
 }
 
 func (s *Synchronizer) isUncommitted(key record.DeviceKey) bool {
@@ -104,14 +119,14 @@ func (s *Synchronizer) listNewestUnsealedOrders(maxCount int) []record.OrderID {
 }
 
 // ListUnsealedOrders returns the held orders that missed their seal, newest first: those in the retention window, and
-// older ones that are still the latest of their subject at this device. The caller must not modify them.
+// older ones that would be heads which this peer keeps. The caller must not modify them.
 func (s *Synchronizer) ListUnsealedOrders() []record.OrderID {
 	if s.chain.Generation() > 1 && !s.unsealed.isValid {
 		s.unsealed = s.findUnsealedOrders()
 	}
 	ids := slices.Clip(s.unsealed.ids)
 	for _, entry := range s.unsealed.expired {
-		if !s.config.Index.IsSuperseded(&entry, s.config.Certificate.ListTargets()) {
+		if s.config.Index.IsHead(&entry, s.getKeptScope(), orderset.AnyTime, s.GetValidity) {
 			ids = append(ids, entry.ID)
 		}
 	}
@@ -120,13 +135,25 @@ func (s *Synchronizer) ListUnsealedOrders() []record.OrderID {
 
 func (s *Synchronizer) findUnsealedOrders() unsealedCache {
 	cache, windowStart := unsealedCache{isValid: true}, s.getWindowStart()
-	for entry := range s.config.Index.Descending(orderset.Range{To: orderset.MaxKey}) {
-		switch {
-		case entry.IssuedAt >= windowStart && s.isUnsealed(entry):
+	for entry := range s.config.Index.Descending(orderset.Range{From: orderset.Key{IssuedAt: windowStart}, To: orderset.MaxKey}) {
+		if s.IsUnlisted(entry) {
 			cache.ids = append(cache.ids, entry.ID)
-		case entry.IssuedAt < windowStart && !entry.OneShot && s.IsOmittedFromSeal(entry):
+		}
+	}
+	for _, entry := range slices.Backward(s.config.Index.ListHeads(s.getKeptScope(), orderset.AnyTime, nil)) {
+		if entry.IssuedAt < windowStart && s.GetValidity(entry) == orderset.Invalid {
 			cache.expired = append(cache.expired, *entry)
 		}
 	}
 	return cache
 }
+
+func (s *Synchronizer) getKeptScope() orderset.Scope {
+	if s.getScope != nil {
+		return s.getScope()
+	}
+	return orderset.Scope{Targets: s.config.Certificate.ListTargets(), IsAll: s.config.Certificate.Operator}
+}
+
+// SetKeptScope supplies the scope of the heads that the peer keeps. The default depends only on its certificate.
+func (s *Synchronizer) SetKeptScope(getScope func() orderset.Scope) { s.getScope = getScope }

@@ -82,9 +82,6 @@ type Config struct {
 	IsDialing func() bool
 	// GetWitnessContact describes the contact with the witnesses from the given time on.
 	GetWitnessContact func(since time.Duration) WitnessContact
-	// WallClock returns the device's Unix milliseconds, and EstimateWallTime those on which the clocks agree. Both may be nil.
-	WallClock        func(now time.Duration) int64
-	EstimateWallTime func(now time.Duration) (unixMilliseconds int64, isKnown bool)
 	// ReserveDownlink makes bulk transfers leave room for so many bytes.
 	ReserveDownlink func(size int)
 	// ReadOrder is orderset.OrderSet.Read.
@@ -151,10 +148,9 @@ type Synchronizer struct {
 	forks                     forkState
 	abandoned                 []abandonedBranch
 	abandonedAmendments       []abandonedAmendments
-	unexaminedOrders          []record.OrderID // of the branch that is being left
-	backdated                 record.Page      // IDs; see recordBackdatedOrders
-	backdatingCheckedChain    *record.Chain    // nil unless later rotations await HandleClocksAgreed
-	provisionalGeneration     uint32           // as in provisionalStateName, or 0
+	unexaminedOrders          []record.OrderID      // of the branch that is being left
+	getScope                  func() orderset.Scope // may be nil
+	upgrade                   upgradeState
 	amendments                amendmentSet
 	sets                      []*pageSet
 	pageFetch, amendmentFetch outstandingFetch
@@ -225,7 +221,7 @@ func New(now time.Duration, config Config) *Synchronizer {
 	}
 	s := &Synchronizer{config: config, now: now, pagesScheduledUntil: now, unknownPeers: newUnknownIssuerLimit(), saver: saver{retryAt: wire.Never}}
 	s.relayedPageBudget = wire.NewBudget(1/relayedPageInterval.Seconds(), relayedPageBurst)
-	s.pagesOverdueAt, s.resumedAt, s.backdated = wire.Never, wire.Past, config.State[backdatedStateName]
+	s.pagesOverdueAt, s.resumedAt = wire.Never, wire.Past
 	s.loadChain()
 	s.loadForkState()
 	s.loadAbandonedBranches()
@@ -233,7 +229,7 @@ func New(now time.Duration, config Config) *Synchronizer {
 	s.loadAbandonedAmendments()
 	s.restoreAmendments()
 	s.loadWitnessRoundTrip()
-	s.loadProvisionalGeneration()
+	s.loadUpgradeState()
 	s.loadSets()
 	s.inferRevocationGenerations()
 	s.reports.refreshAt, s.reportPacer = wire.Never, newReportPacer(0)

@@ -1,9 +1,6 @@
 package orderset
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 	"strings"
 	"unique"
@@ -61,54 +58,63 @@ func (t TargetSet) Matches(targets []string) bool {
 	return false
 }
 
+// Subject is a comparable, interned form of record.Header.Subject.
+type Subject struct{ text unique.Handle[string] }
+
+// NewSubject returns the subject with text.
+func NewSubject(text string) Subject { return Subject{unique.Make(text)} }
+
+// String returns the text, which is empty for the zero value.
+func (s Subject) String() string {
+	if s == (Subject{}) {
+		return ""
+	}
+	return s.text.Value()
+}
+
 // Entry describes one order.
 type Entry struct {
 	ID                  record.OrderID
 	IssuedAt, ExpiresAt int64 // Unix milliseconds, as signed
-	SubjectHash         uint64
+	Version             int64 // record.Header.GetVersion
+	Subject             Subject
 	Targets             TargetSet
-	// ArrivedAt is in milliseconds: on the core's monotonic clock if IsAcceptedSinceStart, and otherwise
-	// the Unix time of the delivery, or 0 if that is unknown.
+	// ArrivedAt is in milliseconds on the core's monotonic clock. It is valid if IsAcceptedSinceStart.
 	ArrivedAt   int64
 	Generation  uint32
 	PayloadSize uint32
 	OneShot     bool
+	Tombstone   bool
 	Pruned      bool // the order was delivered, and its body is gone
-	// Damaged means that the order was delivered, and its record cannot be read until it is repaired. With Pruned, it is being fetched for a consumer.
+	// Damaged means that the order was delivered, and its record cannot be read until it is repaired. With Pruned, it is a head that is being fetched again.
 	Damaged bool
 	// Origin is valid if IsAcceptedSinceStart.
 	Origin               Origin
 	IsAcceptedSinceStart bool
-	// IsArrivalDelayed means that the order may have waited in the socket, for any time, while the process was suspended.
-	IsArrivalDelayed bool
 }
 
 // NewEntry returns the entry of order.
-func NewEntry(order *record.VerifiedOrder) Entry {
-	header := order.Header()
+func NewEntry(order *record.VerifiedOrder) Entry { return DescribeHeader(order.ID(), order.Header()) }
+
+// DescribeHeader returns the entry of the order id.
+func DescribeHeader(id record.OrderID, header *record.Header) Entry {
 	return Entry{
-		ID: order.ID(), IssuedAt: header.IssuedAt, ExpiresAt: header.ExpiresAt,
-		SubjectHash: HashSubject(header.Subject), Targets: NewTargetSet(header.TargetGroups),
-		Generation: header.Generation, PayloadSize: uint32(header.PayloadSize), OneShot: header.OneShot,
+		ID: id, IssuedAt: header.IssuedAt, ExpiresAt: header.ExpiresAt, Version: header.GetVersion(),
+		Subject: NewSubject(header.Subject), Targets: NewTargetSet(header.TargetGroups),
+		Generation: header.Generation, PayloadSize: uint32(header.PayloadSize), OneShot: header.OneShot, Tombstone: header.Tombstone,
 	}
 }
 
-// HashSubject returns Entry.SubjectHash. Only administrators choose subjects, so 64 bits suffice.
-func HashSubject(subject string) uint64 {
-	hash := sha256.Sum256([]byte(subject))
-	return binary.BigEndian.Uint64(hash[:])
+// Rank returns the position of e among the orders of its subject.
+func (e *Entry) Rank() record.Rank {
+	return record.Rank{Generation: e.Generation, Version: max(e.Version, e.IssuedAt), ID: e.ID}
 }
+
+// CompareRanks is record.Rank.Compare for two entries.
+func CompareRanks(a, b *Entry) int { return a.Rank().Compare(b.Rank()) }
 
 // Key returns the position of e in an Index.
 func (e *Entry) Key() Key { return Key{e.IssuedAt, e.ID.Prefix()} }
-
-// Precedence returns the position of e in the order of supersession.
-func (e *Entry) Precedence() Precedence { return Precedence{e.Generation, e.Key()} }
-
-// Supersedes reports whether e replaces earlier, by their signed issue times, for a reader that obeys targets.
-func (e *Entry) Supersedes(earlier *Entry, targets []string) bool {
-	return Discounts(nil).Supersedes(e, earlier, targets)
-}
 
 // IsReadable reports whether this peer can prove the header of e and serve its payload, as far as it knows.
 func (e *Entry) IsReadable() bool { return !e.Pruned && !e.Damaged }
@@ -120,16 +126,12 @@ func (e *Entry) getStoredSize() int64 {
 	return int64(e.PayloadSize)
 }
 
-// Precedence ranks the orders of one subject: the highest is in force.
-type Precedence struct {
-	Generation uint32
-	Key
+// CanSupersede reports whether e supersedes lower at the devices that both address, if it is valid.
+func (e *Entry) CanSupersede(lower *Entry) bool {
+	return e.Subject == lower.Subject && !e.OneShot && CompareRanks(e, lower) > 0
 }
 
-// MaxPrecedence is above the precedence of every order.
-var MaxPrecedence = Precedence{record.MaxGeneration + 1, MaxKey}
-
-// Compare returns -1, 0 or 1 if p is below, equal to or above other.
-func (p Precedence) Compare(other Precedence) int {
-	return cmp.Or(cmp.Compare(p.Generation, other.Generation), p.Key.Compare(other.Key))
+// Covers reports whether e can supersede lower, and certainly addresses every reader that lower does.
+func (e *Entry) Covers(lower *Entry) bool {
+	return (e.Targets.isUniversal() || e.Targets == lower.Targets) && e.CanSupersede(lower)
 }

@@ -8,10 +8,8 @@ import (
 
 	"github.com/flynn/noise"
 
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
@@ -42,12 +40,14 @@ type Config struct {
 	LogEpoch uint64
 	// IsNeverRun means that the device had no log before LogEpoch.
 	IsNeverRun bool
-	// HasConsumers means that the driver can hand out orders, and reports each to Peer.RecordHandout.
-	HasConsumers bool
+	// HasDiskCap means that the log may drop orders of the retention window, so the peer cannot serve as a witness.
+	HasDiskCap bool
 	// IsBranchUnknown means that the states of a pin or a fork were lost, so any order in the log may be an abandoned one.
 	IsBranchUnknown bool
 	// State holds the last synced StateWrite of each name.
 	State map[string][]byte
+	// Journal holds the last synced value of each key of Effects.JournalWrites.
+	Journal map[string][]byte
 
 	witness.Clocks
 
@@ -57,8 +57,6 @@ type Config struct {
 	PublicKeyCost time.Duration
 	Logger        *slog.Logger
 
-	// FindResult returns what the applications did with an order on disk, for receipts. It must not block, and may be nil.
-	FindResult func(record.OrderID, eligibility.Assessor) (state survey.State, reason string)
 	// FindDiskFailure returns why the driver cannot write, whoever made that write, or nil. It must not block, and may be nil.
 	FindDiskFailure func() error
 	// Version is that of the program, for receipts.
@@ -74,6 +72,8 @@ type Config struct {
 	DecodePayload       func(*record.BodyCommitment, [][]byte) ([]byte, error)
 	DecodeCompactShards func(shards [][]byte, size int) ([]byte, error)
 	Interceptor         Interceptor
+	// IsInHistory is that of actuator.Config.
+	IsInHistory func(record.OrderID) bool
 	// OnBan observes each ban and its proof.
 	OnBan func(*record.Certificate, error)
 	// OnHeaderVerified observes each header from the network whose signatures are valid.

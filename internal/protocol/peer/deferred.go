@@ -71,8 +71,11 @@ func (p *Peer) handleChainChanged(now time.Duration) {
 	}
 	p.orderSet.DropAbandoned(p.chain.ListAbandonedOrders())
 	p.orderSet.HandleSealChanged()
-	p.successors.HandleChainChanged()
-	p.witnesses.HandleChainChanged(now)
+	p.successors.HandleChainChanged(now)
+	p.requireSeals()
+	p.heads.Wake(now)
+	p.handleAllSubjectsChanged()
+	p.witnesses.Wake(now)
 	p.pending.IsEligibilityChanged = true
 	p.checkpoints.HandleChainChanged(now)
 	p.reconciler.HandleChainChanged(now)

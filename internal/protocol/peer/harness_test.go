@@ -56,6 +56,7 @@ type testPeer struct {
 	deliveries     []record.OrderID
 	stored         map[record.OrderID][2][]byte
 	states         map[string][]byte
+	journal        map[string][]byte
 	results        []PublishResult
 	signatureCount int
 	flushCount     int
@@ -77,7 +78,7 @@ type testPeer struct {
 // addPeer starts a peer whose neighbors are pinned.
 func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPeer {
 	device := f.keys.NewDevice(uint32(len(f.peers)+1), class)
-	p := &testPeer{host: f.AddHost(), stored: make(map[record.OrderID][2][]byte), states: make(map[string][]byte)}
+	p := &testPeer{host: f.AddHost(), stored: make(map[record.OrderID][2][]byte), states: make(map[string][]byte), journal: make(map[string][]byte)}
 	config := Config{
 		IsUplinkCapped: true, // the virtual network does not limit an uplink
 		Chain:          f.keys.Chain, Certificate: device.Certificate, DeviceKey: device.Key,
@@ -90,6 +91,7 @@ func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPe
 		},
 		OnBan: func(certificate *record.Certificate, _ error) { p.banned = append(p.banned, certificate.Serial) },
 	}
+	config.WallClock = new(steppingClock).read
 	f.startCore(p, config, pinned)
 	p.host.Node, p.host.DownlinkKbit = p, class.DownlinkKbit
 	f.peers = append(f.peers, p)
@@ -99,8 +101,8 @@ func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPe
 // restart replaces p's core with one that has only the disk, and has pinned as its neighbors.
 func (f *testFleet) restart(p *testPeer, pinned ...*testPeer) {
 	config := p.config
-	config.State, config.Index, config.Pinned = maps.Clone(p.states), p.reloadIndex(p.orderSet.Index()), nil
-	config.Published = p.published
+	config.State, config.Index, config.Pinned = maps.Clone(p.states), p.reloadIndex(p.cloneSyncedIndex()), nil
+	config.Published, config.Journal = p.published, maps.Clone(p.journal)
 	f.startCore(p, config, pinned)
 }
 
@@ -109,11 +111,20 @@ func (f *testFleet) restore(p *testPeer, backup *orderset.Index, pinned ...*test
 	config := p.config
 	config.Index, config.Pinned, config.LogEpoch, config.IsNeverRun = p.reloadIndex(backup), nil, config.LogEpoch+1, false
 	p.published = nil
-	if p.actuator != nil {
-		p.actuator.position, p.actuator.held, p.actuator.superseded = len(p.deliveries), nil, nil
-	}
 	clear(p.states)
+	clear(p.journal)
 	f.startCore(p, config, pinned)
+}
+
+// cloneSyncedIndex omits the orders whose writes are held or have failed.
+func (p *testPeer) cloneSyncedIndex() *orderset.Index {
+	var entries []orderset.Entry
+	for entry := range p.orderSet.Index().Descending(orderset.Range{To: orderset.MaxKey}) {
+		if p.orderSet.IsDurable(entry.ID) {
+			entries = append(entries, *entry)
+		}
+	}
+	return orderset.NewIndex(entries)
 }
 
 // reloadIndex returns index as a start finds it on disk, where only the wall clock dates a delivery.
@@ -135,7 +146,6 @@ func (p *testPeer) reloadIndex(index *orderset.Index) *orderset.Index {
 // startCore gives p a new core from config, with a fresh seed and pinned as its neighbors.
 func (f *testFleet) startCore(p *testPeer, config Config, pinned []*testPeer) {
 	_, _ = f.random.Read(config.Seed[:])
-	config.BootTime = f.Now()
 	for _, neighbor := range pinned {
 		config.Pinned = append(config.Pinned, neighbor.host.Address)
 	}
@@ -227,14 +237,26 @@ func (p *testPeer) Flush(now time.Duration) time.Duration {
 			}
 			p.HandleStateWritten(now, write.Name, p.diskError)
 		}
+		p.writeJournal(now, effects.JournalWrites)
 		p.results = append(p.results, effects.PublishResults...)
-		if p.actuator != nil && (effects.IsEligibilityChanged || len(effects.OrderWrites) > 0) {
-			p.runActuator(now)
-		}
-		if len(effects.OrderWrites)+len(effects.OrderReads)+len(effects.StateWrites) == 0 {
+		hasCalled := p.runActuator(now, effects.IsEligibilityChanged)
+		if !hasCalled && len(effects.OrderWrites)+len(effects.OrderReads)+len(effects.StateWrites)+len(effects.JournalWrites) == 0 {
 			p.checkInvariants()
 			return p.NextDeadline()
 		}
+	}
+}
+
+func (p *testPeer) writeJournal(now time.Duration, writes []wire.JournalWrite) {
+	for _, write := range writes {
+		if p.diskError != nil {
+			break
+		} else if p.journal[write.Key] = write.Value; len(write.Value) == 0 {
+			delete(p.journal, write.Key)
+		}
+	}
+	if len(writes) > 0 {
+		p.HandleJournalWritten(now, len(writes), p.diskError)
 	}
 }
 

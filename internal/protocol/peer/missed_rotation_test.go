@@ -6,9 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
@@ -138,7 +137,7 @@ func (f *testFleet) addBackdatedStation(clockOffset time.Duration) (station, gat
 	f.settle()
 	setOffline(true, station)
 	f.requirePublication(gateway, sealed.File, nil)
-	draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(sealed), IssuedAt: credentials.Epoch + f.Now().Milliseconds()}
+	draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(genuine, sealed), IssuedAt: credentials.Epoch + f.Now().Milliseconds()}
 	_, rotation := f.keys.Rotate(credentials.RotationOptions{ReplaceCount: 1, Draft: draft})
 	f.requirePublication(gateway, rotation, nil)
 	f.settle()
@@ -185,7 +184,7 @@ func TestOrderIsHeldWhileItsRotationIsNotInUse(t *testing.T) {
 	station.setWitnesses(dead)
 	f.restart(station, neighbor)
 	f.Run(5 * time.Second)
-	if hold := station.assessOrder(forged.ID).Hold; hold != eligibility.HoldUnsealed || station.Chain().Generation() != 1 {
+	if hold := station.assessOrder(forged.ID).Status; hold != decision.StatusAwaitsSeal || station.Chain().Generation() != 1 {
 		t.Errorf("hold %v at generation %d, expected HoldUnsealed during the comparison", hold, station.Chain().Generation())
 	}
 }
@@ -200,7 +199,7 @@ func TestClockThatStoodStillDuringAnOutageHoldsNoGenuineOrder(t *testing.T) {
 	f.settle()
 	setOffline(true, station)
 	f.requirePublication(gateway, sealed.File, nil)
-	draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(sealed), IssuedAt: credentials.Epoch + f.Now().Milliseconds()}
+	draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(genuine, sealed), IssuedAt: credentials.Epoch + f.Now().Milliseconds()}
 	_, rotation := f.keys.Rotate(credentials.RotationOptions{ReplaceCount: 1, Draft: draft})
 	f.requirePublication(gateway, rotation, nil)
 	const outageDuration = 20 * time.Minute
@@ -237,28 +236,4 @@ func TestWitnessThatIsCutOffFromTheOthersDoesNotEndTheComparison(t *testing.T) {
 	if f.Run(liveDeadline); slices.Contains(station.deliveries, forged.ID) {
 		t.Errorf("deliveries %v, expected only %s", station.deliveries, sealed.ID)
 	}
-}
-
-func TestVerdictOfAFastClockIsRevisedAfterARestart(t *testing.T) {
-	t.Parallel()
-	f := newTestFleet(t, 1)
-	witnesses := f.addClockedWitnesses(0, 0)
-	station := f.addClockedStation(24*time.Hour, witnesses...)
-	genuine, sealed := f.newDatedOrder("mode", 32), f.newOrder(100)
-	f.requirePublication(witnesses[0], genuine.File, nil)
-	f.settle()
-	f.requirePublication(witnesses[0], sealed.File, nil)
-	f.settle()
-	setOffline(true, witnesses[1])
-	getDeliveryTime := func(*orderset.Entry) int64 { return credentials.Epoch + (24 * time.Hour).Milliseconds() }
-	f.restartWithDeliveryTimes(station, witnesses, getDeliveryTime)
-	draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(sealed), IssuedAt: credentials.Epoch + f.Now().Milliseconds()}
-	_, rotation := f.keys.Rotate(credentials.RotationOptions{ReplaceCount: 1, Draft: draft})
-	f.requirePublication(witnesses[0], rotation, nil)
-	f.settle()
-	f.requireUnsealed(station, genuine, true)
-	setOffline(false, witnesses[1])
-	f.restartWithDeliveryTimes(station, witnesses, getDeliveryTime)
-	f.settle()
-	f.requireUnsealed(station, genuine, false)
 }

@@ -13,8 +13,10 @@ import (
 	"net/netip"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
@@ -34,9 +36,6 @@ const (
 	accessName      = "access"
 	gapName         = "gap"
 )
-
-// successorsName is the state of package successor, which repeats a failed write.
-const successorsName = "successors"
 
 // An event that comes maxTimerDelay after a deadline means that the process was suspended. For resumeDuration it then gets old packets.
 const (
@@ -70,7 +69,9 @@ type Peer struct {
 	transfer    *transfer.Transfer
 	reconciler  *reconcile.Reconciler
 	surveyor    *survey.Surveyor
+	actuators   *actuator.Set
 	successors  *successor.Tracker
+	heads       *heads.Comparer
 	witnesses   *witness.Service
 	checkpoints *checkpoint.Service
 	protocols   []protocol // in the order of their kinds
@@ -84,6 +85,7 @@ type Peer struct {
 	// carriedAmendments holds the published amendments of earlier generations whose effect the chain now has.
 	carriedAmendments map[record.Hash]bool
 	deferred          deferredMessages
+	journal           journalQueue
 	counters          Counters
 	banWarningBudget  wire.Budget
 }
@@ -103,7 +105,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.banWarningBudget = wire.NewBudget(1/banWarningInterval.Seconds(), banWarningBurst)
 	p.packetTarget = &p.pending
 	// The driver's saved state and index are needed only here.
-	p.config.State, p.config.Index, p.config.Published = nil, nil, nil
+	p.config.State, p.config.Journal, p.config.Index, p.config.Published = nil, nil, nil, nil
 	random := rand.New(rand.NewChaCha8(config.Seed))
 
 	linkConfig := link.Config{OnSend: config.OnSend, BuildWrapper: p.buildWrapper, Session: session.Config{
@@ -120,40 +122,34 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	linkConfig.CleartextKinds, linkConfig.IsWithheld = checkpoint.CleartextKinds, p.isWithheld
 	p.endpoint = link.NewEndpoint(linkConfig, (*linkHandler)(p))
 	p.endpoint.SetTime(now)
+	var err error
+	if p.actuators, err = p.newActuators(now, config.Journal); err != nil {
+		return nil, fmt.Errorf("create peer: %w", err)
+	}
 
 	if config.Index == nil {
 		config.Index = orderset.NewIndex(nil)
 	}
-	config.Index.SetDiscounts(orderset.DecodeDiscounts(config.State[orderset.DiscountsStateName]))
 	p.chain = chain.New(now, chain.Config{
 		Chain: config.Chain, Certificate: config.Certificate, GetAccess: p.endpoint.GetAccessEstimate, IsLeaf: p.isKnownLeaf,
 		Index: config.Index, State: config.State, VerifySignature: config.VerifySignature, Intern: config.Intern, Logger: config.Logger,
 		DeviceKey: config.DeviceKey, ReadOrder: p.readOrder, GetWitnessContact: p.getWitnessContact, OnPagesServed: p.handlePagesServed,
 		IsDialing: p.endpoint.Sessions().IsDialing, ReserveDownlink: p.endpoint.ReserveDownlink, SaveState: p.saveState,
-		OnUnblocked: p.handleUnblocked, OnPageWaitEnded: p.handlePageWaitEnded, OnVerified: (*linkHandler)(p).handleVerifiedLink, EstimateWallTime: p.EstimateWallTime,
+		OnUnblocked: p.handleUnblocked, OnPageWaitEnded: p.handlePageWaitEnded, OnVerified: (*linkHandler)(p).handleVerifiedLink,
 		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged, OnCertificatesChanged: p.handleCertificatesChanged,
-		IsFirstLog: config.LogEpoch == 0 || config.IsNeverRun, WallClock: config.WallClock,
+		IsFirstLog: config.LogEpoch == 0 || config.IsNeverRun,
 	})
 	p.orderSet = orderset.New(orderset.Config{
 		Index: config.Index, Authority: p.chain, Logger: config.Logger,
 		VerifySignature: config.VerifySignature, Intern: config.Intern,
-		BeforeInsert: func(now time.Duration, entry *orderset.Entry) { p.witnesses.DiscountNewOrder(now, entry) },
-		IsPinned:     func() bool { return p.chain.IsPinned() || p.config.IsBranchUnknown },
-		IsResuming:   p.isResuming, OnAccepted: p.handleAccepted, OnRevoked: p.handleRevoked,
+		GetTime: p.getWindowTime, GetKeptScope: p.getKeptScope, GetValidity: p.chain.GetValidity, OnChanged: p.handleOrderChanged,
+		IsPinned:   func() bool { return p.chain.IsPinned() || p.config.IsBranchUnknown },
+		OnAccepted: p.handleAccepted, OnRevoked: p.handleRevoked,
 		OnVerified: p.handleVerified, IsWriteHeld: p.isWriteHeld, HasDiskFailed: func() bool { return p.findDiskFailure() != nil },
 	})
 	p.orderSet.DropAbandoned(p.chain.ListAbandonedOrders())
-	p.successors = successor.New(now, successor.Config{
-		Endpoint: p.endpoint, OrderSet: p.orderSet, Certificate: config.Certificate, Dispatch: (*linkHandler)(p).HandleMessage,
-		OnDeferred: p.handleSuperseded,
-		PushPublication: func(now time.Duration, l *link.Link, prefix uint64) bool {
-			return p.transfer.PushEntry(now, l, prefix)
-		},
-		ComputeDiscountChanges: func(now time.Duration, entry *orderset.Entry) orderset.Discounts {
-			return p.witnesses.ComputeDiscountChanges(now, entry)
-		},
-		SavedState: config.State[successorsName], SaveState: func(encoded []byte) { p.saveState(successorsName, encoded) },
-	})
+	p.orderSet.UpdateWindow()
+	p.successors = p.newSuccessorTracker(now, &config)
 	p.transfer = p.newTransfer(now, random)
 	p.chain.SetScheduler(p.transfer)
 	p.reconciler = p.newReconciler(config.State[gapName], random)
@@ -168,8 +164,11 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.witnesses = p.newWitnessService(now, &config, random)
 	p.checkpoints = p.newCheckpointService(now, &config)
 	p.surveyor = p.newSurveyor(random)
-	p.protocols = []protocol{p.overlay, p.chain, p.transfer, p.reconciler, p.surveyor, p.witnesses, p.successors, p.checkpoints}
-	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.transfer, p.reconciler, (*publisher)(p), p.witnesses, p.checkpoints, p.surveyor}
+	p.heads = p.newHeadComparer(random)
+	p.orderSet.UpdateWindow() // A synchronized clock already gives the time.
+	p.requireSeals()
+	p.protocols = []protocol{p.overlay, p.chain, p.transfer, p.reconciler, p.surveyor, p.witnesses, p.successors, p.checkpoints, p.heads}
+	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.heads, p.transfer, p.reconciler, (*publisher)(p), p.witnesses, p.checkpoints, p.surveyor, p.actuators}
 	if config.Interceptor != nil {
 		p.timers = append(p.timers, config.Interceptor)
 		config.Interceptor.Attach(now, p)
@@ -178,12 +177,14 @@ func New(now time.Duration, config Config) (*Peer, error) {
 }
 
 func (p *Peer) setTime(now time.Duration) {
-	if p.now = now; now-maxTimerDelay > p.deadline {
+	wasPaused := now-maxTimerDelay > p.deadline
+	if p.now = now; wasPaused {
 		p.deadline = wire.Never
 		p.resumedUntil = now + resumeDuration
 	}
 	p.endpoint.SetTime(now)
 	p.chain.SetTime(now)
+	p.witnesses.ObserveClock(now, wasPaused)
 }
 
 func (p *Peer) isResuming(now time.Duration) bool { return now < p.resumedUntil }
@@ -191,7 +192,6 @@ func (p *Peer) isResuming(now time.Duration) bool { return now < p.resumedUntil 
 // HandlePacket processes one received UDP payload. It may modify datagram, and does not retain it.
 func (p *Peer) HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte) {
 	p.setTime(now)
-	p.witnesses.CheckWallClock(now)
 	wasInOutage := p.chain.BeginPacket(now, p.isResuming(now))
 	p.endpoint.HandleDatagram(now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), datagram)
 	if wasInOutage && !p.chain.IsInOutage(now, p.isResuming(now)) {
@@ -243,11 +243,7 @@ func (p *Peer) HandleStateWritten(now time.Duration, name string, err error) {
 	if err != nil {
 		p.config.Logger.Warn("state was not saved", "name", name, "error", err)
 	}
-	if name == successorsName {
-		p.successors.HandleSaved(now, err)
-	}
 	p.chain.HandleSaved(now, name, err)
-	p.witnesses.HandleSaved(now, name, err)
 	p.witnesses.Wake(now)
 	p.retryPublications(now)
 }
@@ -255,8 +251,10 @@ func (p *Peer) HandleStateWritten(now time.Duration, name string, err error) {
 // Flush appends to effects everything that the events since the last Flush have caused.
 func (p *Peer) Flush(now time.Duration, effects *Effects) {
 	p.now = now
-	p.witnesses.CheckWallClock(now)
 	p.checkpoints.CheckWallClock(now)
+	if p.orderSet.IsWindowLimited() {
+		p.updateWindow(now)
+	}
 	// Work that an event made due runs now, which saves the driver a round through its timer.
 	p.HandleTimer(now)
 	p.pending.moveTo(effects)
@@ -312,7 +310,6 @@ func (p *Peer) handleNeighbor(now time.Duration, l *link.Link) {
 func (p *Peer) handleAccepted(now time.Duration, write orderset.Write) {
 	p.counters.AcceptedOrders[write.Origin]++
 	p.chain.HandleOrderAccepted(now, write.Order.ID())
-	p.awaitClocks(now, write)
 	if write.Origin != orderset.OriginPublish {
 		p.overlay.HandleOrderAccepted(now, write.Origin == orderset.OriginLive)
 	}

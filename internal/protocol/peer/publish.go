@@ -33,7 +33,7 @@ type publication struct {
 	pinned    *record.Chain // instead of file, for a Pin call
 	accepted  bool          // only the disk is awaited
 	expiresAt time.Duration
-	// verified describes an order whose signatures are valid, or is nil.
+	// verified describes an order that awaits the chain or the clocks, or is nil.
 	verified *orderset.Entry
 }
 
@@ -92,7 +92,9 @@ func (p *Peer) advancePublication(now time.Duration, waiting *publication) bool 
 		}
 	}
 	p.pending.PublishResults = append(p.pending.PublishResults, *result)
-	p.pending.IsEligibilityChanged = p.pending.IsEligibilityChanged || waiting.verified != nil && !waiting.accepted
+	if waiting.verified != nil {
+		p.handleOrderChanged(waiting.verified)
+	}
 	return true
 }
 
@@ -115,8 +117,12 @@ func (p *Peer) acceptRecord(now time.Duration, waiting *publication) (duplicate 
 		return false, err
 	}
 	if _, isKnown := p.orderSet.Index().Find(order.ID()); !isKnown {
-		waiting.verified = new(orderset.NewEntry(order))
-		if err := p.witnesses.CheckIssueTime(now, order.Header().IssuedAt); err != nil {
+		if waiting.verified == nil {
+			waiting.verified = new(orderset.NewEntry(order))
+			p.handleOrderChanged(waiting.verified)
+		}
+		isChecked, err := p.witnesses.CheckIssueTime(now, order.Header().IssuedAt)
+		if waiting.result.IsTimeUnknown = !isChecked; err != nil {
 			return false, err
 		}
 		// An accepted order spreads and supersedes, which a later refusal could not undo.
@@ -143,32 +149,43 @@ func (p *Peer) recordCarriedAmendment(file *record.File) bool {
 	return true
 }
 
-// FindSuccessor returns a verified order that may supersede a held one at one of its targets, or zero.
+// ListHigherOrders returns by descending rank the known orders of any targets that outrank entry and are not invalid.
+func (p *Peer) ListHigherOrders(entry *orderset.Entry) []*orderset.Entry {
+	higher := slices.DeleteFunc(slices.AppendSeq(p.orderSet.Index().ListHigher(entry), p.successors.IterateSubject(entry.Subject)), func(other *orderset.Entry) bool {
+		return orderset.CompareRanks(other, entry) <= 0 || p.chain.GetValidity(other) == orderset.Invalid
+	})
+	slices.SortFunc(higher, func(a, b *orderset.Entry) int { return orderset.CompareRanks(b, a) })
+	return higher
+}
+
+// FindSuccessor returns a setpoint or tombstone that may supersede a known order at one of its targets, or zero.
 // isCovered means that it and others certainly do at all of them.
-func (p *Peer) FindSuccessor(now time.Duration, id record.OrderID) (successor record.OrderID, isCovered bool) {
+func (p *Peer) FindSuccessor(_ time.Duration, id record.OrderID) (successor record.OrderID, isCovered bool) {
+	return p.findHigherOrder(id, false)
+}
+
+// FindHigherCommand is FindSuccessor for the commands that outrank an order.
+func (p *Peer) FindHigherCommand(id record.OrderID) (command record.OrderID, isCovered bool) {
+	return p.findHigherOrder(id, true)
+}
+
+func (p *Peer) findHigherOrder(id record.OrderID, isCommand bool) (higher record.OrderID, isCovered bool) {
 	entry, isKnown := p.orderSet.Index().Find(id)
 	if !isKnown {
-		return successor, false
+		return higher, false
 	}
-	later := slices.AppendSeq(p.successors.ListLaterHeaders(now, &entry), p.orderSet.Index().IterateLater(&entry))
-	successors, isCovered := entry.SelectOverlapping(later)
+	candidates := slices.DeleteFunc(p.ListHigherOrders(&entry), func(other *orderset.Entry) bool { return other.OneShot != isCommand })
+	overlapping, isCovered := entry.SelectOverlapping(candidates)
 	// The publisher knows of the orders that followed in its own batch.
 	isUnexpected := func(other *orderset.Entry) bool {
 		return !other.IsAcceptedSinceStart || other.Origin != orderset.OriginPublish || other.ArrivedAt < entry.ArrivedAt
 	}
-	if len(successors) == 0 {
-		return successor, false
-	} else if index := slices.IndexFunc(successors, isUnexpected); !isCovered && index > 0 {
-		return successors[index].ID, false
+	if len(overlapping) == 0 {
+		return higher, false
+	} else if index := slices.IndexFunc(overlapping, isUnexpected); !isCovered && index > 0 {
+		return overlapping[index].ID, false
 	}
-	return successors[0].ID, isCovered
-}
-
-// isSuccessorBeingPublished reports whether an order that awaits its acceptance would supersede entry for targets.
-func (p *Peer) isSuccessorBeingPublished(entry *orderset.Entry, targets []string) bool {
-	return slices.ContainsFunc(p.publications, func(waiting *publication) bool {
-		return !waiting.accepted && waiting.verified != nil && p.orderSet.Index().GetDiscounts().Supersedes(waiting.verified, entry, targets)
-	})
+	return overlapping[0].ID, isCovered
 }
 
 func (p *Peer) retryPublications(now time.Duration) {

@@ -48,12 +48,10 @@ func TestShutdownSavesEveryVerifiedHeader(t *testing.T) {
 	station.verifyHeader(t, later)
 	station.Shutdown(f.Now())
 	station.Peer.Flush(f.Now(), &effects)
-	for _, write := range effects.StateWrites {
-		station.states[write.Name] = write.Data
-	}
+	station.writeJournal(f.Now(), effects.JournalWrites)
 	f.restart(station)
 	station.actuator = new(testActuator)
-	station.runActuator(f.Now())
+	f.settle()
 	if err := station.compareActions(); err != nil {
 		t.Error(err)
 	}
@@ -69,7 +67,7 @@ func TestFullTableOfHeadersKeepsTheSuccessorOfAHeldOrder(t *testing.T) {
 	for index := range maxPendingCount {
 		station.verifyHeader(t, f.keys.NewOrder(fmt.Sprint("pump/", index), credentials.Epoch+600_000, nil))
 	}
-	if successor := station.AssessOrder(f.Now(), earlier.ID, nil).PendingSuccessor; successor != later.ID {
+	if successor, _ := station.FindSuccessor(f.Now(), earlier.ID); successor != later.ID {
 		t.Errorf("pending successor %s, expected %s", successor, later.ID)
 	}
 }

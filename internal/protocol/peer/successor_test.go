@@ -4,11 +4,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -34,6 +36,7 @@ func TestReturningStationNeverActsOnSupersededOrder(t *testing.T) {
 						station.host.Offline = false
 						f.requireDelivery(closing, 5*time.Minute, station)
 						f.requireDelivery(open, 2*time.Minute, station)
+						f.settle()
 						f.requireActions(station, "close")
 					}
 				})
@@ -57,7 +60,7 @@ func TestVerifiedHeaderSupersedesAcrossRestartAndIsReportedWhenOverdue(t *testin
 	f.requireDelivery(open, liveDeadline, station)
 	f.settle()
 	f.requireActions(station)
-	if overdue := station.Status(f.Now()).OverdueOrders; !slices.Equal(overdue, []record.OrderID{closing.ID}) || !station.assessOrder(open.ID).IsSuccessorOverdue {
+	if overdue := station.Status(f.Now()).OverdueOrders; !slices.Equal(overdue, []record.OrderID{closing.ID}) || !station.successors.IsOverdue(f.Now(), closing.ID) {
 		t.Errorf("overdue orders %v, assessment %+v, expected %s in both", overdue, station.assessOrder(open.ID), closing.ID)
 	}
 	f.publishAt(closing, stale)
@@ -68,7 +71,7 @@ func TestVerifiedHeaderSupersedesAcrossRestartAndIsReportedWhenOverdue(t *testin
 	}
 }
 
-func TestUnsealedSuccessorKeepsStationFromGoingBack(t *testing.T) {
+func TestUnsealedSuccessorSupersedesOnlyOnceItIsAdopted(t *testing.T) {
 	t.Parallel()
 	for _, isWiped := range []bool{false, true} {
 		f := newTestFleet(t, 1)
@@ -88,11 +91,12 @@ func TestUnsealedSuccessorKeepsStationFromGoingBack(t *testing.T) {
 		}
 		f.requireDelivery(open, 2*time.Minute, station)
 		f.settle()
-		f.requireActions(station)
+		expected := map[bool]string{false: "open", true: "open again"}[isWiped]
+		f.requireActions(station, expected)
 		holder.filterOutgoing = nil
 		f.requirePublication(sealer, f.keys.Adopt(closing.ID), nil)
 		f.requireDelivery(closing, 2*time.Minute, station)
-		f.requireActions(station, "close")
+		f.requireActions(station, expected, strings.Replace(expected, "open", "close", 1))
 	}
 }
 
@@ -158,7 +162,7 @@ func TestPublicationSupersedesBeforeItsWrite(t *testing.T) {
 	successor := f.newAction("close", 0)
 	f.publishAt(successor, station)
 	station.actuator = new(testActuator)
-	if station.runActuator(f.Now()); station.orderSet.IsDurable(successor.ID) {
+	if station.Flush(f.Now()); station.orderSet.IsDurable(successor.ID) {
 		t.Fatal("the successor was written during the comparison of chains")
 	}
 	f.requireActions(station)
@@ -167,7 +171,7 @@ func TestPublicationSupersedesBeforeItsWrite(t *testing.T) {
 
 	last := f.newAction("stop", 0)
 	f.publishAt(last, station)
-	if pending := station.assessOrder(successor.ID).PendingSuccessor; pending != last.ID || station.orderSet.IsDurable(last.ID) {
+	if pending, _ := station.FindSuccessor(f.Now(), successor.ID); pending != last.ID || station.orderSet.IsDurable(last.ID) {
 		t.Errorf("pending successor %s, durable %t, expected %s and false", pending, station.orderSet.IsDurable(last.ID), last.ID)
 	}
 }
@@ -193,7 +197,7 @@ func TestNamingOneSuccessorOftenAllowsFewHeaderRequests(t *testing.T) {
 	}
 	request := link.Message{Kind: successor.KindHeaderRequest, Body: binary.BigEndian.AppendUint64(nil, closing.ID.Prefix())}
 	for range 50 {
-		relay.buildWrapper(relay.endpoint.FindLink(station.getSerial()), open.ID.Prefix())
+		relay.buildWrapper(relay.endpoint.FindLink(station.getSerial()), transfer.KindEnvelope, open.ID.Prefix())
 		station.endpoint.FindLink(relay.getSerial()).Send(request)
 	}
 	if f.Run(time.Minute); headerCount == 0 || headerCount > 4 {

@@ -57,13 +57,13 @@ func TestAnotherDeviceAtTheAddressOfAWitnessConfirmsNothing(t *testing.T) {
 	}
 }
 
-// restoreWithDirectory restarts p with an empty log, and with the certificates of its witnesses from a backup.
+// restoreWithDirectory restarts p with an empty log, and with the certificates of its witnesses, which a wipe of the store keeps.
 func (f *testFleet) restoreWithDirectory(p *testPeer) {
 	p.config.State = map[string][]byte{"witnesses": p.states["witnesses"]}
 	f.restore(p, nil)
 }
 
-func TestAnotherDeviceAtTheAddressOfAWitnessClosesNoSnapshot(t *testing.T) {
+func TestAnotherDeviceAtTheAddressOfAWitnessClosesNoFence(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays, station := f.addRelays(1), f.addStation(cellularClass)
@@ -73,9 +73,11 @@ func TestAnotherDeviceAtTheAddressOfAWitnessClosesNoSnapshot(t *testing.T) {
 	earlier := f.replaceDevice(relays[0], relays[1:]...)
 	f.restoreWithDirectory(station)
 	f.Run(time.Hour)
-	f.requireOpenSnapshot(station, 1)
+	f.requireOpenFence(station, 1)
 	f.revokeAt(relays[1], earlier)
-	f.requireEndOfRecovery(time.Minute, station)
+	if !f.RunUntil(time.Minute, func() bool { return !station.IsRecovering() }) {
+		t.Errorf("evidence %+v a minute after the revocation, expected the end of the recovery", station.GetEvidence(f.Now()))
+	}
 }
 
 func TestAnswerOfARevokedWitnessLeavesTheQuorum(t *testing.T) {
@@ -83,12 +85,12 @@ func TestAnswerOfARevokedWitnessLeavesTheQuorum(t *testing.T) {
 	f, station, witnesses := newWipedStation(t, 1)
 	setOffline(false, witnesses[:2]...)
 	f.Run(5 * time.Minute)
-	f.requireOpenSnapshot(station, 2)
+	f.requireOpenFence(station, 2)
 	f.revokeAt(witnesses[1], witnesses[0].config.Certificate)
 	f.settle()
 	setOffline(false, witnesses[2])
 	f.Run(5 * time.Minute)
-	f.requireOpenSnapshot(station, 2)
+	f.requireOpenFence(station, 2)
 }
 
 func TestClocksOfRevokedWitnessesExpireNothing(t *testing.T) {
@@ -99,7 +101,7 @@ func TestClocksOfRevokedWitnessesExpireNothing(t *testing.T) {
 		w.setClock(year)
 		f.restart(w, relays[2])
 	}
-	station.setClock(0)
+	station.setSynchronized()
 	station.setWitnesses(relays[:2]...)
 	f.restart(station, relays[2])
 	f.settle()
@@ -123,7 +125,7 @@ func TestLeafRemembersItsWitnessAcrossARetirement(t *testing.T) {
 	})
 }
 
-// recoverWithRepeatedWitnesses wipes a station that lists three witnesses under two addresses each, while one is down.
+// recoverWithRepeatedWitnesses starts a spare, which knows no witness's key, that lists three witnesses under two addresses each, while one is down.
 func recoverWithRepeatedWitnesses(t *testing.T, hasPins bool) error {
 	f := newTestFleet(t, 1)
 	witnesses, station := f.addRelays(1), f.addStation(cellularClass)

@@ -263,3 +263,28 @@ func (t *Transfer) withdrawClaim(now time.Duration, it *item, n *neighbor) {
 		t.config.Observer.HandleListingDropped(now, n.link, *listing)
 	}
 }
+
+// FetchHead is AddListing for an order that precedes the other old ones.
+// With isFallback, l becomes a source only if no other is known.
+func (t *Transfer) FetchHead(now time.Duration, l *link.Link, listing Listing, isFallback bool) {
+	prefix := listing.ID.Prefix()
+	if it := t.missing.byPrefix[prefix]; it == nil || !isFallback || it.isDemoted() {
+		t.AddListing(now, l, listing, false)
+	}
+	if it := t.missing.byPrefix[prefix]; it != nil && !it.isUrgent {
+		it.isUrgent = true
+		t.requeueItem(it)
+	}
+}
+
+// WithdrawClaim records that l has pruned the order with the given ID prefix.
+func (t *Transfer) WithdrawClaim(now time.Duration, l *link.Link, prefix uint64) {
+	n, it := t.byLink.Get(l), t.missing.byPrefix[prefix]
+	if n == nil || it == nil || it.findHolder(n) == nil {
+		return
+	}
+	// While a verified header counts as known, no comparison would find another holder of its body.
+	if t.withdrawClaim(now, it, n); it.order != nil && it.postponed == nil && it.countClaims() == 0 {
+		t.dropItem(now, it)
+	}
+}

@@ -1,0 +1,142 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+)
+
+const (
+	// fenceMargin is how long after a start on an empty or old disk a new one-shot command may still be fenced.
+	fenceMargin = 10 * time.Second
+	// lowerOrderTimeout is how long a command must wait for a lower order that its peer knows of.
+	lowerOrderTimeout = 10 * time.Second
+	// syncMargin covers the sync of a command or a fence, which a peer dates by its beginning, and the uncertainty of a start's date.
+	syncMargin = 500 * time.Millisecond
+	// skipTimeout is how long a run goes on after a deadline, to tell a late order from a skipped one.
+	skipTimeout = 5 * time.Minute
+)
+
+// collectSkips adds the skips on one disk to e.progress, and gives each interruption to the first command that claims it.
+func (e *evaluator) collectSkips(peerIndex int, disk diskPeriod) {
+	interruptions := slices.Clone(e.peers[peerIndex].interruptions)
+	for _, skipped := range e.peers[peerIndex].skips {
+		p, order := &e.progress[skipped.orderIndex], &e.plan.Orders[skipped.orderIndex]
+		if !disk.contains(skipped.at) || p.handedAt != scenario.Forever || p.skippedAt != scenario.Forever {
+			continue
+		}
+		if p.skippedAt, p.skipReason = skipped.at, skipped.reason; p.skipReason != SkipInterrupted || !order.IsOneShot {
+			continue
+		}
+		for index, at := range slices.Backward(interruptions) {
+			if at >= max(order.At, disk.Start) && at <= skipped.at {
+				p.selectedAt, interruptions = at, slices.Delete(interruptions, index, index+1)
+				break
+			}
+		}
+	}
+}
+
+// isSkipRight judges the skip of an order that was neither superseded nor expired. A receipt cannot always tell which
+// of two commands kept an order from running, so either of their reasons reports it.
+func (e *evaluator) isSkipRight(peerIndex int, disk diskPeriod, orderIndex int) bool {
+	switch p := &e.progress[orderIndex]; p.skipReason {
+	case SkipInterrupted:
+		return p.selectedAt != scenario.Forever
+	case SkipFenced, SkipOvertaken, SkipOvertakenWhileHeld:
+		return e.isFenceable(peerIndex, disk, orderIndex) || slices.ContainsFunc(e.higherCommands[orderIndex], func(command int32) bool {
+			return e.isFenceable(peerIndex, disk, int(command)) && e.plan.Orders[command].At <= p.skippedAt
+		}) || e.isRightlyOvertaken(peerIndex, disk, orderIndex)
+	}
+	return false
+}
+
+// isFenceable reports whether an order is a command that a peer may assume to have run before its present disk.
+func (e *evaluator) isFenceable(peerIndex int, disk diskPeriod, orderIndex int) bool {
+	order := &e.plan.Orders[orderIndex]
+	return order.IsOneShot && disk.fencedAt != -scenario.Forever && order.At-fenceMargin <= e.findFenceStart(peerIndex, disk)
+}
+
+// findFenceStart returns the first start on a replaced disk in which the peer could date its fence, or else its last start.
+func (e *evaluator) findFenceStart(peerIndex int, disk diskPeriod) time.Duration {
+	running := e.plan.Peers[peerIndex].Running
+	datedAt := findPeriodStart(running, disk.fencedAt, syncMargin)
+	if !e.plan.GetGroup(peerIndex).IsClockSynchronized() {
+		datedAt = findPeriodStart(e.getWitnessAccess(peerIndex, disk).timeSources, disk.fencedAt, LiveTimeout)
+	}
+	if period, isRunning := running.Find(datedAt); isRunning {
+		return period.Start
+	}
+	return running[len(running)-1].Start
+}
+
+// isRightlyOvertaken judges the first higher command that the peer selected. It had to wait for the order unless that
+// was ready too late, or its source did not name it. A peer verifies a named header before it stores the command.
+func (e *evaluator) isRightlyOvertaken(peerIndex int, disk diskPeriod, orderIndex int) bool {
+	p := &e.progress[orderIndex]
+	var command *progress
+	waitStart := scenario.Forever // A command that has waited enough releases those below it.
+	for _, index := range e.higherCommands[orderIndex] {
+		higher := &e.progress[index]
+		if waitStart = min(waitStart, higher.loggedAt); higher.selectedAt <= p.skippedAt && (command == nil || higher.selectedAt < command.selectedAt) {
+			command = higher
+		}
+	}
+	if command == nil {
+		return false
+	}
+	// The wait begins before the command's sync, which may follow another.
+	syncTime := scenario.ConvertMilliseconds(e.plan.GetGroup(peerIndex).FsyncMilliseconds)
+	waitEnd := min(waitStart, command.selectedAt) + lowerOrderTimeout - 2*syncTime
+	if p.loggedAt > waitEnd || p.loggedAt >= command.selectedAt && !e.wasHeaderKnown(peerIndex, disk, orderIndex, command.selectedAt) {
+		return true
+	}
+	// No command waits longer for an order from before the start that lacks its evidence. A receipt is read only after a while.
+	order := &e.plan.Orders[orderIndex]
+	running, _ := e.plan.Peers[peerIndex].Running.Find(command.selectedAt - 1)
+	isBeforeStart := order.IsOneShot && order.At <= running.Start+syncMargin || order.At-syncMargin <= disk.fencedAt
+	wasHeld := p.skipReason == SkipOvertakenWhileHeld || p.loggedAt > waitEnd-syncMargin
+	p.isOvertakenWhileHeld = isBeforeStart && wasHeld && command.selectedAt >= waitEnd-syncMargin
+	return p.isOvertakenWhileHeld
+}
+
+// checkSkip counts an order that the consumer did not get: as a right skip if it was reported, or else as a violation.
+func (e *evaluator) checkSkip(peerIndex int, disk diskPeriod, o *obligation, isRefused bool, group *GroupResult) {
+	order := &e.plan.Orders[o.orderIndex]
+	if e.isLogOnly || o.handedAt != scenario.Forever {
+		return
+	}
+	switch verdict := o.computeVerdict(e.now); {
+	case o.skippedAt != scenario.Forever && o.skipReason == SkipUnreported:
+		e.found.add(&e.found.Skipped, "skipped: peer %d skipped order %d at %v without reporting it", peerIndex, o.orderIndex, o.skippedAt)
+	case isRefused:
+	case o.isSkipWrong:
+		e.found.add(&e.found.Skipped, "skipped: peer %d skipped order %d, published at %v, as %v at %v",
+			peerIndex, o.orderIndex, order.At, o.skipReason, o.skippedAt)
+	case o.arrivedAt != scenario.Forever && o.skippedAt != scenario.Forever:
+		group.countSkip(&o.progress)
+	case !verdict.isMissed || disk.End != scenario.Forever:
+	case o.loggedAt == scenario.Forever && (!order.IsOneShot || e.isFenceable(peerIndex, disk, o.orderIndex)):
+		// The consumer is not at fault, and the pair counts as missed.
+	case min(e.findSupersedingTime(o.orderIndex), order.GetExpiry()) <= min(e.now, verdict.last.deadline+skipTimeout):
+	case e.now <= verdict.last.deadline+skipTimeout && o.windows[len(o.windows)-1].End > e.now:
+		e.pendingCount++
+	default:
+		e.found.add(&e.found.Skipped, "skipped: peer %d never got order %d, published at %v; in its log: %t",
+			peerIndex, o.orderIndex, order.At, o.loggedAt != scenario.Forever)
+	}
+}
+
+func (g *GroupResult) countSkip(p *progress) {
+	switch {
+	case p.isOvertakenWhileHeld:
+		g.OvertakenWhileHeld++
+	case p.skipReason == SkipOvertaken || p.skipReason == SkipOvertakenWhileHeld:
+		g.Overtaken++
+	case p.skipReason == SkipFenced:
+		g.Fenced++
+	case p.skipReason == SkipInterrupted:
+		g.Interrupted++
+	}
+}

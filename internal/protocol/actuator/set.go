@@ -1,0 +1,265 @@
+// Package actuator keeps the named consumers that act on orders: their cursors, attempts, results and reports.
+//
+// It is deterministic and does no I/O. decision.DecideSubject makes every decision; this package supplies its inputs,
+// stores its outputs, and chooses between subjects. Any method may write to the journal, so the driver flushes after each call.
+package actuator
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Order is a verified order. The Fence of its decision.Order is set by this package.
+type Order struct {
+	decision.Order
+	Subject string
+	Targets orderset.TargetSet
+	// IsInvalid means that a seal omits the order.
+	IsInvalid bool
+}
+
+// Device is what a Set reads from the rest of the core. No method may call the Set.
+type Device interface {
+	// ListSubjects returns, in a deterministic sequence, the subjects with an order that targets the device.
+	// With omitsHistory it may omit those whose orders are all in Config.IsInHistory.
+	ListSubjects(omitsHistory bool) []string
+	// ListOrders returns by ascending rank the valid orders of subject that match targets. It may omit the superseded ones,
+	// and the commands that are below the highest one which is not above floor.
+	ListOrders(subject string, targets []string, floor record.Rank) []Order
+	// ListCommands returns the valid commands of subject that match targets and have at least lowestVersion.
+	ListCommands(subject string, targets []string, lowestVersion int64) []Order
+	// ListUnsealedOrders returns by ascending rank the orders in the log that ListOrders lacks because a seal omits them.
+	ListUnsealedOrders(subject string, targets []string, floor record.Rank) []Order
+	// FindOrder finds no order that a pin has abandoned.
+	FindOrder(id record.OrderID) (Order, bool)
+	IsAbandoned(id record.OrderID) bool
+	// IsCursorInvalid reports whether the order at a cursor has become invalid.
+	IsCursorInvalid(rank record.Rank) bool
+	GetEvidence(now time.Duration) decision.Evidence
+	// DateStart returns the date of a discontinuity at a monotonic time, once the time is known.
+	DateStart(at time.Duration) (int64, bool)
+}
+
+// Config is everything that a Set knows when it starts.
+type Config struct {
+	Device Device
+	// Targets is record.Certificate.ListTargets.
+	Targets []string
+	// Journal has the last value of each key. The Set does not retain it.
+	Journal      map[string][]byte
+	WriteJournal wire.JournalWriter
+	// LogEpoch identifies the latest loss or restore of the disk, or is 0.
+	LogEpoch uint64
+	// OnChanged means that a call of TakeNext which found nothing may now have another result.
+	OnChanged func()
+	// OnCommandHandedOut is called before the handout of a command is released.
+	OnCommandHandedOut func(now time.Duration)
+	// OnBodyAwaited is called, possibly many times, for an order whose payload an actuator lacks.
+	OnBodyAwaited func(record.OrderID)
+	// OnWitnessesAwaited is called when Set.AwaitsWitnesses becomes true.
+	OnWitnessesAwaited func(now time.Duration)
+	// IsInHistory is nil except in the simulator. It selects orders that every actuator has applied, so that
+	// simulated devices share one history, and store neither cursors nor results for it.
+	IsInHistory func(record.OrderID) bool
+}
+
+// Set is the actuators of one device. It is not safe for concurrent use.
+type Set struct {
+	config    Config
+	now       time.Duration
+	startedAt time.Duration
+	actuators []*actuator // by name
+	deleted   deletions
+	evidence  decision.Evidence
+	// newestIssuedAt is the latest issue time of the evaluated orders.
+	newestIssuedAt int64
+
+	changedSubjects                    orderedSet[string]
+	changedIDs                         map[string][]record.OrderID
+	isEvidenceChanged, isRescanPending bool
+	reviews                            queue
+	watchCount                         uint64
+	// witnessWaitCount counts the watches with awaitsWitnesses.
+	witnessWaitCount int
+	journal          journalState
+}
+
+// actuator is one named consumer.
+type actuator struct {
+	name string
+	definition
+	counters Counters
+	cursors  map[string]*Cursor
+	results  map[record.OrderID]*Result
+	// reported has the results with a Report that may still be unresolved.
+	reported orderedSet[record.OrderID]
+	// watches has the subjects whose decision can change without a new order.
+	watches map[string]*watch
+	ready   queue
+	// attempts has the subjects with an attempt in progress.
+	attempts orderedSet[string]
+	// undatedHandouts has the monotonic time of each cursor that was set while the time was unknown.
+	undatedHandouts map[string]time.Duration
+	// changedAt and displacedAt are the monotonic times of the latest undated fence and of IsDisplaced.
+	changedAt, displacedAt time.Duration
+	revision               uint64
+	revisionEndsAt         time.Duration
+	// sweepThreshold is the number of results at which those of discarded orders are deleted.
+	sweepThreshold int
+	isDeleted      bool
+}
+
+// New returns the actuators in config.Journal. It does not call config.Device.
+func New(now time.Duration, config Config) (*Set, error) {
+	s := &Set{config: config, now: now, startedAt: now, isRescanPending: true, reviews: queue{kind: queueReviews}}
+	s.journal.retryAt = wire.Never
+	s.config.Journal = nil
+	if err := s.load(config.Journal); err != nil {
+		return nil, err
+	}
+	for _, a := range s.actuators {
+		s.updateView(a)
+	}
+	return s, nil
+}
+
+func (s *Set) addActuator(name string) *actuator {
+	a := &actuator{name: name, ready: queue{kind: queueReady}, changedAt: s.now, displacedAt: s.now, revisionEndsAt: wire.Never}
+	index, _ := s.searchActuator(name)
+	s.actuators = slices.Insert(s.actuators, index, a)
+	return a
+}
+
+func (s *Set) searchActuator(name string) (index int, isFound bool) {
+	return slices.BinarySearchFunc(s.actuators, name, func(a *actuator, name string) int { return strings.Compare(a.name, name) })
+}
+
+// findActuator does not check an epoch of 0.
+func (s *Set) findActuator(name string, epoch uint64) (*actuator, error) {
+	index, isFound := s.searchActuator(name)
+	if !isFound {
+		return nil, newError(ErrNotFound, "consumer %.80q does not exist; open it first", name)
+	}
+	a := s.actuators[index]
+	if epoch != 0 && epoch != a.Epoch {
+		return nil, newError(ErrReplaced,
+			"consumer %q was opened by another process (epoch %d, now %d); give each process its own name", name, epoch, a.Epoch)
+	}
+	return a, nil
+}
+
+// HandleOrderChanged must follow the arrival of an order that targets the device, and every change of it.
+func (s *Set) HandleOrderChanged(subject string, id record.OrderID) {
+	if len(s.actuators) > 0 {
+		s.changedSubjects.add(subject)
+		setElement(&s.changedIDs, subject, append(s.changedIDs[subject], id))
+	}
+}
+
+// HandleAllSubjectsChanged must follow a change that may affect the orders of any subject.
+func (s *Set) HandleAllSubjectsChanged() { s.isRescanPending = true }
+
+// HandleEvidenceChanged must follow every change of Device.GetEvidence other than the passing of time.
+func (s *Set) HandleEvidenceChanged() { s.isEvidenceChanged = true }
+
+// AwaitsWitnesses reports whether an actuator holds an order for the time, a fence or a confirmation.
+func (s *Set) AwaitsWitnesses() bool { return s.witnessWaitCount > 0 }
+
+// NextDeadline returns the time at which to call HandleTimer, or wire.Never.
+func (s *Set) NextDeadline() time.Duration {
+	if len(s.actuators) > 0 && (s.isRescanPending || s.isEvidenceChanged || s.changedSubjects.count() > 0) {
+		return s.now
+	}
+	if next := s.reviews.peek(); next != nil {
+		return min(next.reviewAt, s.journal.retryAt)
+	}
+	return s.journal.retryAt
+}
+
+// HandleTimer evaluates the subjects that have changed or are due, and repeats failed writes.
+func (s *Set) HandleTimer(now time.Duration) {
+	s.refresh(now)
+	if now >= s.journal.retryAt {
+		s.commit(nil)
+	}
+}
+
+// refresh brings every decision up to date. Its cost is proportional to the subjects that changed.
+func (s *Set) refresh(now time.Duration) {
+	previous := s.evidence
+	s.now, s.evidence = now, s.config.Device.GetEvidence(now)
+	if s.evidence.TimeKnownAt = previous.TimeKnownAt; !previous.Time.IsKnown {
+		s.evidence.TimeKnownAt = now
+	}
+	isRescanDue := s.isRescanPending || previous.Fence != s.evidence.Fence ||
+		previous.IsStartAwaited != s.evidence.IsStartAwaited || previous.Time.IsKnown != s.evidence.Time.IsKnown
+	changedSubjects, changedIDs, isEvidenceChanged := s.changedSubjects.take(), s.changedIDs, s.isEvidenceChanged
+	s.changedIDs, s.isRescanPending, s.isEvidenceChanged = nil, false, false
+	var subjects subjectLists
+	for _, a := range s.actuators {
+		isDated := s.dateChanges(a)
+		for _, subject := range changedSubjects {
+			s.updateSubject(a, subject, scope{ids: changedIDs[subject]})
+		}
+		if isRescanDue || isDated {
+			s.updateAllSubjects(a, &subjects)
+		} else if isEvidenceChanged {
+			a.revision++
+			for _, w := range a.listWatches() {
+				s.updateSubject(a, w.subject, scope{})
+			}
+		}
+		s.discardResults(a)
+	}
+	for next := s.reviews.peek(); next != nil && next.reviewAt <= now; next = s.reviews.peek() {
+		s.updateSubject(next.actuator, next.subject, scope{})
+	}
+	s.commitChanges()
+}
+
+// subjectLists keeps the results of Device.ListSubjects during one call, for all actuators.
+type subjectLists struct{ all, afterHistory []string }
+
+func (s *Set) updateAllSubjects(a *actuator, lists *subjectLists) {
+	// Only a fence makes an order of the history due again.
+	fence, list := s.getEvidence(a).Fence, &lists.all
+	omitsHistory := s.config.IsInHistory != nil && len(a.PastViews) == 0 && (fence.Time == 0 || fence.IsFirst)
+	if omitsHistory {
+		list = &lists.afterHistory
+	}
+	if *list == nil {
+		*list = s.config.Device.ListSubjects(omitsHistory)
+	}
+	for _, subject := range a.selectSubjects(*list) {
+		s.updateSubject(a, subject, scope{hasRecentCommands: true})
+	}
+}
+
+// selectSubjects returns those of deviceSubjects and of the cursors that match the filters of a, and the watched subjects.
+func (a *actuator) selectSubjects(deviceSubjects []string) []string {
+	var subjects orderedSet[string]
+	for _, subject := range deviceSubjects {
+		if MatchesSubject(a.View.Subjects, subject) {
+			subjects.add(subject)
+		}
+	}
+	var others []string
+	for subject := range a.cursors {
+		if !subjects.contains(subject) && MatchesSubject(a.View.Subjects, subject) {
+			others = append(others, subject)
+		}
+	}
+	for subject := range a.watches {
+		if !subjects.contains(subject) && a.cursors[subject] == nil {
+			others = append(others, subject)
+		}
+	}
+	slices.Sort(others)
+	return append(subjects.take(), others...)
+}

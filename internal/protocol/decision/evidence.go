@@ -1,0 +1,52 @@
+package decision
+
+// assessEvidence returns the status of an order that the cursor allows.
+func (e *evaluation) assessEvidence(order *Order) Status {
+	canExpire := order.ExpiresAt != 0 && !e.IncludesExpired
+	switch {
+	case canExpire && e.Time.IsKnown && !e.isBefore(e.convertWallTime(order.ExpiresAt, e.Time.Earliest)):
+		return StatusExpired
+	case !order.IsComplete:
+		return StatusAwaitsBody
+	case order.IsSealAwaited:
+		return StatusAwaitsSeal
+	case e.IsStartAwaited:
+		return StatusAwaitsStart
+	case canExpire && (!e.Time.IsKnown || !e.isBefore(e.convertWallTime(order.ExpiresAt, e.Time.Latest))):
+		return StatusAwaitsTime
+	case e.undatedRank.IsAbove(order.Rank):
+		return StatusAwaitsTime
+	case e.isNew(order):
+		return StatusPending
+	case order.Kind == KindSetpoint && e.IsFenceOpen && e.PassedRank.IsAbove(order.Rank) && !e.mayFollowFence(order):
+		return StatusAwaitsFence
+	case order.Kind == KindSetpoint:
+		return StatusPending
+	case !e.Time.IsKnown:
+		return StatusAwaitsTime
+	case order.IssuedAt > e.Time.PassedThrough:
+		return StatusAwaitsIssueTime
+	case e.IsFenceOpen || e.isFenceUndated(order):
+		return StatusAwaitsFence
+	case !e.IsConfirmed:
+		return StatusAwaitsConfirmation
+	}
+	return StatusPending
+}
+
+// isNew reports whether an order was issued after this start and before now, so that no earlier disk can have held it.
+func (e *evaluation) isNew(order *Order) bool {
+	return e.isIssuedSince(order, max(e.StartedAt, order.Fence.Time, e.Cursor.FenceTime))
+}
+
+// mayFollowFence reports whether an order was issued after the earliest instant that the fence's date can stand for.
+// That date is an upper end, so that no command repeats. A setpoint can repeat, so it is tested against the lower end.
+func (e *evaluation) mayFollowFence(order *Order) bool {
+	width, margin := e.Time.Latest-e.Time.Earliest, e.Time.PassedThrough-e.Time.Earliest
+	return e.isIssuedSince(order, e.Fence.Time-width-margin-1)
+}
+
+// isIssuedSince reports whether the known time puts the order's issue between wallTime and now.
+func (e *evaluation) isIssuedSince(order *Order, wallTime int64) bool {
+	return e.Time.IsKnown && order.IssuedAt >= wallTime && !e.isBefore(e.convertWallTime(order.IssuedAt, e.Time.PassedThrough))
+}

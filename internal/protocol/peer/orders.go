@@ -232,6 +232,7 @@ func (p *Peer) newSuccessorTracker(now time.Duration, config *Config) *successor
 		OnSubjectChanged:    p.handleOrderChanged, GetKnownTime: p.EstimateWallTime,
 		Dispatch: (*linkHandler)(p).HandleMessage, OnDeferred: p.handleSuperseded,
 		PushPublication: func(now time.Duration, l *link.Link, prefix uint64) bool { return p.transfer.PushEntry(now, l, prefix) },
+		IsDelayed:       func(now time.Duration, prefix uint64) bool { return p.transfer.IsDelayed(now, prefix) },
 		FetchLowerOrders: func(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64) {
 			p.transfer.FetchLowerOrders(now, l, commandPrefix, prefixes)
 		},

@@ -17,6 +17,8 @@ const (
 	lowerOrderLifetime = time.Minute
 	// maxLinkLowerCount limits the names of one link whose headers are missing. Further ones are ignored, so their commands do not wait.
 	maxLinkLowerCount = 4096
+	// reorderTime is how long a delayed command waits for lower orders that no source has named.
+	reorderTime = time.Second
 )
 
 // lowerOrder is a source's claim that an order precedes a command, until the header of that order is verified.
@@ -84,9 +86,39 @@ func (t *Tracker) addLowerOrders(now time.Duration, l *link.Link, commandPrefix 
 	t.config.FetchLowerOrders(now, l, commandPrefix, prefixes)
 }
 
-// IsLowerOrderMissing reports whether a source of a command has named a lower order whose header is unknown.
+type delayedCommand struct {
+	prefix uint64
+	endsAt time.Duration
+}
+
+// holdDelayedCommand makes a command that an outage has delayed wait for the orders that were delayed with it. Its source
+// may be catching up too, newest first, and cannot name an order that it lacks.
+func (t *Tracker) holdDelayedCommand(now time.Duration, header *pendingHeader) {
+	if prefix := header.ID.Prefix(); header.OneShot && header.isOwn && t.config.IsDelayed(now, prefix) {
+		t.delayedCommands = append(t.delayedCommands, delayedCommand{prefix, now + reorderTime})
+	}
+}
+
+func (t *Tracker) releaseDelayedCommands(now time.Duration) {
+	for len(t.delayedCommands) > 0 {
+		command := t.delayedCommands[0]
+		if now < command.endsAt {
+			t.wakeAt(command.endsAt)
+			return
+		}
+		t.delayedCommands = t.delayedCommands[1:]
+		if entry, isKnown := t.FindHeader(command.prefix); isKnown {
+			t.config.OnSubjectChanged(&entry)
+		}
+	}
+	t.delayedCommands = nil
+}
+
+// IsLowerOrderMissing reports whether a source of a command has named a lower order whose header is unknown,
+// or may have been unable to name one.
 func (t *Tracker) IsLowerOrderMissing(id record.OrderID) bool {
-	return slices.ContainsFunc(t.lowerOrders[id.Prefix()], func(named lowerOrder) bool { return !t.IsHeaderKnown(named.prefix) })
+	return slices.ContainsFunc(t.lowerOrders[id.Prefix()], func(named lowerOrder) bool { return !t.IsHeaderKnown(named.prefix) }) ||
+		slices.ContainsFunc(t.delayedCommands, func(command delayedCommand) bool { return command.prefix == id.Prefix() })
 }
 
 // expireLowerOrders forgets the names whose headers have arrived, or are overdue. A false name delays a command, so its

@@ -48,6 +48,8 @@ type Config struct {
 	GetKnownTime func(now time.Duration) (unixMilliseconds int64, isKnown bool)
 	// FetchLowerOrders fetches the orders that a link has named with a command.
 	FetchLowerOrders func(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64)
+	// IsDelayed reports whether an order that is arriving was published too long ago to be live.
+	IsDelayed func(now time.Duration, prefix uint64) bool
 	// Dispatch processes the message inside one of KindSuperseded.
 	Dispatch func(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error
 	// PushPublication sends the envelope of an order that only this peer holds, and reports whether it is such an order.
@@ -69,6 +71,8 @@ type Tracker struct {
 	hasReleasedState bool
 	// lowerOrders is indexed by the ID prefix of a command.
 	lowerOrders map[uint64][]lowerOrder
+	// delayedCommands ascends by endsAt.
+	delayedCommands []delayedCommand
 }
 
 // linkState exists only for links that have used the protocol.
@@ -141,5 +145,6 @@ func (t *Tracker) HandleTimer(now time.Duration) {
 		}
 	}
 	t.expireLowerOrders(now)
+	t.releaseDelayedCommands(now)
 	t.saveHeaders(now)
 }

@@ -110,6 +110,13 @@ func (t *Transfer) promoteItem(now time.Duration, it, waiting *item) {
 	}
 }
 
+// IsDelayed reports whether a missing order was published longer ago than a live delivery takes on this peer's link.
+func (t *Transfer) IsDelayed(now time.Duration, prefix uint64) bool {
+	const minDelay = 2 * time.Second
+	it := t.missing.byPrefix[prefix]
+	return it != nil && it.getAge(now) >= min(max(minDelay, 4*t.GetAttemptTime()), MaxAge)
+}
+
 // FetchLowerOrders fetches the orders that l has named with a verified command, which waits for them.
 func (t *Transfer) FetchLowerOrders(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64) {
 	n, command := t.byLink.Get(l), t.missing.byPrefix[commandPrefix]

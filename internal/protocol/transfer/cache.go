@@ -13,7 +13,8 @@ const (
 	// The cache holds up to maxCachedCount orders and maxCachedBytes, each for cacheLifetime after its last use.
 	maxCachedCount = 64
 	maxCachedBytes = 3 << 20
-	cacheLifetime  = 10 * time.Second
+	// cacheLifetime exceeds maxRetryDelay, since a response can expire during the disk read and encoding of a cache miss.
+	cacheLifetime = maxRetryDelay + 5*time.Second
 	// Signed pieces take over four times the payload, so each encoding releases those unused for signedPiecesLifetime.
 	signedPiecesLifetime = 3 * time.Second
 )

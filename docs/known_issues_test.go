@@ -27,7 +27,7 @@ func findSubmatches(t *testing.T, path string, pattern *regexp.Regexp) (submatch
 }
 
 func TestKnownIssuesAreThoseWithExpectedFailures(t *testing.T) {
-	listed := findSubmatches(t, "../README.md", knownIssuePattern)
+	listed := findSubmatches(t, "known-issues.md", knownIssuePattern)
 	var tested []string
 	err := filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
 		if strings.HasSuffix(path, "_test.go") {
@@ -38,6 +38,6 @@ func TestKnownIssuesAreThoseWithExpectedFailures(t *testing.T) {
 	slices.Sort(listed)
 	slices.Sort(tested)
 	if tested = slices.Compact(tested); err != nil || !slices.Equal(listed, tested) {
-		t.Errorf("README.md lists the known issues %v, and the tests mark %v (error %v)", listed, tested, err)
+		t.Errorf("known-issues.md lists the known issues %v, and the tests mark %v (error %v)", listed, tested, err)
 	}
 }

@@ -56,7 +56,7 @@ func listAnchors(t *testing.T, path string) (anchors []string) {
 }
 
 func TestRelativeLinksResolve(t *testing.T) {
-	for _, page := range slices.Concat(listPages(t, "../*.md"), listPages(t, "*.md"), listPages(t, "../journal/*.md")) {
+	for _, page := range slices.Concat(listPages(t, "../*.md"), listPages(t, "*.md"), listPages(t, "../journal/*.md"), listPages(t, "../journal/bugs/*.md")) {
 		for _, destination := range listLinks(t, page) {
 			if strings.Contains(destination, "://") {
 				continue

@@ -52,10 +52,10 @@ Later builds ran these:
 
 **`fading-links` and the large orders of `insiders` still lie outside the spread of f9d45ab.** Each is the cost of a fix, on a link that is already full:
 
-- The late small orders of `insiders` were a defect of the counter's visits, [N71](bug-N71-counter-visits-overflow-slow-downlink.md).
+- The late small orders of `insiders` were a defect of the counter's visits, [N71](bugs/N71-counter-visits-overflow-slow-downlink.md).
 - Its late large orders are 64 KiB on NB-IoT. The counter's statements and visits to 8 witnesses take about 15 kB of that downlink, before and after the fix of N71.
   In a reduced fleet on seed 9101, the 99th percentile of large orders was 91.0 s at f9d45ab, 95.4 s at ff4ce500, 94.2 s with that fix, and 91.8 s without the counter (one run each).
-- The misses of `fading-links` are 64 KiB at public relays that have faded to 60 kbit/s. The leaves' late offers cause the rise: see [K56](bug-K56-K57-fades.md#late-offers).
+- The misses of `fading-links` are 64 KiB at public relays that have faded to 60 kbit/s. The leaves' late offers cause the rise: see [K56](bugs/K56-K57-fades.md#late-offers).
 
 ### At reduced scale
 
@@ -68,7 +68,7 @@ nor in `eclipse`, `missed-rotations` or `partition-churn` with all witnesses kil
 
 - In 16 of the 93, every late order was in the log in time, and in 19 some were, against 1 before. That count rose from 0 to 12 of 300 seeds between ec94401 and a7aaaf6.
   In 12 of the 19, the late order was issued within 2.5 s after a start on an empty or old disk. By reading, the cause is b514fff: such a command used to be skipped and reported at once.
-  It now waits for an inquiry that may show it to be new, and later orders wait with it. [N21](bug-N21-slow-stations-hold-logged-orders.md) has the traces.
+  It now waits for an inquiry that may show it to be new, and later orders wait with it. [N21](bugs/N21-slow-stations-hold-logged-orders.md) has the traces.
 - The other 77 compare with 56, a difference of about two standard deviations. A UHF peer sends 8% more, mostly for its counter. Without the updates of that counter, as many seeds failed.
   Builds in between showed no single cause.
 
@@ -80,27 +80,27 @@ All figures are for `faults --slow-links --seed 70000 --count 1200`. The count o
 |---|---|---|---|---|---|
 | f9d45ab | 57 | | | | |
 | 631e980 | 87 | 121 | 28 | 562 | 152 |
-| fc91bfe, with the fixes of M24, K60 and [N42](bug-N42-needless-waits-on-slow-links.md) | 82 | 133 | 22 | 432 | 170 |
+| fc91bfe, with the fixes of M24, K60 and [N42](bugs/N42-needless-waits-on-slow-links.md) | 82 | 133 | 22 | 432 | 170 |
 | The fix of N71 | 90 | 129 | | | |
 
 **The totals are no better than at 631e980, and still worse than at f9d45ab.** On 400 seeds, nearly all of those fixes together left the bytes at 154 kB, so other commits in between probably caused that growth.
-Of the 82 seeds, two showed [N44](bug-N44-seal-hides-a-timed-hold.md) and one K14. A script classified the trace of one late order for each seed and peer, 80 in all:
+Of the 82 seeds, two showed [N44](bugs/N44-seal-hides-a-timed-hold.md) and one K14. A script classified the trace of one late order for each seed and peer, 80 in all:
 
 | Cause | Count | Defect |
 |---|---|---|
 | A live order was late on a downlink that was over 70% busy | 26 | None was found. On UHF, 16% of the bytes are duplicates |
 | A catch-up was late | 19 | None was found |
 | The downlink was under 70% busy | 14 | Two waits of N42 were of this kind. Other traces showed dead sources and runs of lost packets |
-| The order was in the log, and waited for an inquiry (8), a clock (3), the snapshot (1) or something else, such as an earlier order (9) | 21 | One wait of N42. [N21](bug-N21-slow-stations-hold-logged-orders.md) has the waits that stay |
+| The order was in the log, and waited for an inquiry (8), a clock (3), the snapshot (1) or something else, such as an earlier order (9) | 21 | One wait of N42. [N21](bugs/N21-slow-stations-hold-logged-orders.md) has the waits that stay |
 
 `fading-links` at full size misses 16 and 13 deadlines on seeds 1 and 9101 at 631e980, against 7 and 0. A tenth of that fleet does not separate the builds: each run had 0 to 2 misses.
 In one trace of 20 faded relays at fc91bfe, each queued 225 offers in 40 s against 95 at f9d45ab, since a leaf now offers every order to the relays that have not offered it. It also sent 14 counters.
 Its uplink estimate fell within 4 s, so Y31 is not the cause there.
 
 The fix of N71 changes little in the slow-link test, whose fleets have 3 witnesses. With it, seeds 70518 and 71000 run a command after a later order, and 70110 and 70144 show K14.
-The first three also do so at ff4ce500. In 71000, a rotation arrives just before the later order runs, as in the limit of [N44](bug-N44-seal-hides-a-timed-hold.md). Both reversals are U12; N44's file has the traces.
+The first three also do so at ff4ce500. In 71000, a rotation arrives just before the later order runs, as in the limit of [N44](bugs/N44-seal-hides-a-timed-hold.md). Both reversals are U12; N44's file has the traces.
 
 ## Availability
 
 Without a witness in reach, deliveries and publications wait 10 to 20 s after a start or an outage. So they do while only one of several witnesses has been up for 30 s. So do consumers after a start, while the witnesses still run f9d45ab.
-A station with one or two witnesses also waits up to 10 s while those doubt their own heads ([E75](bug-E75-only-witness-ends-the-wait.md)). Behind a peer with a disk cap, the orders of a catch-up can wait up to 60 s for earlier, pruned ones.
+A station with one or two witnesses also waits up to 10 s while those doubt their own heads ([E75](bugs/E75-only-witness-ends-the-wait.md)). Behind a peer with a disk cap, the orders of a catch-up can wait up to 60 s for earlier, pruned ones.

@@ -17,7 +17,7 @@ The testers' lists of untried areas, such as other brokers and 32-bit builds, ar
 | Two handlers ended together after SIGTERM | Not examined. A stop no longer fails an unstarted command (C16). |
 | `DEVICE:` targets and encoded U+00A0 are undocumented | Breaks no promise. The manual now has both. |
 | The API accepts a stray brace | Fixed (F10): `TestConsumerRequestsNeitherIgnoreFieldsNorDropFilters` |
-| Status 431 is not JSON; a repeated `DELETE` gets 404 | Both seen on real processes. The first is [C19](bug-C19-http-refusals-are-plain-text.md). The second changes nothing, and is documented. |
+| Status 431 is not JSON; a repeated `DELETE` gets 404 | Both seen on real processes. The first is [C19](bugs/C19-http-refusals-are-plain-text.md). The second changes nothing, and is documented. |
 | A wipe or restore lowers a consumer's epoch | Fixed (C7): `TestEpochIsNotReusedAfterDeletionRestoreOrWipe` |
 | A child in another process group survives `--timeout` | Fixed (C14): `TestDescendantOfHandlerEndsBeforeNextOrderOfItsSubject`. K16 remains. |
 | After a pin, the current order is not handed out again | Fixed (O3): `TestOrderThatWasSkippedForUnreadSuccessorIsHandedOutAfterPin` and its neighbors |
@@ -152,10 +152,10 @@ A later tester (a model) left these at 631e980.
 
 | Lead | Verdict |
 |---|---|
-| The upgrade does not fetch a setpoint that was skipped as pruned | Reproduced and fixed: [Z41](bug-Z41-upgrade-keeps-pruned-skip.md) |
-| A new station that lacks a setpoint which all peers have pruned is `healthy` | Reproduced and fixed: [Z43](bug-Z43-healthy-without-pruned-orders.md) |
+| The upgrade does not fetch a setpoint that was skipped as pruned | Reproduced and fixed: [Z41](bugs/Z41-upgrade-keeps-pruned-skip.md) |
+| A new station that lacks a setpoint which all peers have pruned is `healthy` | Reproduced and fixed: [Z43](bugs/Z43-healthy-without-pruned-orders.md) |
 | Publishing that order again exits with 4 | Seen on real processes, and breaks no promise: the station then ran the order, and no witness had more than a pruned copy. |
 | The dashboard has no receipts 20 s after a restore of its peer | In five restores on real processes, it had them after 5 s or showed its wait for the limit of one survey in 30 s. No false count. |
-| A spare does not inherit `--witness-fingerprint` | Reproduced. `device enroll` and the manual now say so, as for `--bootstrap`: [Z42](bug-Z42-pins-hide-refused-spare.md) |
+| A spare does not inherit `--witness-fingerprint` | Reproduced. `device enroll` and the manual now say so, as for `--bootstrap`: [Z42](bugs/Z42-pins-hide-refused-spare.md) |
 | Pins refuse a revoked witness's spare without a problem | Reproduced and fixed: Z42 |
 | Any unavailable order counts against every refetch | Fixed by J32's rule, by reading: `recordAvailabilities` counts each order by itself. |

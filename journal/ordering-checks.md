@@ -7,7 +7,7 @@ An independent tester (a model) found that the checks had been loosened with eac
 | `findSkipTime` in `test/promises` | Any later command excused a setpoint that may precede the disk | A command that ran on this disk excuses it only if the setpoint was not available yet. Any other must be in the log, or unsealed |
 | `findLaterCommandTime` in the lab | Any later command that was handed out excused it | The same rule. It still excuses a setpoint that may have waited for a listing or a seal, and reads no receipt of a setpoint |
 | `reverted` in both | A setpoint after a later command of the same disk | Also of an earlier disk, and a command after a later order if both were unread |
-| `TestInvariantsHoldUnderRandomChangesOfGroups` | Any command without a handout excused the setpoint | It predicts each handout and report. That showed [Q44](bug-G45-Q44-left-group-undoes-command.md) |
+| `TestInvariantsHoldUnderRandomChangesOfGroups` | Any command without a handout excused the setpoint | It predicts each handout and report. That showed [Q44](bugs/G45-Q44-left-group-undoes-command.md) |
 | The test of a reused unit | The payloads returned before the consumer existed | A second test keeps the disk cap, so only the consumer causes the fetch |
 
 The lab's first form of that rule allowed a wait for a listing only to orders from before the disk. Slow-link seed 132 then showed two later commands that waited for one, which is a documented hold. Its second form allowed that to any order from before the disk's first handout.

@@ -20,7 +20,7 @@ Mutants are changes of the product in a separate clone. Only the MQTT test and t
 | `TestWritesAreSortedOnlyWithinASubjectThatHasACommand` (79c4033) | Asserted a bug, rightly replaced | It expected a later command before the earlier `siren` that had arrived first. It is still exact, and fails on the earlier code. | None needed. |
 | `mayBeReversed` in the promise check (a37bdd0) | **Weaker** | It accepts `order_reversed` for any command that may precede the disk, even one that is not in its log. B48 needs only those in the log. That restriction passes the checker's tables and the timeline of sequences. | The command must be in the log. |
 | `TestSkippedLateArrivalsCostAboutLinearTime` (585df0e) | As strict | The sizes and the factor are the same, and a quadratic mutant fails it. It now runs only on Linux. | None needed. |
-| `joinGroup` of the actuator model (6c88150) | Stricter than before, but **it hides an open bug** | It now fails without the fix of G49. Its `ReleaseReservations` avoids a case that breaks P73, and seed 256 fails without it. | The bug is fixed as [Q51](bug-Q51-reserved-setpoint-repeats-successor.md), and the orderly stop is gone. |
+| `joinGroup` of the actuator model (6c88150) | Stricter than before, but **it hides an open bug** | It now fails without the fix of G49. Its `ReleaseReservations` avoids a case that breaks P73, and seed 256 fails without it. | The bug is fixed as [Q51](bugs/Q51-reserved-setpoint-repeats-successor.md), and the orderly stop is gone. |
 | b8860d0, a01a031 | As strict | Neither changes an existing test. Three tests fail without the remaining fix of G49. | None needed. |
 | Tests of Y32, Y33 and Y34 (db8bb74) | As strict | Expected failures became assertions. The earlier tests of Y32 and Y33 pass as assertions too. | None needed. |
 | The test of Y35, now `TestBurstsCrossASlowGatewayInBothDirections` (db8bb74) | **Weaker** | It counts from the gateway, so the way to the gateway may take 5 minutes. The earlier test counted from the last publication, and passes as an assertion. At a6c017e the new one hid inbound orders at 34.9 s on NB-IoT and 33.6 s on UHF. At cae7888 the worst is 28.6 s, so counting from the publication passes. | It counts from the publication again (253c567). |
@@ -33,12 +33,12 @@ Mutants are changes of the product in a separate clone. Only the MQTT test and t
 |---|---|---|---|
 | P25 | Yes. A peer that cannot save a rotation uses and announces it, and goes back after a restart. | Listed as J5. Without it, a full disk would cut off the stations behind that peer (S8). | None needed. |
 | P71 | No. "Only the current order" stands. | That this order may be withheld belongs to P72. | None needed. |
-| P72 | Yes. A current setpoint is skipped if a later command has run or may have. | If it has run, the rule is needed for `reverted`; U12, Q23 and Q31 list cases. **No row** covers a command that never ran at the station. | [Q52](bug-Q52-setpoint-is-skipped-for-unrun-command.md) has a row, a proof and an expected failure. |
-| P73 | Yes. An acknowledged setpoint returns, from `attempt` 2, after a pin, a change of groups or filters, or a lost or restored disk. | The rule is needed, or the actuator would not end at the current order (P72). K17 and B36 cover MQTT. **No row**, and none of these exceptions, covers a repetition after a crash and a change of groups. | That case is fixed as [Q51](bug-Q51-reserved-setpoint-repeats-successor.md). |
+| P72 | Yes. A current setpoint is skipped if a later command has run or may have. | If it has run, the rule is needed for `reverted`; U12, Q23 and Q31 list cases. **No row** covers a command that never ran at the station. | [Q52](bugs/Q52-setpoint-is-skipped-for-unrun-command.md) has a row, a proof and an expected failure. |
+| P73 | Yes. An acknowledged setpoint returns, from `attempt` 2, after a pin, a change of groups or filters, or a lost or restored disk. | The rule is needed, or the actuator would not end at the current order (P72). K17 and B36 cover MQTT. **No row**, and none of these exceptions, covers a repetition after a crash and a change of groups. | That case is fixed as [Q51](bugs/Q51-reserved-setpoint-repeats-successor.md). |
 | P83 | Yes. At most four retries run at once, and none follows a later order of its subject. | The first is C12. The second is needed for `reverted`, and the order stays `failed`. | None needed. |
 | P115 | Yes. A leaf also forwards for a relay that may have no other path. The manual's run has 20 of 1,440 leaves at up to 29 kB, against none above 1.6 kB. | The rule is needed, or coverage would be wrong (Y2). Needless forwarding is N23. | None needed. |
 
-The reviewer also missed a row for B48's false `order_reversed`, which is now [Q53](bug-Q53-unrun-command-is-reported-as-reversed.md). Q51, Q52 and Q53 were then reproduced on real processes; Q52 and Q53 pass without their triggers.
+The reviewer also missed a row for B48's false `order_reversed`, which is now [Q53](bugs/Q53-unrun-command-is-reported-as-reversed.md). Q51, Q52 and Q53 were then reproduced on real processes; Q52 and Q53 pass without their triggers.
 
 ## Second review
 
@@ -77,7 +77,7 @@ Since 755ed9b6, witnesses that omit themselves from `bootstrap` wait for each ot
 | Two, both up | 0.1 s | 10.1 s | 0.1 s |
 | Three, one down | 0.3 s | 10.1 s | 0.1 s |
 
-That row of the test keeps its setup and its 8 s, and passes since [the second fix](bug-E75-only-witness-ends-the-wait.md). A further row, in which one witness lists itself, covers the renewal on request.
+That row of the test keeps its setup and its 8 s, and passes since [the second fix](bugs/E75-only-witness-ends-the-wait.md). A further row, in which one witness lists itself, covers the renewal on request.
 
 ## Third review
 

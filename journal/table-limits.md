@@ -4,8 +4,8 @@ Several wrong answers came from a fixed-size table that overflowed without a def
 It omits timeouts, rates, and sizes of single messages, which are refused with an error. The list comes from a search for constants and from reading their uses, so a row without a test is unverified.
 
 *Effect* says whether an overflow can change an answer or drop work: no; only until it is *retried*; only with a *reported* error or problem; or yes.
-Three limits gave wrong answers when tested, and are fixed: [V21](bug-V21-evicted-successor-header.md), [V22](bug-V22-successor-behind-other-targets.md) and [V23](bug-V23-unlisted-pruned-orders.md).
-One dropped work silently: [V24](bug-V24-addresses-displace-lan.md).
+Three limits gave wrong answers when tested, and are fixed: [V21](bugs/V21-evicted-successor-header.md), [V22](bugs/V22-successor-behind-other-targets.md) and [V23](bugs/V23-unlisted-pruned-orders.md).
+One dropped work silently: [V24](bugs/V24-addresses-displace-lan.md).
 
 ## internal/node
 

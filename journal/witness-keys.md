@@ -1,6 +1,6 @@
 # A witness is its key
 
-**Problem.** A station learned its witnesses by address, and kept them in `store`. After a wipe it took any enrolled device at that address ([L7](bug-L7-transient-device-replaces-witness.md)), and counted the two addresses of a silent witness twice ([X2](bug-X2-witness-with-two-addresses.md)).
+**Problem.** A station learned its witnesses by address, and kept them in `store`. After a wipe it took any enrolled device at that address ([L7](bugs/L7-transient-device-replaces-witness.md)), and counted the two addresses of a silent witness twice ([X2](bugs/X2-witness-with-two-addresses.md)).
 A host name that changed its address admitted any device too, even with the store intact.
 
 **Choice.** One file, `witnesses`, beside the device key. Enrollment seeds it from `--bootstrap NAME@HOST:PORT`, and first contacts add to it. An entry lasts until its key is excluded, and remembers the host name that led to it.

@@ -8,7 +8,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"os"
 	"os/exec"
@@ -20,10 +19,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	mochi "github.com/mochi-mqtt/server/v2"
-	"github.com/mochi-mqtt/server/v2/listeners"
-	mochipackets "github.com/mochi-mqtt/server/v2/packets"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/cli/localcluster"
@@ -40,16 +35,12 @@ const (
 	resultDeadline = 30 * time.Second
 )
 
-// broker is a server on a loopback port: a Mosquitto process, or mochi-mqtt in this process if configPath is empty.
+// broker is a server process on a loopback port: Mosquitto, or mochi-mqtt if configPath is empty.
 type broker struct {
-	// process has only the log of mochi-mqtt.
 	*process
 	t                testing.TB
 	port, configPath string
-	// kill ends the server, which saves nothing.
-	kill func()
-	// configureMochi may be nil.
-	configureMochi func(*mochi.Capabilities)
+	mochiCommand     []string
 }
 
 func writeTemporaryFile(t testing.TB, content string) string {
@@ -87,8 +78,24 @@ func newBroker(t testing.TB, settings string) *broker {
 	return &broker{t: t, port: port, configPath: writeTemporaryFile(t, config)}
 }
 
-func newMochiBroker(t testing.TB, configure func(*mochi.Capabilities)) *broker {
-	return &broker{t: t, port: reserveTCPPort(t), configureMochi: configure}
+// buildMochiBroker compiles into the temporary account's directory, which TestMain removes.
+var buildMochiBroker = sync.OnceValues(func() (string, error) {
+	directory, err := os.UserConfigDir()
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(directory, "mochibroker")
+	if output, err := exec.Command("go", "build", "-o", path, "./mochibroker").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build mochibroker: %w: %s", err, output)
+	}
+	return path, nil
+})
+
+func newMochiBroker(t testing.TB, arguments ...string) *broker {
+	program, err := buildMochiBroker()
+	requireSuccess(t, err)
+	port := reserveTCPPort(t)
+	return &broker{t: t, port: port, mochiCommand: append([]string{program, "-port", port}, arguments...)}
 }
 
 // startPersistentBroker returns a Mosquitto with a session of the absent client "scada".
@@ -107,74 +114,23 @@ func runWithEachBroker(t *testing.T, test func(*testing.T, *broker, *cluster)) {
 	})
 	t.Run("mochi", func(t *testing.T) {
 		t.Parallel()
-		test(t, newMochiBroker(t, nil).start(), startCluster(t, 2))
+		test(t, newMochiBroker(t).start(), startCluster(t, 2))
 	})
 }
 
 func (b *broker) start() *broker {
 	if b.configPath == "" {
-		b.startMochi()
-		return b
+		b.process = startProcess(b.t, exec.Command(b.mochiCommand[0], b.mochiCommand[1:]...))
+	} else {
+		b.process = startProcess(b.t, exec.Command(requireProgram(b.t, "mosquitto"), "-c", b.configPath))
 	}
-	b.process = startProcess(b.t, exec.Command(requireProgram(b.t, "mosquitto"), "-c", b.configPath))
-	b.kill = func() { _ = b.endWithSignal(syscall.SIGKILL) }
 	b.waitForOutput(" running")
 	return b
 }
 
-func (b *broker) startMochi() {
-	capabilities := mochi.NewDefaultServerCapabilities()
-	if b.configureMochi != nil {
-		b.configureMochi(capabilities)
-	}
-	server := mochi.New(&mochi.Options{Capabilities: capabilities, Logger: slog.New(slog.DiscardHandler)})
-	b.process, b.kill = &process{t: b.t, command: new(exec.Cmd)}, sync.OnceFunc(func() { _ = server.Close() })
-	b.t.Cleanup(b.kill)
-	requireSuccess(b.t, errors.Join(server.AddHook(&mochiHook{log: &b.errorOutput, clients: server.Clients}, nil),
-		server.AddListener(listeners.NewTCP(listeners.Config{ID: "tcp", Address: "127.0.0.1:" + b.port})), server.Serve()))
-}
-
-// mochiHook admits every client, refuses the topics that contain "denied", and logs as Mosquitto does.
-type mochiHook struct {
-	mochi.HookBase
-	log     *lockedBuffer
-	clients *mochi.Clients
-	// replacedClients has a key for each *mochi.Client whose takeover has begun.
-	replacedClients sync.Map
-}
-
-func (*mochiHook) Provides(event byte) bool {
-	return slices.Contains([]byte{
-		mochi.OnConnectAuthenticate, mochi.OnACLCheck, mochi.OnSubscribed, mochi.OnPublished, mochi.OnSessionEstablish, mochi.OnDisconnect,
-	}, event)
-}
-
-func (h *mochiHook) OnSessionEstablish(successor *mochi.Client, _ mochipackets.Packet) {
-	if replaced, isFound := h.clients.Get(successor.ID); isFound {
-		h.replacedClients.Store(replaced, nil)
-	}
-}
-
-// OnDisconnect removes a race of mochi-mqtt 2.7.9, which closes a replaced connection before it sets IsTakenOver.
-// That connection's cleanup can then unregister its successor, which no later CONNECT takes over, against MQTT 5.0, 3.1.4.
-func (h *mochiHook) OnDisconnect(disconnected *mochi.Client, _ error, _ bool) {
-	for _, isReplaced := h.replacedClients.LoadAndDelete(disconnected); isReplaced && !disconnected.IsTakenOver(); {
-		time.Sleep(time.Millisecond)
-	}
-}
-
-func (*mochiHook) OnConnectAuthenticate(*mochi.Client, mochipackets.Packet) bool { return true }
-
-func (*mochiHook) OnACLCheck(_ *mochi.Client, topic string, _ bool) bool {
-	return !strings.Contains(topic, "denied")
-}
-
-func (h *mochiHook) OnSubscribed(_ *mochi.Client, packet mochipackets.Packet, _ []byte) {
-	fmt.Fprintln(h.log, " 1", packet.Filters[0].Filter)
-}
-
-func (h *mochiHook) OnPublished(_ *mochi.Client, packet mochipackets.Packet) {
-	fmt.Fprintf(h.log, "Received PUBLISH '%s', ... (%d bytes)\n", packet.TopicName, len(packet.Payload))
+// kill ends the server, which saves nothing.
+func (b *broker) kill() {
+	_ = b.endWithSignal(syscall.SIGKILL)
 }
 
 func (b *broker) buildSubscriberCommand(arguments ...string) *exec.Cmd {

@@ -3,10 +3,9 @@ package process
 import (
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
-
-	mochi "github.com/mochi-mqtt/server/v2"
 
 	"marrowbasin.example/quorumcast/record"
 )
@@ -22,7 +21,7 @@ func TestRefusedOrderIsReportedWithTheReasonAndBlocksNoOther(t *testing.T) {
 	t.Parallel()
 	for name, startBroker := range map[string]func(*testing.T) *broker{
 		"mosquitto": startRestrictedBroker,
-		"mochi":     func(t *testing.T) *broker { return newMochiBroker(t, nil).start() },
+		"mochi":     func(t *testing.T) *broker { return newMochiBroker(t).start() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -111,7 +110,7 @@ func TestMQTTBridgeNamesABrokerWithoutQoS1(t *testing.T) {
 	c.publishCurrentSetpoint("intake", "close")
 	for _, b := range []*broker{
 		newBroker(t, "allow_anonymous true\nmax_qos 0"),
-		newMochiBroker(t, func(capabilities *mochi.Capabilities) { capabilities.MaximumQos = 0 }),
+		newMochiBroker(t, "-only-qos-0"),
 	} {
 		c.startRawBridge(b.start()).waitForOutput("the broker's maximum QoS is 0")
 	}
@@ -122,9 +121,9 @@ func TestMQTTBridgeNamesABrokerWithoutQoS1(t *testing.T) {
 
 func TestMQTTBridgeNamesTheReasonOfADisconnection(t *testing.T) {
 	t.Parallel()
-	b := newMochiBroker(t, nil).start()
+	b := newMochiBroker(t).start()
 	bridge := startCluster(t, 1).startRawBridge(b)
 	bridge.waitForOutput("connected to broker")
-	b.kill()
+	requireSuccess(t, b.endWithSignal(syscall.SIGTERM))
 	bridge.waitForOutput("Server shutting down (MQTT reason code 0x8B)")
 }

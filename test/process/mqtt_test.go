@@ -158,7 +158,7 @@ func TestMQTTBridgePassesExpiryToBroker(t *testing.T) {
 // mochi-mqtt never says that a message has no subscriber.
 func TestOrderWithoutAResultIsReportedUnlessTheBridgeFeedsADisplay(t *testing.T) {
 	t.Parallel()
-	b, station, display := newMochiBroker(t, nil).start(), startCluster(t, 2), startCluster(t, 2)
+	b, station, display := newMochiBroker(t).start(), startCluster(t, 2), startCluster(t, 2)
 	display.startRawBridge(b, "--awaits-result=false", "--topic-prefix", "display").waitForOutput("connected to broker")
 	display.publishCurrentSetpoint("intake", "close")
 	display.waitForForwarding()
@@ -186,7 +186,7 @@ func TestSecondWriterOfTheSameTopicsIsNamed(t *testing.T) {
 
 func TestSecondWriterExitsIfTheBrokerNamesTheTakeover(t *testing.T) {
 	t.Parallel()
-	b, first, second := newMochiBroker(t, nil).start(), startCluster(t, 1), startCluster(t, 1)
+	b, first, second := newMochiBroker(t).start(), startCluster(t, 1), startCluster(t, 1)
 	first.startRawBridge(b, "--retain").waitForOutput("connected to broker")
 	time.Sleep(16 * time.Second) // The first connection is stable after 15 s.
 	intruder := second.startRawBridge(b, "--retain")

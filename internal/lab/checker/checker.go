@@ -25,6 +25,9 @@ const (
 //
 // The Record methods that take a peerIndex may run concurrently for different peers. Every other call needs exclusive access.
 type Checker struct {
+	// OnPair, unless it is nil, observes each pair that Evaluate counts in the latencies.
+	OnPair func(Pair)
+
 	plan      *scenario.Plan
 	orders    []orderRecord
 	indexByID map[[32]byte]int32

@@ -120,7 +120,7 @@ func (e *evaluator) collectProgress(peerIndex int, disk diskPeriod) (isComplete 
 	isComplete = true
 	for orderIndex := disk.historyCount; orderIndex < len(e.progress); orderIndex++ {
 		p := &e.progress[orderIndex]
-		if p.arrivedAt = p.loggedAt; !e.isLogOnly {
+		if p.arrivedAt = p.loggedAt; !e.isLogOnly && e.plan.IsOwn(orderIndex, peerIndex) {
 			p.arrivedAt = max(p.loggedAt, e.findConsumptionTime(peerIndex, disk, orderIndex))
 		}
 		isComplete = isComplete && p.arrivedAt != never

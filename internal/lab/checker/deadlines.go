@@ -11,7 +11,8 @@ import (
 // obligation is one order that one disk of one peer is owed.
 type obligation struct {
 	orderIndex int
-	isLive     bool
+	// isOwn means that the order targets the peer.
+	isLive, isOwn bool
 	progress
 	// windows are the periods that start before the arrival, in time order.
 	windows []window
@@ -42,7 +43,7 @@ func (h *holders) appendWindows(windows []window, o *obligation, groupIndex int,
 		}
 		next := window{Interval: period, promise: period.Start + CatchUpTimeout, isExtensible: true}
 		if o.isLive && index == 0 {
-			next.promise, next.isExtensible = period.Start+LiveTimeout, order.PayloadSize > MaxSmallPayloadSize
+			next.promise, next.isExtensible = period.Start+LiveTimeout, !o.isOwn || order.PayloadSize > MaxSmallPayloadSize
 		}
 		next.deadline = next.promise
 		windows = append(windows, next)
@@ -50,10 +51,19 @@ func (h *holders) appendWindows(windows []window, o *obligation, groupIndex int,
 	return windows
 }
 
-// extendDeadlines feeds each order, at the start of each of its windows, into an ideal queue that drains
-// at half of the peer's downlink rate, and extends the window's deadline to the end of the busy period that contains it.
-// An order that falls due again replaces what the queue still holds of it.
+// extendDeadlines gives a peer's own orders an ideal queue to themselves, and the others one that holds all orders.
 func extendDeadlines(plan *scenario.Plan, obligations []obligation, peerIndex int) {
+	if slices.ContainsFunc(obligations, func(o obligation) bool { return !o.isOwn }) {
+		drainIdealQueue(plan, obligations, peerIndex, false)
+	}
+	drainIdealQueue(plan, obligations, peerIndex, true)
+}
+
+// drainIdealQueue feeds each order, at the start of each of its windows, into an ideal queue that drains
+// at half of the peer's downlink rate, and extends the window's deadline to the end of the busy period that contains it.
+// An order that falls due again replaces what the queue still holds of it. With isOwnQueue, it feeds and extends only own
+// orders. Otherwise it feeds all orders, and extends only those that are not own.
+func drainIdealQueue(plan *scenario.Plan, obligations []obligation, peerIndex int, isOwnQueue bool) {
 	clock := drainClock{plan.GetGroup(peerIndex).Link.DownKbit, plan.Peers[peerIndex].LinkChanges}
 	type arrival struct {
 		obligation *obligation
@@ -61,6 +71,9 @@ func extendDeadlines(plan *scenario.Plan, obligations []obligation, peerIndex in
 	}
 	arrivals := make([]arrival, 0, len(obligations))
 	for index := range obligations {
+		if obligations[index].queueDoneAt = 0; isOwnQueue && !obligations[index].isOwn {
+			continue
+		}
 		for windowIndex := range obligations[index].windows {
 			arrivals = append(arrivals, arrival{&obligations[index], &obligations[index].windows[windowIndex]})
 		}
@@ -79,7 +92,7 @@ func extendDeadlines(plan *scenario.Plan, obligations []obligation, peerIndex in
 			continue
 		}
 		for _, finished := range arrivals[busyStart : index+1] {
-			if finished.window.isExtensible {
+			if finished.window.isExtensible && finished.obligation.isOwn == isOwnQueue {
 				finished.window.deadline = max(finished.window.deadline, clock.convertToScenarioTime(emptyAt))
 			}
 		}

@@ -48,6 +48,9 @@ type GroupResult struct {
 	// Latencies holds the sorted latencies of each class. A missed pair without a delivery counts with
 	// the time for which it waited.
 	Latencies [ClassCount][]time.Duration
+	// OwnLatencies covers only the orders that target the peer, and SettledLatencies only the peers that had been running
+	// for StablePeriod when the order fell due.
+	OwnLatencies, SettledLatencies [ClassCount][]time.Duration
 	// WorstPairs holds the slowest pairs of each class, missed ones first.
 	WorstPairs [ClassCount][]Pair
 	// DeliveredBytes and CatchUpDeliveredBytes are totals of the group.
@@ -62,8 +65,10 @@ type Pair struct {
 	OrderIndex, PeerIndex, EntryPeerIndex int
 	DueAt, Deadline, Latency              time.Duration
 	IsDelivered, IsMissed                 bool
-	// LoggedAt is when the order was in the log, or scenario.Forever.
-	LoggedAt time.Duration
+	// IsOwn and IsSettled mark the pairs of GroupResult.OwnLatencies and SettledLatencies.
+	IsOwn, IsSettled bool
+	// LoggedAt is when the order was in the log, and SelectedAt when the consumer asked for it. Either may be scenario.Forever.
+	LoggedAt, SelectedAt time.Duration
 }
 
 // evaluator judges one peer after another. Its slices are reused between peers.
@@ -94,7 +99,8 @@ func (c *Checker) Evaluate(now time.Duration) *Result {
 	e := c.evaluatePeers(now, false)
 	e.checkConfirmations()
 	for index := range e.result.Groups {
-		for _, latencies := range e.result.Groups[index].Latencies {
+		group := &e.result.Groups[index]
+		for _, latencies := range slices.Concat(group.Latencies[:], group.OwnLatencies[:], group.SettledLatencies[:]) {
 			slices.Sort(latencies)
 		}
 	}
@@ -188,7 +194,7 @@ func (e *evaluator) collectObligations(peerIndex int, disk diskPeriod) {
 	available := e.listDiskTimes(peerIndex, disk)
 	e.obligations, e.windows = e.obligations[:0], e.windows[:0]
 	for orderIndex := disk.historyCount; orderIndex < len(e.progress); orderIndex++ {
-		o := obligation{orderIndex: orderIndex, progress: e.progress[orderIndex]}
+		o := obligation{orderIndex: orderIndex, isOwn: e.plan.IsOwn(orderIndex, peerIndex), progress: e.progress[orderIndex]}
 		o.isLive = e.isLiveInGroup[orderIndex] && available.Covers(e.getLivePeriod(orderIndex))
 		first := len(e.windows)
 		e.windows = e.appendWindows(e.windows, &o, e.plan.Peers[peerIndex].GroupIndex, available)
@@ -230,7 +236,7 @@ func (e *evaluator) countPair(peerIndex int, o *obligation, group *GroupResult) 
 	pair := Pair{
 		OrderIndex: o.orderIndex, PeerIndex: peerIndex, EntryPeerIndex: e.Checker.orders[o.orderIndex].entry.peerIndex,
 		DueAt: verdict.last.Start, Deadline: verdict.last.deadline, IsDelivered: doneAt != scenario.Forever, IsMissed: verdict.isMissed,
-		LoggedAt: o.loggedAt,
+		IsOwn: o.isOwn, LoggedAt: o.loggedAt, SelectedAt: o.selectedAt,
 	}
 	if e.Checker.orders[o.orderIndex].isRefused && !e.isRefusable(o.orderIndex) {
 		pair.IsMissed, verdict.isBeyondPromise, verdict.isPending = true, true, false
@@ -252,6 +258,15 @@ func (e *evaluator) countPair(peerIndex int, o *obligation, group *GroupResult) 
 	}
 	pair.Latency = max(min(doneAt, e.now)-pair.DueAt, 0)
 	group.Latencies[pair.Class] = append(group.Latencies[pair.Class], pair.Latency)
+	if pair.IsOwn {
+		group.OwnLatencies[pair.Class] = append(group.OwnLatencies[pair.Class], pair.Latency)
+	}
+	if pair.IsSettled = e.plan.Peers[peerIndex].Running.Covers(scenario.Interval{Start: pair.DueAt - StablePeriod, End: pair.DueAt}); pair.IsSettled {
+		group.SettledLatencies[pair.Class] = append(group.SettledLatencies[pair.Class], pair.Latency)
+	}
+	if e.OnPair != nil && !e.isPendingOnly {
+		e.OnPair(pair)
+	}
 	group.WorstPairs[pair.Class] = insertWorstPair(group.WorstPairs[pair.Class], pair)
 	if pair.IsMissed && !e.isPendingOnly {
 		e.classifyMiss(pair)

@@ -60,6 +60,9 @@ func (e *evaluator) checkHandout(peerIndex int, disk diskPeriod, got handout, fi
 			break
 		}
 	}
+	if !e.plan.IsOwn(int(got.orderIndex), peerIndex) {
+		found.add(&found.Misdirected, "misdirected: peer %d got order %d at %v, which targets other peers", peerIndex, got.orderIndex, got.at)
+	}
 	if got.at > order.GetExpiry() {
 		found.add(&found.Expired, "expired: peer %d got order %d at %v, which expired at %v", peerIndex, got.orderIndex, got.at, order.GetExpiry())
 	}

@@ -104,7 +104,7 @@ func (e *evaluator) isRightlyOvertaken(peerIndex int, disk diskPeriod, orderInde
 // checkSkip counts an order that the consumer did not get: as a right skip if it was reported, or else as a violation.
 func (e *evaluator) checkSkip(peerIndex int, disk diskPeriod, o *obligation, isRefused bool, group *GroupResult) {
 	order := &e.plan.Orders[o.orderIndex]
-	if e.isLogOnly || o.handedAt != scenario.Forever {
+	if e.isLogOnly || !o.isOwn || o.handedAt != scenario.Forever {
 		return
 	}
 	switch verdict := o.computeVerdict(e.now); {

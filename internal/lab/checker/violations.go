@@ -19,6 +19,7 @@ type Violations struct {
 	Reverted          int `json:"reverted"`
 	Stale             int `json:"stale"`
 	Expired           int `json:"expired"`
+	Misdirected       int `json:"misdirected"`
 	Repeated          int `json:"repeated"`
 	Skipped           int `json:"skipped"`
 	RelayedForgery    int `json:"relayed_forgery"`
@@ -33,7 +34,7 @@ type namedCounter struct {
 func (v *Violations) listCounters() []namedCounter {
 	return []namedCounter{
 		{"invalid", &v.Invalid}, {"duplicate", &v.Duplicate}, {"lost", &v.Lost}, {"reverted", &v.Reverted}, {"stale", &v.Stale},
-		{"expired", &v.Expired}, {"repeated", &v.Repeated}, {"skipped", &v.Skipped},
+		{"expired", &v.Expired}, {"misdirected", &v.Misdirected}, {"repeated", &v.Repeated}, {"skipped", &v.Skipped},
 		{"relayed_forgery", &v.RelayedForgery}, {"false_confirmation", &v.FalseConfirmation},
 	}
 }

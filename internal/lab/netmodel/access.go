@@ -188,6 +188,9 @@ func (a *Access) Admit(now time.Duration, packet Packet) bool {
 	return true
 }
 
+// GetUplinkIdleTime returns when the uplink has transmitted the last packet that it accepted.
+func (a *Access) GetUplinkIdleTime() time.Duration { return a.uplink.emptyAt }
+
 // GetTraffic returns the counters of the link.
 func (a *Access) GetTraffic() Traffic { return a.meter.Traffic }
 

@@ -97,6 +97,9 @@ type Group struct {
 	Small                 Latencies `json:"small_ms"`
 	Large                 Latencies `json:"large_ms"`
 	CatchUp               Latencies `json:"catch_up_ms"`
+	OwnSmall              Latencies `json:"own_small_ms"` // only orders that target the peer
+	OwnLarge              Latencies `json:"own_large_ms"`
+	SettledSmall          Latencies `json:"settled_small_ms"` // only peers that had been running for 30 s
 	SentBytes             int64     `json:"sent_bytes"`
 	ReceivedBytes         int64     `json:"received_bytes"`
 	DeliveredBytes        int64     `json:"delivered_bytes"`         // payload plus 300 bytes for each delivery
@@ -210,6 +213,9 @@ func summarizeDeliveries(plan *scenario.Plan, name string, result *checker.Group
 		Small:          summarizeLatencies(result.Latencies[checker.ClassSmall]),
 		Large:          summarizeLatencies(result.Latencies[checker.ClassLarge]),
 		CatchUp:        summarizeLatencies(result.Latencies[checker.ClassCatchUp]),
+		OwnSmall:       summarizeLatencies(result.OwnLatencies[checker.ClassSmall]),
+		OwnLarge:       summarizeLatencies(result.OwnLatencies[checker.ClassLarge]),
+		SettledSmall:   summarizeLatencies(result.SettledLatencies[checker.ClassSmall]),
 		DeliveredBytes: result.DeliveredBytes / peerCount, CatchUpDeliveredBytes: result.CatchUpDeliveredBytes / peerCount,
 		WorstPairs: []Pair{},
 	}

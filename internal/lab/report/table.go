@@ -86,6 +86,15 @@ func (r *Report) buildTables() []table {
 			tables[position].Rows = append(tables[position].Rows, append([]string{g.Name}, row...))
 		}
 	}
+	subsets, isDistinct := table{"Own orders, and peers that were up for 30 s", [][]string{{"group", "own small", "own large", "settled small"}}}, false
+	for index := range r.Groups {
+		g := &r.Groups[index]
+		subsets.Rows = append(subsets.Rows, []string{g.Name, g.OwnSmall.format(), g.OwnLarge.format(), g.SettledSmall.format()})
+		isDistinct = isDistinct || g.OwnSmall.Count+g.OwnLarge.Count+g.SettledSmall.Count < 2*g.Small.Count+g.Large.Count
+	}
+	if isDistinct {
+		tables = slices.Insert(tables, 1, subsets)
+	}
 	return tables
 }
 

@@ -13,7 +13,8 @@ import (
 // expander builds a Plan by applying events in time order.
 type expander struct {
 	*Plan
-	isPaused []bool
+	isPaused         []bool
+	targetsBySubject map[string]Target
 }
 
 // Expand validates s and makes every random choice of the fleet, its orders and its faults.
@@ -21,7 +22,7 @@ func Expand(s *Scenario) (*Plan, error) {
 	if err := s.Validate(); err != nil {
 		return nil, err
 	}
-	e := &expander{Plan: &Plan{
+	e := &expander{targetsBySubject: map[string]Target{}, Plan: &Plan{
 		Scenario: s, Start: -ConvertSeconds(s.WarmupSeconds), End: ConvertSeconds(s.DurationSeconds),
 		losses: []lossChange{{-Forever, s.Loss}},
 	}}
@@ -100,7 +101,7 @@ func (e *expander) addReportGroups() {
 // addHistory adds the history, and stops the groups that missed a part of it.
 func (e *expander) addHistory() {
 	if history := e.Scenario.History; history != nil {
-		e.Orders = drawOrders(history.Stream, e.NewRandom("history", 0))
+		e.Orders = e.drawOrders(history.Stream, e.NewRandom("history", 0))
 		e.HistoryCount = history.Count
 		for index := range e.Orders {
 			e.Orders[index].At = -ConvertSeconds(history.Days * 86400 * (float64(history.Count-index) - 0.5) / float64(history.Count))
@@ -119,7 +120,7 @@ func (e *expander) applyEvent(event *Event, random *rand.Rand) {
 	switch event.Type {
 	case EventPublish:
 		seconds := event.AtSeconds
-		for _, order := range drawOrders(event.Stream, random) {
+		for _, order := range e.drawOrders(event.Stream, random) {
 			order.At, order.FromGroup = ConvertSeconds(seconds), e.Scenario.FindGroup(event.From)
 			e.Orders = append(e.Orders, order)
 			gap := 60 / event.PerMinute
@@ -244,8 +245,8 @@ func (e *expander) addEntries() error {
 	return nil
 }
 
-// drawOrders draws the payload sizes and subjects of a stream.
-func drawOrders(stream Stream, random *rand.Rand) []Order {
+// drawOrders draws the payload sizes, subjects and targets of a stream.
+func (e *expander) drawOrders(stream Stream, random *rand.Rand) []Order {
 	drawSize := newWeightedDraw(len(stream.Sizes), func(index int) float64 { return stream.Sizes[index].Weight })
 	drawSubject := newWeightedDraw(stream.SubjectCount, func(index int) float64 { return math.Pow(float64(index+1), -stream.SubjectZipf) })
 	orders := make([]Order, stream.Count)
@@ -257,6 +258,7 @@ func drawOrders(stream Stream, random *rand.Rand) []Order {
 			IsOneShot:   stream.OneShotPercent > 0 && random.Float64()*100 < stream.OneShotPercent,
 		}
 	}
+	e.assignTargets(orders, stream.Targets)
 	return orders
 }
 

@@ -23,7 +23,7 @@ func (k keySet) listAll() []string { return slices.Concat(k.required, k.optional
 
 // eventKeys lists the keys of each event type, besides at_s and type.
 var eventKeys = map[EventType]keySet{
-	EventPublish:   {[]string{"count", "per_minute", "sizes", "from"}, []string{"arrival", "subject_count", "subject_zipf", "one_shot_percent"}},
+	EventPublish:   {[]string{"count", "per_minute", "sizes", "from"}, []string{"arrival", "subject_count", "subject_zipf", "one_shot_percent", "targets"}},
 	EventRotate:    {[]string{"replace", "from"}, []string{"erase"}},
 	EventPartition: {[]string{"sides"}, nil},
 	EventHeal:      {},
@@ -91,6 +91,9 @@ func (e Event) MarshalJSON() ([]byte, error) {
 	object := map[string]any{}
 	for _, key := range slices.Concat(keys.required, eventKeys[e.Type].listAll()) {
 		object[key] = fields[key].Interface()
+	}
+	if len(e.Targets) == 0 {
+		delete(object, "targets")
 	}
 	return json.Marshal(object)
 }

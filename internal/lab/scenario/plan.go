@@ -81,6 +81,7 @@ type Order struct {
 	PayloadSize int
 	Subject     string
 	IsOneShot   bool
+	Target      Target
 	// Generation is 1 plus the number of earlier rotations.
 	Generation uint32
 	// FromGroup is the index of the group at which a published order enters.

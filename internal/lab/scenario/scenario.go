@@ -52,6 +52,7 @@ type Group struct {
 	Target             string   `json:"target,omitempty"`
 	MissedHours        float64  `json:"missed_hours,omitempty"`
 	ClockOffsetSeconds float64  `json:"clock_offset_s,omitempty"`
+	ZoneCount          int      `json:"zones,omitempty"`
 	// ClockSynchronized is nil for the default, which IsClockSynchronized applies.
 	ClockSynchronized *bool `json:"clock_synchronized,omitempty"`
 }
@@ -104,6 +105,8 @@ type Stream struct {
 	SubjectCount   int     `json:"subject_count"`
 	SubjectZipf    float64 `json:"subject_zipf"`
 	OneShotPercent float64 `json:"one_shot_percent"`
+	// Targets is empty if every order addresses all peers.
+	Targets []TargetWeight `json:"targets,omitempty"`
 }
 
 // Size is one payload size of a stream, with its relative frequency.
@@ -235,7 +238,7 @@ func (s *Scenario) FindGroup(name string) int {
 	return slices.IndexFunc(s.Groups, func(group Group) bool { return group.Name == name })
 }
 
-// Scale returns a copy whose group sizes and forged rates are multiplied by factor.
+// Scale returns a copy whose group sizes, zone counts and forged rates are multiplied by factor.
 // Every group keeps at least one peer, and all of its bootstrap peers.
 func (s *Scenario) Scale(factor float64) *Scenario {
 	scaled := *s
@@ -245,6 +248,9 @@ func (s *Scenario) Scale(factor float64) *Scenario {
 		count := min(math.Round(float64(group.Count)*factor), maxPeerCount+1)
 		group.Count = max(int(count), group.SeedCount, 1)
 		group.ForgedPerSecond *= factor
+		if group.ZoneCount > 0 {
+			group.ZoneCount = max(int(min(math.Round(float64(group.ZoneCount)*factor), maxPeerCount+1)), 1)
+		}
 	}
 	return &scaled
 }

@@ -97,6 +97,7 @@ func (v *validator) checkGroup(index int) {
 		v.require(!group.IsHonest(), path+".target", "requires a hostile behavior")
 		v.checkGroupName(path+".target", group.Target)
 	}
+	v.checkRange(path+".zones", float64(group.ZoneCount), 0, maxPeerCount)
 	v.checkRange(path+".missed_hours", group.MissedHours, 0, maxSeconds/3600)
 	v.checkRange(path+".clock_offset_s", group.ClockOffsetSeconds, -9e9, 9e9)
 }
@@ -153,6 +154,7 @@ func (v *validator) checkStream(path string, stream Stream) {
 	v.checkRange(path+".subject_count", float64(stream.SubjectCount), 1, maxSubjectCount)
 	v.checkRange(path+".subject_zipf", stream.SubjectZipf, 0, 100)
 	v.checkRange(path+".one_shot_percent", stream.OneShotPercent, 0, 100)
+	v.checkTargets(path+".targets", stream.Targets)
 }
 
 func (v *validator) checkLink(path string, link Link) {

@@ -74,11 +74,19 @@ func (w *Workload) Enroll(peerIndex int) credentials.Device {
 		link.UplinkKbit, link.DownlinkKbit = group.Link.UpKbit*group.DeclaredRateFactor, group.Link.DownKbit*group.DeclaredRateFactor
 		link.MTU, link.NAT = group.Link.MTU, group.NAT
 	}
+	var groups []string
+	if zoneIndex, found := w.Plan.FindZone(peerIndex); found {
+		groups = []string{formatZoneName(zoneIndex)}
+	}
 	return w.Generations[0].Enroll(record.Certificate{
-		Serial: GetSerial(peerIndex), Name: fmt.Sprintf("peer-%d", peerIndex), Operator: slices.Contains(w.Plan.Operators, peerIndex),
-		Link: link,
+		Serial: GetSerial(peerIndex), Name: formatPeerName(peerIndex), Operator: slices.Contains(w.Plan.Operators, peerIndex),
+		Groups: groups, Link: link,
 	})
 }
+
+func formatPeerName(peerIndex int) string { return fmt.Sprintf("peer-%d", peerIndex) }
+
+func formatZoneName(zoneIndex int) string { return fmt.Sprintf("zone-%d", zoneIndex) }
 
 // GetSerial returns the serial number of a peer's certificate.
 func GetSerial(peerIndex int) uint32 { return uint32(peerIndex) + 1 }
@@ -132,6 +140,12 @@ func (w *Workload) startGeneration(network *credentials.Network) {
 func (w *Workload) signOrder(network *credentials.Network, orderIndex int) Order {
 	order, payload := w.Plan.Orders[orderIndex], w.Plan.GeneratePayload(orderIndex)
 	header := record.Header{Subject: order.Subject, IssuedAt: w.GetIssuedAt(order.At), OneShot: order.IsOneShot}
+	switch order.Target.Kind {
+	case scenario.TargetZone:
+		header.TargetGroups = []string{formatZoneName(order.Target.Index)}
+	case scenario.TargetDevice:
+		header.TargetGroups = []string{record.FormatDeviceTarget(formatPeerName(order.Target.Index))}
+	}
 	if w.versions[orderIndex] > header.IssuedAt {
 		header.Version = w.versions[orderIndex]
 	}

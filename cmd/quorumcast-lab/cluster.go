@@ -46,6 +46,7 @@ func newClusterCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error { return flags.run(command, arguments[0]) },
 	}
 	flags.register(command)
+	flags.registerTimeline(command)
 	command.Flags().StringVar(&flags.directory, "directory", "", directoryUsage)
 	command.Flags().StringSliceVar(&flags.hosts, "hosts", nil,
 		fmt.Sprintf("run one share on each `HOST[:PORT]`; its peers use consecutive ports (default port: %d)", defaultFirstPort))
@@ -58,6 +59,7 @@ func newClusterCommand() *cobra.Command {
 	command.Flags().BoolVar(&flags.isResumed, "resume", false, "continue this share after its power cut, from --record and --directory")
 	command.MarkFlagsRequiredTogether("hosts", "share", "start", "record")
 	command.MarkFlagsMutuallyExclusive("hosts", "html")
+	command.MarkFlagsMutuallyExclusive("hosts", "timeline")
 	command.AddCommand(newMergeCommand(), &cobra.Command{
 		Use:    "peer",
 		Hidden: true,
@@ -187,6 +189,7 @@ func newMergeCommand() *cobra.Command {
 		},
 	}
 	flags.registerOutput(command)
+	flags.registerTimeline(command)
 	return command
 }
 

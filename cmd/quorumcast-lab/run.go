@@ -15,10 +15,11 @@ import (
 
 // runFlags holds the options that every runner has.
 type runFlags struct {
-	seed     int64
-	scale    float64
-	isJSON   bool
-	htmlPath string
+	seed        int64
+	scale       float64
+	isJSON      bool
+	htmlPath    string
+	hasTimeline bool
 
 	witnessCount                      int
 	lastWitness                       string
@@ -42,6 +43,10 @@ func (f *runFlags) registerScenario(command *cobra.Command) {
 func (f *runFlags) registerOutput(command *cobra.Command) {
 	command.Flags().BoolVar(&f.isJSON, "json", false, "print the report as JSON instead of a table")
 	command.Flags().StringVar(&f.htmlPath, "html", "", "also write a self-contained page with coverage plots to `FILE`")
+}
+
+func (f *runFlags) registerTimeline(command *cobra.Command) {
+	command.Flags().BoolVar(&f.hasTimeline, "timeline", false, "also report when each phase of the deliveries ended, and what their time was spent on")
 }
 
 // loadPlan reads a scenario file, applies the options that change it, and expands it.
@@ -86,6 +91,9 @@ func (f *runFlags) applyWitnessFlags(command *cobra.Command, description *scenar
 
 // writeReport prints the report and writes its page. It returns an error unless the run passed.
 func (f *runFlags) writeReport(command *cobra.Command, result *report.Report) error {
+	if !f.hasTimeline {
+		result.Timeline = nil
+	}
 	write := result.WriteTable
 	if f.isJSON {
 		write = result.WriteJSON

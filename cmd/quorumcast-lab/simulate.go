@@ -31,11 +31,13 @@ func newSimulateCommand() *cobra.Command {
 		RunE:    func(command *cobra.Command, arguments []string) error { return flags.simulate(command, arguments[0]) },
 	}
 	flags.register(command)
+	flags.registerTimeline(command)
 	command.Flags().IntVar(&flags.workerCount, "workers", 0, "use at most `N` cores (default: all)")
 	command.Flags().StringSliceVar(&flags.loggedPeers, "log", nil, "print the log and deliveries of `PEERS` (indexes or group names) on standard error")
 	command.Flags().StringSliceVar(&flags.tracedPeers, "trace", nil, "like --log, with every packet and link message of `PEERS`")
 	command.Flags().StringVar(&flags.cpuProfilePath, "cpuprofile", "", "write a CPU profile to `FILE`")
 	command.Flags().StringVar(&flags.memoryProfilePath, "memprofile", "", "write a profile of the largest live heap to `FILE`")
+	command.MarkFlagsMutuallyExclusive("timeline", "trace")
 	return command
 }
 
@@ -45,7 +47,7 @@ func (f *simulateFlags) simulate(command *cobra.Command, path string) (err error
 		return err
 	}
 	bar := newProgressBar(command.ErrOrStderr())
-	options := simulator.Options{WorkerCount: f.workerCount, LogOutput: command.ErrOrStderr()}
+	options := simulator.Options{WorkerCount: f.workerCount, LogOutput: command.ErrOrStderr(), HasTimeline: f.hasTimeline}
 	if options.LoggedPeers, err = selectPeers(plan, "--log", f.loggedPeers); err != nil {
 		return err
 	}

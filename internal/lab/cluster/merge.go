@@ -13,6 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/checker"
 	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/lab/timeline"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
@@ -54,7 +55,10 @@ func Merge(records []*Record) (*report.Report, error) {
 	lateCount, absentCount, lastResumedAt := extendPowerCut(plan, fleet.powerCutAt, records)
 	runChecker, end := replayRecords(signed, records), records[0].End
 	unobservedCount := excludeUnobservedPeers(runChecker, signed, records)
+	collector := timeline.NewCollector(plan)
+	runChecker.OnPair = collector.AddPair
 	result := report.Build("cluster", plan, runChecker.Evaluate(end), collectUsages(signed, records))
+	result.Timeline = buildTimeline(collector, runChecker, signed, records)
 	addFailure := func(format string, arguments ...any) {
 		result.Passed, result.Warnings = false, append(result.Warnings, fmt.Sprintf(format, arguments...))
 	}
@@ -261,23 +265,31 @@ func collectUsages(signed *workload.Workload, records []*Record) []report.Usage 
 	return usages
 }
 
+func (r *Record) countSocketDrops() (dropCount int64) {
+	for _, peer := range r.Peers {
+		dropCount += peer.Usage.SocketDropCount
+	}
+	return dropCount
+}
+
+// isLimited reports whether the share's machine did not keep up with the modelled links.
+func (r *Record) isLimited() bool {
+	return r.Lateness.findQuantile(0.99) > maxLateness || r.MaxPublishDelay > maxPublishDelay || r.countSocketDrops() > 0
+}
+
 // addHostLoad reports how far the machines, rather than the modelled links, determined the result.
 func addHostLoad(result *report.Report, records []*Record) {
 	toMilliseconds := func(duration time.Duration) float64 { return math.Round(duration.Seconds()*1e5) / 100 }
 	load := &report.HostLoad{MachineCount: len(records)}
 	var lateness, syncTimes histogram
 	for _, share := range records {
-		var dropCount int64
-		for _, peer := range share.Peers {
-			dropCount += peer.Usage.SocketDropCount
-		}
-		if share.Lateness.findQuantile(0.99) > maxLateness || share.MaxPublishDelay > maxPublishDelay || dropCount > 0 {
+		if share.isLimited() {
 			load.LimitedMachineCount++
 		}
 		lateness.merge(share.Lateness)
 		syncTimes.merge(share.SyncTimes)
 		load.CoreCount += share.CoreCount
-		load.SocketDropCount += dropCount
+		load.SocketDropCount += share.countSocketDrops()
 		load.MaxCPUPercent = max(load.MaxCPUPercent, math.Round(share.MaxHostCPUPercent))
 		load.MeanCPUPercent += share.MeanHostCPUPercent / float64(len(records))
 		load.MaxPublishDelayMilliseconds = max(load.MaxPublishDelayMilliseconds, toMilliseconds(share.MaxPublishDelay))

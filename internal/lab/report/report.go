@@ -12,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/checker"
 	"marrowbasin.example/quorumcast/internal/lab/netmodel"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/lab/timeline"
 )
 
 const month = 30 * 24 * time.Hour
@@ -66,6 +67,8 @@ type Report struct {
 	Groups []Group `json:"groups"`
 	// Host is nil in a simulation.
 	Host *HostLoad `json:"host,omitempty"`
+	// Timeline is nil unless it was requested.
+	Timeline *timeline.Timeline `json:"timeline,omitempty"`
 	// Warnings holds the runner's remarks, such as an order that was refused or a host that limited the run.
 	Warnings []string `json:"warnings,omitempty"`
 }

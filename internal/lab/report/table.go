@@ -95,6 +95,9 @@ func (r *Report) buildTables() []table {
 	if isDistinct {
 		tables = slices.Insert(tables, 1, subsets)
 	}
+	if r.Timeline != nil {
+		tables = append(tables, buildTimelineTables(r.Timeline)...)
+	}
 	return tables
 }
 

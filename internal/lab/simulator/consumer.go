@@ -76,6 +76,7 @@ func (o *consumerObserver) HandleSkip(id record.OrderID, reason checker.SkipReas
 }
 
 func (o *consumerObserver) HandleHold(id record.OrderID, reason string) {
+	o.probe.recordHold(id, reason)
 	if o.logger == nil || o.loggedHolds[id] == reason {
 		return
 	}

@@ -22,6 +22,8 @@ type datagram struct {
 	rank          uint64
 	receiverIndex int
 	next          *datagram
+	// passage is valid between peers that have a probe.
+	passage passage
 }
 
 // datagramPools covers every size up to the largest MTU, 65,535.

@@ -46,6 +46,8 @@ type node struct {
 	handshakes                                 peakMeter
 	// witnessLoad is nil unless the peer is an honest bootstrap peer.
 	witnessLoad *witnessLoad
+	// probe is nil for a hostile peer, and without Options.HasTimeline.
+	probe *probe
 	// wasMisled is isMisled when the last process ended.
 	wasMisled bool
 	// logger is nil unless the peer is logged or traced.
@@ -94,6 +96,7 @@ func (n *node) runUntil(end time.Duration, w *worker) time.Duration {
 func (n *node) enqueueArrival(d *datagram) {
 	var isQueued bool
 	if d.at, isQueued = n.access.Enqueue(n.now, d.Packet); isQueued {
+		n.probe.recordArrival(d)
 		n.downlink.push(d)
 		return
 	}
@@ -130,12 +133,14 @@ func (n *node) sendPacket(packet peer.Packet, w *worker) {
 		n.logger.Debug("packet sent", "to", n.simulation.describeAddress(packet.To), "size", len(packet.Data), "lost", !isCarried)
 	}
 	if !isCarried {
+		n.probe.recordSend(len(packet.Data), nil)
 		return
 	}
 	d := newDatagram(packet.Data)
 	n.sentCount++
 	d.Packet, d.at, d.rank = route, arrival, uint64(n.index)<<sequenceBits|n.sentCount
 	d.receiverIndex, _ = netmodel.FindPeer(n.simulation.plan, packet.To)
+	n.probe.recordSend(len(packet.Data), d)
 	w.transmit(d)
 }
 

@@ -107,8 +107,13 @@ func (n *node) createCore(p *process) (err error) {
 	}
 	if n.isTraced {
 		config.Interceptor = messageTracer{n}
+	} else if n.probe != nil {
+		config.Interceptor = n.probe
 	}
-	config.OnHeaderVerified = func(id record.OrderID) { n.simulation.checker.RecordHeader(n.index, n.now, id) }
+	config.OnHeaderVerified = func(id record.OrderID) {
+		n.simulation.checker.RecordHeader(n.index, n.now, id)
+		n.probe.recordHeader(id)
+	}
 	if p.honestCore, err = peer.New(0, config); err == nil {
 		p.core = p.honestCore
 		n.startConsumer(p)
@@ -173,6 +178,7 @@ func (n *node) runProcess(w *worker) {
 		write := p.stateWrites[0]
 		p.stateWrites, p.stateSyncAt = slices.Delete(p.stateWrites, 0, 1), scenario.Forever
 		n.disk.replaceState(n.now, write)
+		n.probe.recordSyncs(stateSyncCount)
 		p.core.HandleStateWritten(now, write.Name, nil)
 	}
 	if p.journalSyncAt <= n.now {
@@ -185,7 +191,9 @@ func (n *node) runProcess(w *worker) {
 		}
 		n.cpu.chargePacket(d.Size)
 		n.witnessLoad.countPacket(n.now, d.From, 0)
+		n.probe.setCurrentPacket(d)
 		p.core.HandlePacket(now, d.From, d.data)
+		n.probe.setCurrentPacket(nil)
 		d.release()
 	}
 	if p.timerAt <= n.now {
@@ -210,6 +218,7 @@ func (n *node) flushCore(now time.Duration, w *worker) {
 	for _, packet := range effects.Packets {
 		n.sendPacket(packet, w)
 	}
+	n.probe.recordFlush(effects.OrderWrites)
 	syncTime := scenario.ConvertMilliseconds(n.group.FsyncMilliseconds)
 	if p.orderWrites = append(p.orderWrites, effects.OrderWrites...); len(p.orderWrites) > 0 && p.syncingCount == 0 {
 		p.syncingCount, p.orderSyncAt = len(p.orderWrites), n.cpu.idleAt+syncTime
@@ -262,6 +271,7 @@ func (n *node) finishOrderSync(now time.Duration) {
 	p := n.process
 	writes := p.orderWrites[:p.syncingCount]
 	n.deliverOrders(writes)
+	n.probe.recordSyncs(1)
 	n.cpu.countOrderSync()
 	ids := make([]record.OrderID, len(writes))
 	for index, write := range writes {
@@ -278,6 +288,7 @@ func (n *node) finishJournalSync(now time.Duration) {
 	p := n.process
 	writeCount := p.committingCount
 	n.disk.commitJournal(n.now, p.journalWrites[:writeCount])
+	n.probe.recordSyncs(1)
 	n.cpu.countOrderSync()
 	p.journalWrites, p.committingCount, p.journalSyncAt = slices.Clone(p.journalWrites[writeCount:]), 0, scenario.Forever
 	p.core.HandleJournalWritten(now, writeCount, nil)

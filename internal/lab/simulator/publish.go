@@ -80,6 +80,9 @@ func (s *Simulation) registerOrders() {
 		if order := &s.workload.Orders[index]; int(s.plan.Orders[index].Generation) == len(s.workload.Generations) {
 			s.checker.RecordOrder(index, order.ID, order.PayloadHash)
 			s.cache.addOrder(order)
+			if index >= s.plan.HistoryCount {
+				s.publishedByPrefix[order.ID.Prefix()] = index
+			}
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/netmodel"
 	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/lab/timeline"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
@@ -63,7 +64,7 @@ const (
 	DefectNoJournalSync
 )
 
-// Options configures a simulation. Only Defects affects the report.
+// Options configures a simulation. Only Defects affects the run.
 type Options struct {
 	// WorkerCount limits the goroutines that run peers. 0 selects GOMAXPROCS.
 	WorkerCount int
@@ -75,6 +76,9 @@ type Options struct {
 	LoggedPeers, TracedPeers []int
 	// OnMessage, if set, observes each link message that one of TracedPeers receives. It must not retain body.
 	OnMessage func(now time.Duration, senderIndex int, kind wire.Kind, body []byte)
+	// HasTimeline adds report.Report.Timeline. It takes about 300 bytes for each published order at each peer.
+	// The messages of TracedPeers are not part of it.
+	HasTimeline bool
 	// Defects maps the index of a peer to its defect.
 	Defects map[int]Defect
 }
@@ -95,6 +99,12 @@ type Simulation struct {
 	forgeryCount atomic.Int64
 	// reportVerdicts memoizes audit.VerifyReport by the SHA-256 of its argument.
 	reportVerdicts sync.Map
+
+	// publishedByPrefix holds the index of each published order that has been signed, by the prefix of its ID.
+	publishedByPrefix map[uint64]int
+	// collector is nil without Options.HasTimeline. burst lasts from the first publication until the last.
+	collector *timeline.Collector
+	burst     scenario.Interval
 
 	nodes        []*node
 	scheduler    *scheduler
@@ -123,7 +133,7 @@ func New(plan *scenario.Plan, options Options) *Simulation {
 	s := &Simulation{
 		plan: plan, options: options, workload: workload.New(plan, credentials.Epoch), checker: checker.New(plan), cache: newCache(),
 		bootstrap: netmodel.ListBootstrapAddresses(plan), windowLength: slices.Min(minDelays),
-		now: plan.Start, actions: slices.Clone(plan.Actions), census: hostile.NewCensus(plan),
+		now: plan.Start, actions: slices.Clone(plan.Actions), census: hostile.NewCensus(plan), publishedByPrefix: map[uint64]int{},
 	}
 	s.registerOrders()
 	s.buildHistories()
@@ -141,6 +151,9 @@ func New(plan *scenario.Plan, options Options) *Simulation {
 		})
 	}
 	s.attachLoggers()
+	if options.HasTimeline {
+		s.attachProbes()
+	}
 	s.scheduler = newScheduler(s.nodes, options.WorkerCount)
 	return s
 }
@@ -260,6 +273,8 @@ func (s *Simulation) Finish(ctx context.Context) (*report.Report, error) {
 		usages[index] = n.measureUsage()
 	}
 	result := report.Build("simulate", s.plan, s.checker.Evaluate(s.now), usages)
-	result.Warnings = s.warnings
+	if result.Warnings = s.warnings; s.collector != nil {
+		result.Timeline = s.buildTimeline()
+	}
 	return result, nil
 }

@@ -47,6 +47,15 @@ func TestSimulateWritesReportAndPage(t *testing.T) {
 	}
 }
 
+func TestSimulatePrintsTheTimelineOnlyOnRequest(t *testing.T) {
+	for flag, isExpected := range map[string]bool{"--timeline": true, "--timeline=false": false} {
+		status, output, _ := runCommand(t, "simulate", smokePath, "--scale", "0.3", flag)
+		if status != 0 || strings.Contains(output, "Time of the fastest 90%") != isExpected || strings.Contains(output, "propagation") != isExpected {
+			t.Errorf("%s: status %d, output:\n%s", flag, status, output)
+		}
+	}
+}
+
 func TestSimulateFailsOnMissedDeadline(t *testing.T) {
 	status, output, errorOutput := runCommand(t, "simulate", writeScenario(t, `{"duration_s": 1, "warmup_s": 1, "loss": {"percent": 100},
 		"groups": [{"name": "a", "count": 2, "seed_count": 1, "link": {"up_kbit": 100, "down_kbit": 100, "delay_ms": 5}}],

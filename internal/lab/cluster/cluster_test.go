@@ -308,6 +308,11 @@ func TestRecordShowsWhatConsumersGotAndPeersSent(t *testing.T) {
 	if result := mergeRecords(t, record); !result.Passed || result.FindGroup("core").AuditedMessageCount == 0 || len(wiped.Headers) == 0 || result.Fenced != 2 {
 		t.Fatalf("passed: %t, wiped peer: %+v; expected a pass with audited envelopes, headers and 2 fenced commands", result.Passed, wiped)
 	}
+	for _, row := range mergeRecords(t, record).Timeline.Rows {
+		if verified := row.Phases["verified"]; verified.Max <= 0 || row.Typical.Causes["log_sync"] <= 0 {
+			t.Errorf("timeline row is %+v, expected times of verifications and log syncs", row)
+		}
+	}
 	original, late := *wiped, record.End-1
 	for expected, tamper := range map[checker.Violations]func(){
 		{Repeated: 1}:           func() { wiped.Handouts = append(wiped.Handouts, Handout{OrderEvent{late, 0}, late, 1}) },

@@ -159,6 +159,9 @@ func (p *probe) recordSyncs(syncCount int) {
 func (p *probe) recordHeader(id record.OrderID) {
 	if steps, _ := p.findSteps(id.Prefix()); steps != nil && steps.verifiedAt == scenario.Forever {
 		steps.heardAt, steps.verifiedAt, steps.idleAtVerification = min(steps.heardAt, p.node.now), p.node.now, p.getDownlinkIdleTime()
+		if p.current != nil { // Other messages than transfer.KindEnvelope carry envelopes too.
+			steps.lastHop = newHop(p.current, steps)
+		}
 	}
 }
 
@@ -202,8 +205,8 @@ func (p *probe) FilterIncoming(_ time.Duration, l *link.Link, kind wire.Kind, bo
 		steps.heardAt = min(steps.heardAt, p.node.now)
 	}
 	switch isVerified := steps.verifiedAt != scenario.Forever; {
-	case kind == transfer.KindEnvelope && !isVerified && p.current != nil:
-		steps.lastHop = newHop(p.current, senderIndex, steps)
+	case kind == transfer.KindEnvelope && !isVerified && p.current != nil: // Its verification may be deferred.
+		steps.lastHop = newHop(p.current, steps)
 	case kind == transfer.KindPiece:
 		if steps.pieceBytes += int32(len(body)); !isVerified {
 			break
@@ -217,9 +220,9 @@ func (p *probe) FilterIncoming(_ time.Duration, l *link.Link, kind wire.Kind, bo
 	return true
 }
 
-func newHop(d *datagram, senderIndex int, steps *orderSteps) hop {
+func newHop(d *datagram, steps *orderSteps) hop {
 	times := &d.passage
-	result := hop{times.batchAt, times.batchAt, times.sentAt, times.departedAt, times.arrivedAt, d.at, int32(senderIndex), int32(d.Size)}
+	result := hop{times.batchAt, times.batchAt, times.sentAt, times.departedAt, times.arrivedAt, d.at, int32(d.rank >> sequenceBits), int32(d.Size)}
 	for _, queued := range times.queuedEnvelopes {
 		if queued.steps == steps {
 			result.queuedAt = queued.at
@@ -253,7 +256,7 @@ func (p *probe) recordQueuedEnvelope(receiverIndex int, prefix uint64) {
 	}
 	earlier := p.queuedEnvelopes[receiverIndex]
 	earlier = earlier[max(len(earlier)+1-maxQueuedEnvelopeCount, 0):]
-	p.queuedEnvelopes[receiverIndex] = append(earlier, queuedEnvelope{steps, p.node.now}) //nolint:gocritic // It drops the oldest.
+	p.queuedEnvelopes[receiverIndex] = append(earlier, queuedEnvelope{steps, p.node.now})
 }
 
 func (p *probe) recordRequest(sourceIndex int, body []byte) {

@@ -70,7 +70,9 @@ func (s *Simulation) traceDelivery(pair checker.Pair) timeline.Trace {
 	if reason, wasHeld := p.holdReasons[steps]; wasHeld {
 		addTrait(true, "held: "+reason)
 	}
-	s.traceEnvelope(pair, &trace.Durations)
+	if s.traceEnvelope(pair, &trace.Durations); pair.PeerIndex == pair.EntryPeerIndex && steps.lastHop.senderIndex < 0 {
+		trace.Durations[timeline.CauseEntry] = steps.verifiedAt - pair.DueAt
+	}
 	steps.traceBody(s.plan.Orders[pair.OrderIndex].PayloadSize > record.MaxInlinePayloadSize, &trace.Durations)
 	return trace
 }

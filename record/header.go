@@ -27,6 +27,8 @@ type Header struct {
 	TargetGroups []string
 	// Version is the signed version if that is above IssuedAt, and otherwise has no effect. Read it with GetVersion.
 	Version int64
+	// Predecessor is the OrderID.Prefix of the highest order of the subject at these targets that the author knew, or 0.
+	Predecessor uint64
 	// OneShot marks a command, which runs at most once and supersedes no other order.
 	OneShot bool
 	// Tombstone marks a setpoint without a payload, which no actuator gets.

@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -16,6 +17,8 @@ const (
 	versionTag = 1
 	// tombstoneTag is critical, and has no value.
 	tombstoneTag = 2
+	// predecessorTag is ignorable. Its value is 8 bytes that are not all zero.
+	predecessorTag = 3
 )
 
 // MaxVersion is the highest version of an order.
@@ -69,9 +72,9 @@ func (h *Header) GetVersion() int64 { return max(h.IssuedAt, h.Version) }
 // GetRank returns the rank of the order id, whose header is h.
 func (h *Header) GetRank(id OrderID) Rank { return Rank{h.Generation, h.GetVersion(), id} }
 
-// listExtensions returns Extensions and those that encode Version and Tombstone.
+// listExtensions returns Extensions and those that encode Version, Tombstone and Predecessor.
 func (h *Header) listExtensions() []Extension {
-	if h.Version <= h.IssuedAt && !h.Tombstone {
+	if h.Version <= h.IssuedAt && !h.Tombstone && h.Predecessor == 0 {
 		return h.Extensions
 	}
 	extensions := slices.Clone(h.Extensions)
@@ -81,12 +84,15 @@ func (h *Header) listExtensions() []Extension {
 	if h.Tombstone {
 		extensions = append(extensions, Extension{Tag: tombstoneTag, Critical: true})
 	}
+	if h.Predecessor != 0 {
+		extensions = append(extensions, Extension{Tag: predecessorTag, Value: binary.BigEndian.AppendUint64(nil, h.Predecessor)})
+	}
 	slices.SortStableFunc(extensions, compareExtensionTags)
 	return extensions
 }
 
-// decodeExtensions sets Version, Tombstone and Extensions. An ignorable extension that is no valid version stays in
-// Extensions, since a peer that predates versions accepts and relays it.
+// decodeExtensions sets Version, Tombstone, Predecessor and Extensions. An ignorable extension with an invalid value stays in
+// Extensions, since a peer that predates its tag accepts and relays it.
 func (h *Header) decodeExtensions(d *decoder) {
 	h.Extensions = slices.DeleteFunc(d.readExtensions(tombstoneTag), func(extension Extension) bool {
 		if extension.Critical {
@@ -95,7 +101,10 @@ func (h *Header) decodeExtensions(d *decoder) {
 			}
 			return true
 		}
-		if extension.Tag != versionTag {
+		if extension.Tag == predecessorTag && len(extension.Value) == 8 {
+			h.Predecessor = binary.BigEndian.Uint64(extension.Value)
+			return h.Predecessor != 0
+		} else if extension.Tag != versionTag {
 			return false
 		}
 		value := decoder{remaining: extension.Value}

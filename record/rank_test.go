@@ -102,6 +102,20 @@ func TestComputedVersionSurvivesEncodingAndOutranksTheKnownOne(t *testing.T) {
 	})
 }
 
+func TestPredecessorSurvivesEncodingAndAnInvalidOneIsIgnored(t *testing.T) {
+	chain := credentials.New(1).Chain
+	header := must(record.NewOrderFile(chain, record.Header{Subject: "s", IssuedAt: epoch, Version: epoch + 1, Predecessor: 1<<63 + 5}, nil)).Header()
+	if header.Predecessor != 1<<63+5 || header.Version != epoch+1 || header.Extensions != nil {
+		t.Errorf("header %+v, expected its predecessor and version, and no other extension", header)
+	}
+	for _, value := range [][]byte{{1}, make([]byte, 8), []byte("123456789")} {
+		draft := record.Header{Subject: "s", IssuedAt: epoch, Extensions: []record.Extension{{Tag: 3, Value: value}}}
+		if header := must(record.NewOrderFile(chain, draft, nil)).Header(); header.Predecessor != 0 || len(header.Extensions) != 1 {
+			t.Errorf("value %x: header %+v, expected an uninterpreted extension", value, header)
+		}
+	}
+}
+
 func FuzzParseRank(f *testing.F) {
 	valid := record.Rank{Generation: 3, Version: epoch, ID: record.OrderID{0xab}}.String()
 	for _, text := range []string{valid, "", valid + "00", valid[:len(valid)-2], strings.ToUpper(valid), valid[1:], "+" + valid[1:]} {

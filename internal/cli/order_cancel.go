@@ -38,8 +38,9 @@ func newOrderCancelCommand() *cobra.Command {
 
 ORDER is the file of an order or a batch, or at least 8 digits of a published order's ID.
 
-The draft has the same subject and targets, and a higher rank. It repeats the previous
-setpoint if that is unexpired and, apart from ORDER, the highest order at every target.
+The draft has the same subject and targets. It is dated and ranked directly after ORDER,
+so a later order stays in force, even one that this peer lacks. It repeats the previous
+setpoint if that is unexpired and the highest order below ORDER at every target.
 Otherwise it is a tombstone: stations that have not acted on ORDER never will, and the
 others stay as they are.`,
 		Args: cobra.MinimumNArgs(1),
@@ -53,7 +54,7 @@ others stay as they are.`,
 	flags.StringVar(&options.outputPath, "out", "", "`RECORD` file to write")
 	flags.StringVar(&options.rosterPath, "roster", "",
 		"roster `FILE` that tells which orders share a station (default: enrollment's roster, if it is beside the chain file)")
-	flags.BoolVar(&options.forcesTombstone, "tombstone", false, "draft a tombstone in any case, also if it supersedes a higher order")
+	flags.BoolVar(&options.forcesTombstone, "tombstone", false, "draft a tombstone in any case, also if it cannot rank below a higher order")
 	requireFlags(command, "chain", "out")
 	return command
 }
@@ -85,18 +86,12 @@ func runOrderCancel(command *cobra.Command, arguments []string, options *cancelO
 	} else if err != nil {
 		return fmt.Errorf("%w; to withdraw both, give that order too", err)
 	}
-	drafts := make([]drafting.Draft, len(cancellations))
-	for index := range cancellations {
-		drafts[index] = cancellations[index].Draft
-	}
-	replacements := learnVersions(command.ErrOrStderr(), chain, drafts, known, fleet)
-	document, err := drafting.BuildCancellations(chain, drafts, now.UnixMilli())
+	document, err := drafting.BuildCancellations(chain, cancellations)
 	if err != nil {
 		return err
 	}
 	return saveDocumentDraft(output, chain, options.chainPath, documentFile{options.outputPath, document}, fleet, now, func() {
 		printCancellations(output, document, cancellations, now)
-		printReplacements(output, document, replacements, now)
 	})
 }
 
@@ -167,7 +162,7 @@ func printCancellations(output io.Writer, document *record.Document, cancellatio
 			printField(output, "Cancels", "%s%s", prefix, summarizeOrder(order, now))
 		}
 		if cancellation.Repeated != nil {
-			printField(output, "Repeats", "%s%s; stations apply it again", prefix, summarizeOrder(cancellation.Repeated, now))
+			printField(output, "Repeats", "%s%s; stations apply it again, unless a later order is in force", prefix, summarizeOrder(cancellation.Repeated, now))
 		} else {
 			printField(output, "Repeats", "%sno setpoint, because %s", prefix, joinEscaped([]string{cancellation.Reason}))
 		}

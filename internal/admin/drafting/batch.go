@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
-	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -80,46 +80,31 @@ func hasCommonElement[T int | string](first, second []T) bool {
 // BuildBatch returns the unsigned orders of drafts, in the same sequence. fleet may be nil.
 //
 // Orders arrive in any sequence, so two for one subject and station could move an actuator twice. BuildBatch refuses
-// them unless it can tell that they have no station in common. The orders of one subject ascend in rank.
-func BuildBatch(chain *record.Chain, drafts []Draft, issuedAt int64, fleet *roster.Roster) (*record.Document, error) {
-	audiences, indexesBySubject := make([]audience, len(drafts)), map[string][]int{}
-	for index := range drafts {
-		draft, subject := &drafts[index], record.FoldName(drafts[index].Subject)
+// them unless it can tell that they have no station in common. The orders of one subject ascend in rank, and each is
+// issued 1 ms after the previous one, so that stations that ignore versions agree on the sequence.
+func BuildBatch(chain *record.Chain, drafts []Draft, issuedAt int64, fleet *roster.Roster) (_ *record.Document, err error) {
+	orders, audiences, indexesBySubject := make([]*record.File, len(drafts)), make([]audience, len(drafts)), map[string][]int{}
+	for index, draft := range drafts {
+		subject, predecessorIndex := record.FoldName(draft.Subject), -1
 		audiences[index] = newAudience(draft.Targets, fleet)
 		for _, earlierIndex := range indexesBySubject[subject] {
-			if err := checkConflict(&drafts[earlierIndex], draft, audiences[index].findOverlap(&audiences[earlierIndex])); err != nil {
+			commonStations := audiences[index].findOverlap(&audiences[earlierIndex])
+			if err := checkConflict(&drafts[earlierIndex], &draft, commonStations); err != nil {
 				return nil, errors.Join(err, audiences[earlierIndex].targetErr, audiences[index].targetErr, audiences[index].checkFormerCertificates(&audiences[earlierIndex]))
+			} else if commonStations != overlapNone {
+				predecessorIndex = earlierIndex
 			}
+			draft.HighestVersion = max(draft.HighestVersion, orders[earlierIndex].Header().GetVersion())
+		}
+		if predecessorIndex >= 0 {
+			draft.predecessor = inforce.NewOrder(record.OrderID(orders[predecessorIndex].ID()), orders[predecessorIndex].Header(), nil, 0)
+		}
+		if orders[index], err = draft.Build(chain, issuedAt+int64(len(indexesBySubject[subject]))); err != nil {
+			return nil, fmt.Errorf("line %d: %w", draft.Line, err)
 		}
 		indexesBySubject[subject] = append(indexesBySubject[subject], index)
 	}
-	orders, err := buildAscending(chain, drafts, issuedAt)
-	if err != nil {
-		return nil, err
-	}
 	return record.NewBatch(orders)
-}
-
-// buildAscending gives each draft a version above that of the previous one of its subject. It is also issued 1 ms later,
-// so that stations that ignore versions agree on the sequence.
-func buildAscending(chain *record.Chain, drafts []Draft, issuedAt int64) ([]*record.File, error) {
-	drafts = slices.Clone(drafts)
-	issueTimes, previousIndexes := slices.Repeat([]int64{issuedAt}, len(drafts)), map[string]int{}
-	for index := range drafts {
-		draft := &drafts[index]
-		if previous, hasPrevious := previousIndexes[draft.Subject]; hasPrevious {
-			issueTimes[index] = issueTimes[previous] + 1
-			draft.HighestVersion = max(draft.HighestVersion, record.ComputeVersion(issueTimes[previous], drafts[previous].HighestVersion))
-		}
-		previousIndexes[draft.Subject] = index
-	}
-	orders := make([]*record.File, len(drafts))
-	return orders, parallel.ForEach(len(drafts), func(index int) (err error) {
-		if orders[index], err = drafts[index].Build(chain, issueTimes[index]); err != nil {
-			return fmt.Errorf("line %d: %w", drafts[index].Line, err)
-		}
-		return nil
-	})
 }
 
 // checkConflict takes two drafts whose subjects are equal under record.FoldName.

@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
 )
+
+// maxCancellationAge limits the age of a cancellation's issue time, so that it can be signed and spread inside the retention window.
+const maxCancellationAge = orderset.Retention - 7*24*time.Hour
 
 var (
 	// ErrSuperseded means that no station that knows the higher order acts on the order to cancel.
@@ -20,9 +24,11 @@ var (
 	ErrOutranked = errors.New("a cancellation would also supersede a higher order")
 )
 
-// Cancellation is a draft that cancels orders of one subject.
+// Cancellation is a draft that cancels orders of one subject. It ranks directly above them, by version and by issue time,
+// so that it does not outrank a later correction that the drafting peer lacks.
 type Cancellation struct {
-	Draft
+	draft     Draft
+	issuedAt  int64
 	Cancelled []*inforce.Order
 	// Repeated is the setpoint that the draft repeats. If it is nil, the draft is a tombstone, and Reason says why.
 	Repeated *inforce.Order
@@ -36,7 +42,7 @@ type Canceller struct {
 	Fleet *roster.Roster
 	// Known is a result of inforce.GroupBySubject with all of a peer's orders of the subjects, pruned ones too.
 	Known map[string][]*inforce.Order
-	// ForcesTombstone makes every draft a tombstone, and accepts that it supersedes higher orders.
+	// ForcesTombstone makes every draft a tombstone, and accepts ErrSuperseded and ErrOutranked.
 	ForcesTombstone bool
 	// Now is a Unix time in milliseconds.
 	Now int64
@@ -58,72 +64,99 @@ func (c *Canceller) CancelOrders(orders []*inforce.Order) (cancellations []Cance
 		if err != nil {
 			return nil, err
 		}
-		cancellations = append(cancellations, mergeCancellations(drafted)...)
-	}
-	for index := range cancellations {
-		cancellations[index].Line = index + 1
+		cancellations = append(cancellations, drafted...)
 	}
 	return cancellations, nil
 }
 
-// cancelSubjectOrders returns a Cancellation for each of orders, which have one subject.
+// cancelSubjectOrders takes orders of one subject.
 func (c *Canceller) cancelSubjectOrders(orders []*inforce.Order) ([]Cancellation, error) {
-	isCancelled, highestVersion, firstIssuedAt := map[record.OrderID]bool{}, int64(0), int64(math.MaxInt64)
+	isCancelled, firstIssuedAt := map[record.OrderID]bool{}, int64(math.MaxInt64)
 	for _, order := range orders {
-		if isCancelled[order.Rank.ID] = true; order.Rank.Generation == c.Chain.Generation() {
-			highestVersion = max(highestVersion, order.Rank.Version)
-		}
-		if order.DeliveredAt != 0 {
+		if isCancelled[order.Rank.ID] = true; order.DeliveredAt != 0 {
 			firstIssuedAt = min(firstIssuedAt, order.IssuedAt)
 		}
 	}
+	others := slices.DeleteFunc(slices.Clone(c.Known[orders[0].Subject]), func(other *inforce.Order) bool { return isCancelled[other.Rank.ID] })
 	cancellations := make([]Cancellation, len(orders))
 	for index, order := range orders {
-		cancellation := &cancellations[index]
-		*cancellation = Cancellation{Cancelled: []*inforce.Order{order}, Reason: "it was requested", Draft: Draft{
-			Subject: order.Subject, Targets: order.Targets, IsTombstone: true, HighestVersion: highestVersion, isSubjectExact: true,
-		}}
-		if c.ForcesTombstone {
-			continue
+		if successor := inforce.FindSuccessor(order, others, c.Fleet); successor != nil && !c.ForcesTombstone {
+			return nil, fmt.Errorf("order %s is not cancelled: %w by order %s", order.Rank.ID, ErrSuperseded, successor.Rank.ID)
 		}
-		others := c.listOtherOrders(order, isCancelled)
-		if err := c.checkHigherOrders(order, others); err != nil {
-			return nil, fmt.Errorf("order %s is not cancelled: %w", order.Rank.ID, err)
+		_, previous := c.findAdjacentOrders(order, others)
+		cancellation := Cancellation{
+			Cancelled: []*inforce.Order{order}, Reason: c.findObstacle(order, previous, firstIssuedAt),
+			draft: Draft{Subject: order.Subject, Targets: order.Targets, IsTombstone: true, isCancellation: true},
 		}
-		if cancellation.Reason = c.findObstacle(order, others, firstIssuedAt); cancellation.Reason == "" {
-			cancellation.Repeated, cancellation.IsTombstone = others[0], false
-			cancellation.Payload, cancellation.Expiry = others[0].Payload, Expiry{Deadline: others[0].ExpiresAt}
+		if cancellation.Reason == "" {
+			cancellation.Repeated, cancellation.draft.IsTombstone = previous, false
+			cancellation.draft.Payload, cancellation.draft.Expiry = previous.Payload, Expiry{Deadline: previous.ExpiresAt}
 		}
+		cancellations[index] = cancellation
 	}
-	return cancellations, nil
+	cancellations = mergeCancellations(cancellations)
+	return cancellations, c.assignRanks(cancellations, orders, others)
 }
 
-// listOtherOrders returns the orders that may share a station with cancelled, by descending rank, down to the first lower one.
-func (c *Canceller) listOtherOrders(cancelled *inforce.Order, isCancelled map[record.OrderID]bool) (others []*inforce.Order) {
-	audience := inforce.NewAudience(cancelled.Targets, c.Fleet)
-	for _, other := range c.Known[cancelled.Subject] {
-		if audience.MayOverlap(other.Targets) && !isCancelled[other.Rank.ID] {
-			if others = append(others, other); !other.Rank.IsAbove(cancelled.Rank) {
-				break
+// findAdjacentOrders returns the nearest higher and lower elements of others that may share a station with order, or nil.
+// others descends by rank.
+func (c *Canceller) findAdjacentOrders(order *inforce.Order, others []*inforce.Order) (higher, lower *inforce.Order) {
+	audience := inforce.NewAudience(order.Targets, c.Fleet)
+	for _, other := range others {
+		if !audience.MayOverlap(other.Targets) {
+			continue
+		} else if !other.Rank.IsAbove(order.Rank) {
+			return higher, other
+		}
+		higher = other
+	}
+	return higher, nil
+}
+
+// assignRanks gives each of cancellations the lowest rank above the cancelled orders and the preceding drafts that may
+// share a station with it. It fails if that rank is not below each higher element of others at the draft's stations.
+func (c *Canceller) assignRanks(cancellations []Cancellation, cancelled, others []*inforce.Order) error {
+	outranked, generation := slices.Clone(cancelled), c.Chain.Generation()
+	for index := range cancellations {
+		cancellation := &cancellations[index]
+		draft, audience := &cancellation.draft, inforce.NewAudience(cancellation.draft.Targets, c.Fleet)
+		cancellation.issuedAt = c.Now - maxCancellationAge.Milliseconds()
+		lowestRank := record.MaxRank
+		for _, order := range outranked {
+			if !audience.MayOverlap(order.Targets) {
+				continue
+			}
+			cancellation.issuedAt = max(cancellation.issuedAt, min(order.IssuedAt+1, c.Now+int64(index)))
+			if order.Rank.Generation == generation {
+				draft.HighestVersion = max(draft.HighestVersion, order.Rank.Version)
+			}
+			if lowestRank.IsAbove(order.Rank) {
+				lowestRank = order.Rank
 			}
 		}
+		rank := record.Rank{Generation: generation, Version: record.ComputeVersion(cancellation.issuedAt, draft.HighestVersion)}
+		higher, _ := c.findAdjacentOrders(&inforce.Order{Rank: lowestRank, Targets: draft.Targets}, others)
+		if higher != nil && !c.ForcesTombstone && (higher.Rank.Generation < generation || higher.Rank.Version <= rank.Version) {
+			return fmt.Errorf("order %s is not cancelled: %w, %s", cancellation.Cancelled[0].Rank.ID, ErrOutranked, higher.Rank.ID)
+		}
+		outranked = append(outranked, &inforce.Order{Rank: rank, Targets: draft.Targets, IssuedAt: cancellation.issuedAt})
 	}
-	return others
+	return nil
 }
 
 // mergeCancellations takes those of one subject. It ranks the tombstones lowest, so that none supersedes a repeated setpoint,
 // and omits a draft if higher ones name all its targets. Setpoints that are repeated at a common station are the same one.
 func mergeCancellations(cancellations []Cancellation) (merged []Cancellation) {
 	getPriority := func(cancellation Cancellation) int {
-		priority := cmp.Or(len(cancellation.Targets), record.MaxGroupCount+1)
-		if cancellation.IsTombstone {
+		priority := cmp.Or(len(cancellation.draft.Targets), record.MaxGroupCount+1)
+		if cancellation.draft.IsTombstone {
 			return priority - record.MaxGroupCount - 1
 		}
 		return priority
 	}
 	slices.SortStableFunc(cancellations, func(a, b Cancellation) int { return getPriority(a) - getPriority(b) })
 	for _, cancellation := range slices.Backward(cancellations) {
-		if index := findCoveringCancellation(merged, cancellation.Targets); index >= 0 {
+		if index := findCoveringCancellation(merged, cancellation.draft.Targets); index >= 0 {
 			merged[index].Cancelled = append(cancellation.Cancelled, merged[index].Cancelled...)
 		} else {
 			merged = append(merged, cancellation)
@@ -135,12 +168,12 @@ func mergeCancellations(cancellations []Cancellation) (merged []Cancellation) {
 
 // findCoveringCancellation returns -1 unless cancellations together name all of targets, and then the index of one of those.
 func findCoveringCancellation(cancellations []Cancellation, targets []string) int {
-	index := slices.IndexFunc(cancellations, func(other Cancellation) bool { return len(other.Targets) == 0 })
+	index := slices.IndexFunc(cancellations, func(other Cancellation) bool { return len(other.draft.Targets) == 0 })
 	if index >= 0 {
 		return index
 	}
 	for _, target := range targets {
-		index = slices.IndexFunc(cancellations, func(other Cancellation) bool { return slices.Contains(other.Targets, target) })
+		index = slices.IndexFunc(cancellations, func(other Cancellation) bool { return slices.Contains(other.draft.Targets, target) })
 		if index < 0 {
 			break
 		}
@@ -148,28 +181,22 @@ func findCoveringCancellation(cancellations []Cancellation, targets []string) in
 	return index
 }
 
-// checkHigherOrders takes the other orders that may share a station with cancelled, by descending rank.
-func (c *Canceller) checkHigherOrders(cancelled *inforce.Order, others []*inforce.Order) error {
-	if len(others) == 0 || !others[0].Rank.IsAbove(cancelled.Rank) {
-		return nil
-	}
-	if successor := inforce.FindSuccessor(cancelled, others, c.Fleet); successor != nil {
-		return fmt.Errorf("%w by order %s", ErrSuperseded, successor.Rank.ID)
-	}
-	return fmt.Errorf("%w, %s", ErrOutranked, others[0].Rank.ID)
-}
-
-// findObstacle returns why the first of others cannot be repeated at the targets of cancelled, or "".
+// findObstacle returns why previous, which may be nil, cannot be repeated at the targets of cancelled, or "".
 // firstIssuedAt is the earliest issue time among the subject's published orders that are being cancelled.
-func (c *Canceller) findObstacle(cancelled *inforce.Order, others []*inforce.Order, firstIssuedAt int64) string {
-	if len(others) == 0 {
-		return "the peer has no previous order for these targets"
-	}
-	previous := others[0]
+func (c *Canceller) findObstacle(cancelled, previous *inforce.Order, firstIssuedAt int64) string {
+	isPredecessor := func(order *inforce.Order) bool { return order.Rank.ID.Prefix() == cancelled.Predecessor }
 	describe := func(obstacle string) string {
 		return fmt.Sprintf("the previous order, %s, %s", previous.Rank.ID, obstacle)
 	}
 	switch {
+	case c.ForcesTombstone:
+		return "a tombstone was requested"
+	case previous == nil:
+		return "the peer has no previous order for these targets"
+	case cancelled.Rank.Generation < c.Chain.Generation() || cancelled.Rank.Version < c.Now-maxCancellationAge.Milliseconds():
+		return "no draft can rank directly above an order that is this old or precedes a rotation, so it could undo one that the peer lacks"
+	case cancelled.Predecessor != 0 && !slices.ContainsFunc(c.Known[cancelled.Subject], isPredecessor):
+		return fmt.Sprintf("the peer lacks order %016x, which the cancelled order replaced", cancelled.Predecessor)
 	case previous.IsOneShot:
 		return describe("is a one-shot command")
 	case previous.IsTombstone:
@@ -188,12 +215,15 @@ func (c *Canceller) findObstacle(cancelled *inforce.Order, others []*inforce.Ord
 	return ""
 }
 
-// BuildCancellations returns one order, or a batch for several. issuedAt is a Unix time in milliseconds.
-func BuildCancellations(chain *record.Chain, drafts []Draft, issuedAt int64) (*record.Document, error) {
-	orders, err := buildAscending(chain, drafts, issuedAt)
-	if err != nil {
-		return nil, err
-	} else if len(orders) == 1 {
+// BuildCancellations returns one order, or a batch for several.
+func BuildCancellations(chain *record.Chain, cancellations []Cancellation) (_ *record.Document, err error) {
+	orders := make([]*record.File, len(cancellations))
+	for index := range cancellations {
+		if orders[index], err = cancellations[index].draft.Build(chain, cancellations[index].issuedAt); err != nil {
+			return nil, err
+		}
+	}
+	if len(orders) == 1 {
 		return record.NewDocument(orders[0]), nil
 	}
 	return record.NewBatch(orders)

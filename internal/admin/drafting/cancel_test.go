@@ -9,7 +9,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -20,7 +19,7 @@ func parseHistory(text string) (known map[string][]*inforce.Order, mistakes []*i
 	for index, description := range strings.Split(text, ";") {
 		words := strings.Fields(description)
 		order := &inforce.Order{
-			Rank:    record.Rank{Generation: 1, Version: credentials.Epoch + 1000 + int64(index), ID: record.OrderID{byte(index)}},
+			Rank:    record.Rank{Generation: 1, Version: credentials.Epoch + 1000 + 100*int64(index), ID: record.OrderID{byte(index)}},
 			Subject: "gate ", Payload: []byte(words[0]), IssuedAt: credentials.Epoch, DeliveredAt: credentials.Epoch,
 		}
 		isPublished := true
@@ -36,6 +35,13 @@ func parseHistory(text string) (known map[string][]*inforce.Order, mistakes []*i
 				order.ExpiresAt = credentials.Epoch + 5000
 			case "old":
 				order.IssuedAt -= (45 * 24 * time.Hour).Milliseconds()
+			case "ancient":
+				order.IssuedAt -= (25 * 24 * time.Hour).Milliseconds()
+				order.Rank.Version = order.IssuedAt + 100*int64(index)
+			case "adjacent":
+				order.Rank.Version = orders[len(orders)-1].Rank.Version + 1
+			case "informed":
+				order.Predecessor = record.OrderID{byte(index - 1)}.Prefix()
 			case "late":
 				order.DeliveredAt++
 			case "unpublished":
@@ -60,6 +66,8 @@ func TestCancellationRepeatsOnlyTheHighestOrderOfEveryTarget(t *testing.T) {
 		{"open; mistake", "open", "open"},
 		{"older; open; mistake command", "open", "open"},
 		{"open; mistake unpublished", "open", "open"},
+		{"open; correction; mistake informed", "correction", "correction"},
+		{"open; correction unpublished; mistake informed", "tombstone", "tombstone"},
 		{"open; mistake; mistake", "open", "open"},
 		{"open; mistake; mistake north", "open", "open"},
 		{"mistake north south; mistake north DEVICE:c; mistake south DEVICE:c", "tombstone,tombstone", "tombstone,tombstone"},
@@ -82,8 +90,12 @@ func TestCancellationRepeatsOnlyTheHighestOrderOfEveryTarget(t *testing.T) {
 		{"open old late; mistake", "tombstone", "tombstone"},
 		{"open old late; mistake unpublished", "open", "open"},
 		{"open; mistake north; correction", ErrSuperseded.Error(), ErrSuperseded.Error()},
-		{"open; mistake north; correction DEVICE:a", ErrOutranked.Error(), ErrOutranked.Error()},
-		{"open; mistake; close command", ErrOutranked.Error(), ErrOutranked.Error()},
+		{"open; mistake north; correction DEVICE:a", "open", "open"},
+		{"open; mistake; close command", "open", "open"},
+		{"open; mistake; close command adjacent", ErrOutranked.Error(), ErrOutranked.Error()},
+		{"open; mistake; correction DEVICE:a; mistake north", ErrOutranked.Error(), ErrOutranked.Error()},
+		{"open ancient; mistake ancient", "tombstone", "tombstone"},
+		{"open ancient; mistake ancient; close command ancient", ErrOutranked.Error(), ErrOutranked.Error()},
 	} {
 		known, mistakes := parseHistory(testCase.history)
 		canceller := Canceller{Chain: testChain, Fleet: fleet, Known: known, Now: credentials.Epoch}
@@ -93,32 +105,68 @@ func TestCancellationRepeatsOnlyTheHighestOrderOfEveryTarget(t *testing.T) {
 			}
 			canceller.Fleet = nil
 		}
-		if canceller.ForcesTombstone = true; !strings.HasPrefix(describeCancellations(t, &canceller, mistakes), "tombstone") {
+		canceller.ForcesTombstone = true
+		if actual := describeCancellations(t, &canceller, mistakes); !strings.HasPrefix(actual, "tombstone") {
 			t.Errorf("%q: ForcesTombstone gave no tombstone", testCase.history)
 		}
 	}
 }
 
-func TestCancellationRevertsNoEarlierCorrectionThatThePeerLacks(t *testing.T) {
-	known, mistakes := parseHistory("open; mistake; correction")
-	subject := mistakes[0].Subject
-	correction := known[subject][0]
-	known[subject] = known[subject][1:]
-	canceller := Canceller{Chain: testChain, Known: known, Now: correction.Rank.Version + time.Minute.Milliseconds()}
+func buildCancellations(t *testing.T, canceller *Canceller, mistakes []*inforce.Order) []*record.File {
+	t.Helper()
 	cancellations, err := canceller.CancelOrders(mistakes)
 	if err != nil {
 		t.Fatal(err)
 	}
-	document, err := BuildCancellations(testChain, []Draft{cancellations[0].Draft}, canceller.Now)
+	document, err := BuildCancellations(canceller.Chain, cancellations)
 	if err != nil {
 		t.Fatal(err)
 	}
-	file := document.Files()[0]
-	var violation error
-	if inforce.NewOrder(record.OrderID(file.ID()), file.Header(), nil, 0).Rank.IsAbove(correction.Rank) {
-		violation = fmt.Errorf("the cancellation repeats %q above %q", file.Payload(), correction.Payload)
+	return document.Files()
+}
+
+func TestCancellationRevertsNoEarlierCorrectionThatThePeerLacks(t *testing.T) {
+	for _, history := range []string{
+		"open; mistake; correction", "open; mistake unpublished; correction", "mistake; correction",
+		"open; mistake DEVICE:a; correction DEVICE:a; mistake DEVICE:b",
+	} {
+		known, mistakes := parseHistory(history)
+		subject := mistakes[0].Subject
+		for _, order := range slices.Concat(known[subject], mistakes) {
+			order.IssuedAt = order.Rank.Version
+		}
+		index := slices.IndexFunc(known[subject], func(order *inforce.Order) bool { return string(order.Payload) == "correction" })
+		correction := known[subject][index]
+		known[subject] = slices.Delete(known[subject], index, index+1)
+		canceller := Canceller{Chain: testChain, Known: known, Now: correction.IssuedAt + time.Minute.Milliseconds()}
+		file := buildCancellations(t, &canceller, mistakes)[0]
+		// A station of a release without ranks compares issue times.
+		for _, position := range []int64{file.Header().GetVersion(), file.IssuedAt()} {
+			if position <= mistakes[0].IssuedAt || position >= correction.IssuedAt {
+				t.Errorf("%q: version or issue time %d, expected it between %d and %d", history, position, mistakes[0].IssuedAt, correction.IssuedAt)
+			}
+		}
 	}
-	knownbug.ExpectFailure(t, "R102", violation)
+}
+
+func TestCorrectionWithARaisedVersionOutranksAConcurrentCancellation(t *testing.T) {
+	known, mistakes := parseHistory("open; mistake")
+	correction, err := (&Draft{Subject: "gate", HighestVersion: mistakes[0].Rank.Version}).Build(testChain, credentials.Epoch)
+	if err != nil {
+		t.Fatal(err)
+	}
+	cancellation := buildCancellations(t, &Canceller{Chain: testChain, Known: known, Now: credentials.Epoch}, mistakes)[0]
+	if version := cancellation.Header().GetVersion(); version >= correction.Header().GetVersion() {
+		t.Errorf("the cancellation has version %d, expected less than %d", version, correction.Header().GetVersion())
+	}
+}
+
+func TestOrderOfAnEarlierGenerationIsCancelledByATombstone(t *testing.T) {
+	known, mistakes := parseHistory("open; mistake")
+	second, _ := credentials.New(1).Rotate(credentials.RotationOptions{})
+	if file := buildCancellations(t, &Canceller{Chain: second.Chain, Known: known, Now: credentials.Epoch}, mistakes)[0]; !file.Header().Tombstone {
+		t.Errorf("the cancellation repeats %q, expected a tombstone", file.Payload())
+	}
 }
 
 // describeCancellations also checks that the drafts supersede each of mistakes, and no other draft.
@@ -127,11 +175,7 @@ func describeCancellations(t *testing.T, canceller *Canceller, mistakes []*infor
 	if err != nil {
 		return err.Error()
 	}
-	var drafts []Draft
-	for _, cancellation := range cancellations {
-		drafts = append(drafts, cancellation.Draft)
-	}
-	document, err := BuildCancellations(testChain, drafts, credentials.Epoch)
+	document, err := BuildCancellations(testChain, cancellations)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -188,7 +232,7 @@ func TestVersionIsLearnedOnlyInTheChainsGeneration(t *testing.T) {
 	known, _ := parseHistory("open north; close south")
 	known = map[string][]*inforce.Order{"gate": known["gate "]}
 	second, _ := credentials.New(1).Rotate(credentials.RotationOptions{})
-	for chain, expected := range map[*record.Chain]int64{testChain: credentials.Epoch + 1001, second.Chain: 0} {
+	for chain, expected := range map[*record.Chain]int64{testChain: credentials.Epoch + 1100, second.Chain: 0} {
 		drafts := []Draft{{Subject: " gate", Targets: []string{"north"}}}
 		if LearnVersions(chain, drafts, known, nil); drafts[0].HighestVersion != expected {
 			t.Errorf("generation %d: highest version %d, expected %d", chain.Generation(), drafts[0].HighestVersion, expected)
@@ -196,5 +240,28 @@ func TestVersionIsLearnedOnlyInTheChainsGeneration(t *testing.T) {
 	}
 	if _, err := (&Draft{Subject: "gate", HighestVersion: record.MaxVersion}).Build(testChain, credentials.Epoch); err == nil {
 		t.Error("an order was drafted that cannot outrank the highest version")
+	}
+}
+
+func TestOrderNamesTheRecentPredecessorAtItsStations(t *testing.T) {
+	for _, history := range []string{"older; open DEVICE:a; other DEVICE:b", "older old; open DEVICE:a old"} {
+		known, _ := parseHistory(history)
+		known = map[string][]*inforce.Order{"gate": known["gate "]}
+		drafts, err := parseSheet("subject,payload,devices,one_shot\ngate,run,a,no\ngate,run,c,no\ngate,stop,a,yes", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		LearnVersions(testChain, drafts, known, nil)
+		batch, err := BuildBatch(testChain, drafts, credentials.Epoch, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		files, expected := batch.Files(), record.OrderID{1}.Prefix()
+		if strings.HasSuffix(history, "old") {
+			expected = 0
+		}
+		if first, last := files[0].Header().Predecessor, files[2].Header().Predecessor; first != expected || last != record.OrderID(files[0].ID()).Prefix() {
+			t.Errorf("%q: predecessors %x and %x, expected %x and the first row", history, first, last, expected)
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -21,6 +22,13 @@ import (
 // DefaultOneShotLifetime covers the collection of signatures and a short outage. It bounds how late a returning
 // station executes a command, and which commands a restored disk image can repeat (journal/order-batches.md).
 const DefaultOneShotLifetime = time.Hour
+
+// cancellationVersionCount is the number of versions that a raised version skips. It then outranks a concurrent
+// cancellation of its predecessor, which takes the next ones.
+const cancellationVersionCount = 10
+
+// maxPredecessorAge limits record.Header.Predecessor to orders that every peer can still get.
+const maxPredecessorAge = 24 * time.Hour
 
 // everyDeviceWildcard is the group or device that stands for the whole fleet.
 const everyDeviceWildcard = "*"
@@ -59,12 +67,14 @@ type Draft struct {
 	// Line is the line number of the draft's row in a sheet.
 	Line int
 
-	// isSubjectExact marks the subject of an existing order, which must not be normalized.
-	isSubjectExact bool
+	// predecessor, unless it is nil, is the highest known order of the subject that may share a station with the draft.
+	predecessor *inforce.Order
+	// isCancellation keeps the subject of the cancelled order unnormalized, and admits the versions of cancellationVersionCount.
+	isCancellation bool
 }
 
 func (d *Draft) getSubject() string {
-	if d.isSubjectExact {
+	if d.isCancellation {
 		return d.Subject
 	}
 	return normalizeSubject(d.Subject)
@@ -76,9 +86,15 @@ func (d *Draft) Build(chain *record.Chain, issuedAt int64) (*record.File, error)
 		Subject: d.getSubject(), TargetGroups: d.Targets, OneShot: d.IsOneShot, Tombstone: d.IsTombstone,
 		IssuedAt: issuedAt, ExpiresAt: d.Expiry.Deadline, Version: record.ComputeVersion(issuedAt, d.HighestVersion),
 	}
+	if header.Version > issuedAt && !d.isCancellation {
+		header.Version += cancellationVersionCount
+	}
 	if header.Version > record.MaxVersion {
 		return nil, fmt.Errorf("subject %q has reached the highest version, %d; only an order of the next generation can outrank that, so rotate first",
 			header.Subject, d.HighestVersion)
+	}
+	if d.predecessor != nil && d.predecessor.IssuedAt > issuedAt-maxPredecessorAge.Milliseconds() {
+		header.Predecessor = d.predecessor.Rank.ID.Prefix()
 	}
 	if d.Expiry.Lifetime != 0 {
 		header.ExpiresAt = issuedAt + d.Expiry.Lifetime.Milliseconds()

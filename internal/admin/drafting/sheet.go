@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -83,7 +82,7 @@ func (p *SheetParser) Parse(content []byte) (drafts []Draft, ignoredColumns []st
 		}
 		draft, err := p.parseRow(cells, hasTargetColumn)
 		if err == nil {
-			err = cmp.Or(p.checkTargetLists(rows, cells, draft.Targets), checkDecimalComma(rows, cells[payloadColumn]))
+			err = cmp.Or(p.checkTargetLists(rows, cells, draft.Targets), checkTextCells(rows, cells))
 		}
 		if payloadSize += len(draft.Payload); payloadSize > record.MaxBatchPayloadSize {
 			return fmt.Errorf("the payloads exceed %d bytes in total; divide the sheet", record.MaxBatchPayloadSize)
@@ -127,7 +126,7 @@ func (p *SheetParser) parseRow(cells []string, hasTargetColumn bool) (draft Draf
 		}
 	}
 	if cell := cells[expiresColumn]; cell != "" {
-		draft.Expiry, err = parseExpiry(cell)
+		draft.Expiry, err = ParseExpiry(cell)
 	}
 	return draft, err
 }
@@ -160,15 +159,15 @@ func (p *SheetParser) checkTargetLists(rows *sheet.Sheet, cells, targets []strin
 	return nil
 }
 
-// splitNumberPattern matches a payload and a note, joined by a line break, that may be a number with a decimal comma and a unit.
-var splitNumberPattern = regexp.MustCompile(`\d\n\d+\pZ?[^\d\pZ]*$`)
-
-// checkDecimalComma refuses a row in which an unused cell after payload may be the rest of an unquoted number.
-func checkDecimalComma(rows *sheet.Sheet, payload string) error {
-	next, isUnused := rows.GetPossibleContinuation(payloadColumn)
-	if isUnused && rows.IsCommaSeparated() && rows.MayBeSplit(payloadColumn) && splitNumberPattern.MatchString(payload+"\n"+next) {
-		return fmt.Errorf("the note %.80q may be the decimals of the payload %.80q; if so, enclose the payload in quotes; "+
-			"if not, reword the note or move that column", next, payload)
+// checkTextCells refuses a row in which an unused cell may be the rest of an unquoted subject or payload. A typed row that
+// omits its empty note has the same bytes as a saved row with a note.
+func checkTextCells(rows *sheet.Sheet, cells []string) error {
+	for _, columnIndex := range []int{subjectColumn, payloadColumn} {
+		next, isUnused := rows.GetPossibleContinuation(columnIndex)
+		if isUnused && next != "" && cells[columnIndex] != "" && rows.MayBeSplit(columnIndex) {
+			return fmt.Errorf("the note %.80q may be the rest of the %s %.80q; enclose the whole %[2]s in quotes, or make the notes the first column",
+				next, orderSchema.Columns[columnIndex][0], cells[columnIndex])
+		}
 	}
 	return nil
 }
@@ -188,7 +187,8 @@ func (p *SheetParser) parsePayload(text, path string) ([]byte, error) {
 // durationUnits converts a duration as people type it to the syntax of time.ParseDuration.
 var durationUnits = strings.NewReplacer(" ", "", "hours", "h", "hour", "h", "minutes", "m", "minute", "m", "mins", "m", "min", "m")
 
-func parseExpiry(cell string) (Expiry, error) {
+// ParseExpiry reads a duration, a time with a zone, or "never".
+func ParseExpiry(cell string) (Expiry, error) {
 	if strings.EqualFold(cell, "never") {
 		return Expiry{IsNever: true}, nil
 	}

@@ -10,7 +10,7 @@ func TestIgnoredColumnTakesNoTargetWithoutRoster(t *testing.T) {
 		"subject,payload,devices,reason\ngate,close,*,flood":               false,
 		"subject,payload,groups,notes\ngate,close,\"north,south\",flood":   false,
 		"subject;payload;groups;notes\ngate;close;north;south":             true,
-		"subject,devices,payload,notes\ngate,station-1,close,flood":        false,
+		"subject,devices,payload,notes\ngate,station-1,\"close\",flood":    false,
 		"subject\tpayload\tdevices\treason\ngate\tclose\tstation-1\tflood": false,
 	} {
 		if _, err := parseSheet(text, nil); (err != nil) != isRefusalExpected {
@@ -28,25 +28,14 @@ func TestIgnoredColumnTakesNoTargetOfTwoWordsWithoutRoster(t *testing.T) {
 func TestRosterTellsANoteFromATarget(t *testing.T) {
 	fleet := parseRoster(t, "name,serial\nintake 14,1\nintake 15,2")
 	for text, isRefusalExpected := range map[string]bool{
-		"subject,payload,devices,reason\ngate,close,intake 14,high water": false,
-		"subject,payload,devices,reason\ngate,close,intake 14,intake 15":  true,
-		"subject,devices,payload,notes\ngate,intake 14,intake 15,close":   true,
-		"subject,devices,payload,notes\ngate,intake 14,intake 15,":        false,
-		"devices,subject,payload,notes\nintake 14,intake 14,close,flood":  false,
+		"subject,payload,devices,reason\ngate,close,intake 14,high water":    false,
+		"subject,payload,devices,reason\ngate,close,intake 14,intake 15":     true,
+		"subject,devices,payload,notes\ngate,intake 14,intake 15,close":      true,
+		"subject,devices,payload,notes\ngate,intake 14,intake 15,":           false,
+		"devices,subject,payload,notes\nintake 14,intake 14,\"close\",flood": false,
 	} {
 		if _, err := parseSheet(text, fleet); (err != nil) != isRefusalExpected {
 			t.Errorf("sheet %q: error %v, refusal expected: %t", text, err, isRefusalExpected)
-		}
-	}
-}
-
-func TestNoteThatCannotBeTheDecimalsOfThePayloadIsAccepted(t *testing.T) {
-	for _, text := range []string{
-		"subject,payload,notes\ngate,\"40,5\",7", "subject;payload;notes\ngate;40;5", "subject,payload,notes\ngate,close,5",
-		"subject,payload,notes\ngate,40,3 days of rain", "subject,payload,notes\ngate,40,2027-03-01", "subject,payload,notes\ngate,40,",
-	} {
-		if _, err := parseSheet(text, nil); err != nil {
-			t.Errorf("sheet %q: %v", text, err)
 		}
 	}
 }

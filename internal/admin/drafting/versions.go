@@ -28,7 +28,7 @@ func ListSubjects(drafts []Draft) map[string]bool {
 	return subjects
 }
 
-// LearnVersions raises the HighestVersion of each draft to that of the known orders of its subject, and returns what each replaces.
+// LearnVersions raises the HighestVersion of each draft to that of the known orders of its subject, sets its predecessor, and returns what each replaces.
 // known is a result of inforce.GroupBySubject. It ignores an order that chain does not verify, and returns the reason in warnings.
 func LearnVersions(chain *record.Chain, drafts []Draft, known map[string][]*inforce.Order, fleet *roster.Roster) (
 	replacements []Replacement, warnings []error,
@@ -55,6 +55,9 @@ func LearnVersions(chain *record.Chain, drafts []Draft, known map[string][]*info
 			draft.HighestVersion = max(draft.HighestVersion, orders[highest].Rank.Version)
 		}
 		replacement.Orders = slices.DeleteFunc(replacement.Orders, func(order *inforce.Order) bool { return !isVerified(order) })
+		if len(replacement.Orders) > 0 {
+			draft.predecessor = replacement.Orders[0]
+		}
 	}
 	return replacements, warnings
 }

@@ -24,6 +24,8 @@ type Order struct {
 	IsSealUnchecked bool
 	// Payload is nil for an order of a Log until Verify or Log.LoadPayload has read it.
 	Payload []byte
+	// Predecessor is record.Header.Predecessor. For an order of a Log, Verify sets it.
+	Predecessor uint64
 	// Unavailable is client.Order.Unavailable.
 	Unavailable string
 
@@ -38,7 +40,7 @@ func NewOrder(id record.OrderID, header *record.Header, payload []byte, now int6
 	return &Order{
 		Rank: header.GetRank(id), Subject: header.Subject, Targets: header.TargetGroups, IssuedAt: header.IssuedAt,
 		ExpiresAt: header.ExpiresAt, IsOneShot: header.OneShot, IsTombstone: header.Tombstone,
-		IsExpired: hasExpired(header.ExpiresAt, now), Payload: payload,
+		IsExpired: hasExpired(header.ExpiresAt, now), Payload: payload, Predecessor: header.Predecessor,
 	}
 }
 
@@ -77,7 +79,7 @@ func (o *Order) Verify(chain *record.Chain) error {
 		signed.ExpiresAt != o.ExpiresAt || signed.IsOneShot != o.IsOneShot || signed.IsTombstone != o.IsTombstone {
 		return fmt.Errorf("the log's entry of order %s differs from its signed header", o.Rank.ID)
 	}
-	o.Payload = signed.Payload
+	o.Payload, o.Predecessor = signed.Payload, signed.Predecessor
 	return nil
 }
 

@@ -176,15 +176,12 @@ func (s *Sheet) GetPossibleContinuation(columnIndex int) (cell string, isUnused 
 	return "", false
 }
 
-// MayBeSplit reports whether people type the sheet's separator in lists, and the current row's cell at columnIndex lacks it.
-// A cell that holds the separator was quoted, so its list is whole. The sheet must have that column.
+// MayBeSplit reports whether the separator after the current row's cell at columnIndex may be a part of its text: people
+// type that separator in text, and neither adjacent cell is quoted. The sheet must have that column.
 func (s *Sheet) MayBeSplit(columnIndex int) bool {
-	separator := s.table.rows.Comma
-	return separator != '\t' && !strings.ContainsRune(s.currentRow[s.cellIndexes[columnIndex]], separator)
+	cellIndex, isQuoted := s.cellIndexes[columnIndex], s.table.isQuoted
+	return s.table.rows.Comma != '\t' && cellIndex+1 < len(isQuoted) && !isQuoted[cellIndex] && !isQuoted[cellIndex+1]
 }
-
-// IsCommaSeparated reports whether the sheet's separator is a comma.
-func (s *Sheet) IsCommaSeparated() bool { return s.table.rows.Comma == ',' }
 
 // selectCells returns the cell of row for each element of Schema.Columns.
 func (s *Sheet) selectCells(row []string) []string {

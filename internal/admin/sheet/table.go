@@ -31,6 +31,8 @@ type table struct {
 	titleLines []string
 	lines      *lineReader
 	rows       *csv.Reader
+	// isQuoted has an element for each cell of the last row.
+	isQuoted []bool
 }
 
 // openTable finds the first line whose cells are a header of schema under one of the
@@ -75,8 +77,13 @@ func newRowReader(input io.Reader, separator rune) *csv.Reader {
 func (t *table) readCells() ([]string, int, error) {
 	t.lines.startRow()
 	cells, err := t.rows.Read()
-	if err == nil {
+	if t.isQuoted = t.isQuoted[:0]; err == nil {
 		lineNumber, _ := t.rows.FieldPos(0)
+		lines := bytes.Split(t.lines.row, []byte("\n"))
+		for index := range cells {
+			line, column := t.rows.FieldPos(index)
+			t.isQuoted = append(t.isQuoted, bytes.HasPrefix(lines[line-lineNumber][column-1:], []byte(`"`)))
+		}
 		return cells, t.headerLine + lineNumber, nil
 	}
 	parseErr, isParseError := errors.AsType[*csv.ParseError](err)

@@ -64,8 +64,8 @@ func TestCoverageReportsDamageToTheSavedResults(t *testing.T) {
 
 func TestCoverageOfASilentStationThatHadAClone(t *testing.T) {
 	t.Parallel()
-	c, cloneDirectory := enrollClusterForClone(t), filepath.Join(t.TempDir(), "clone")
-	original := c.Peers[1]
+	c, cloneDirectory := enrollCluster(t, 4), filepath.Join(t.TempDir(), "clone")
+	original := c.Peers[3]
 	runProgram(t, "cp", "-a", original.Directory, cloneDirectory)
 	requireSuccess(t, c.Start(newContext(t, liveDeadline), func() {}))
 	c.waitForConvergence(catchUpDeadline)
@@ -78,7 +78,7 @@ func TestCoverageOfASilentStationThatHadAClone(t *testing.T) {
 			return status.OrderCount == 1 && slices.ContainsFunc(status.Problems, func(problem client.Problem) bool { return problem.Code == client.ProblemClonedIdentity })
 		}))
 	}
-	c.writeRoster(2, nil)
+	c.writeRoster(4, nil)
 	c.requireCoverage(1, "ALARM cloned_identity", "--wait", id)
 	requireSuccess(t, errors.Join(original.Stop(), clone.Stop()))
 	c.requireCoverage(1, "ALARM cloned_identity; stored .*not answering now.* shares its key", "--wait", "--timeout", "2s", id)

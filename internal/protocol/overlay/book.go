@@ -37,9 +37,12 @@ type candidate struct {
 	isTrusted    bool          // sampled from the registry of a bootstrap peer
 	isFormer     bool          // was a chosen neighbor until an outage or a restart
 	isContested  bool          // a clone of this peer has taken its link
-	isOnTrial    bool          // its attempt opens a link on trial
-	inUse        bool          // has an attempt or a link that this peer dialed
-	isOwn        bool          // a configured address whose latest handshake reached this peer itself
+	// retakenCount counts the links that were taken back from a clone, whose last report came at cloneReportedAt.
+	retakenCount    uint8
+	cloneReportedAt time.Duration
+	isOnTrial       bool // its attempt opens a link on trial
+	inUse           bool // has an attempt or a link that this peer dialed
+	isOwn           bool // a configured address whose latest handshake reached this peer itself
 }
 
 // setIdentity records the device that has answered at a configured address.

@@ -14,8 +14,11 @@ const (
 	minCloneReportCount = 2
 	maxCloneReportCount = 4
 	cloneAlarmDuration  = 24 * time.Hour
-	// A link that the clone has taken is dialed again after contestedRetryDelay. A peer with fewer than two neighbors
-	// takes one back sooner, so two clones end with different neighbors, and both get orders.
+	// A report reaches only the unit that loses its link, and can be lost. So a unit takes a link back retakeCount times
+	// at once, which gives the other as many reports.
+	retakeCount = 3
+	// A link that the clone has taken more often is dialed again after contestedRetryDelay.
+	// A peer with fewer than two neighbors takes one back sooner, so two clones end with different neighbors, and both get orders.
 	contestedRetryDelay         = 6 * time.Hour
 	urgentContestedRetryDelay   = 10 * time.Minute
 	isolatedContestedRetryDelay = 10 * time.Second
@@ -50,14 +53,22 @@ func (o *Overlay) ListCloneReporters(now time.Duration) []string {
 	return names
 }
 
-func (o *Overlay) recordCloneReport(now time.Duration, l *link.Link, c *candidate) {
+// recordCloneReport reports whether the link is to be taken back at once.
+func (o *Overlay) recordCloneReport(now time.Duration, l *link.Link, c *candidate) (isRetaken bool) {
 	d, wasAlarmed := &o.clones, o.ListCloneReporters(now) != nil
 	d.reports = slices.DeleteFunc(d.reports, func(report cloneReport) bool { return report.reporter.Serial == l.Certificate().Serial })
 	d.reports = append(d.reports[max(len(d.reports)+1-maxCloneReportCount, 0):], cloneReport{l.Certificate(), now, o.isConfigured(l.Address())})
-	d.contestedAt, c.isContested = now, true
+	if now-c.cloneReportedAt >= cloneAlarmDuration {
+		c.retakenCount = 0
+	}
+	if c.isContested = c.retakenCount == retakeCount; !c.isContested {
+		c.retakenCount++
+	}
+	d.contestedAt, c.cloneReportedAt = now, now
 	if names := o.ListCloneReporters(now); names != nil && !wasAlarmed {
 		o.config.Logger.Error("another device runs with this device's key; enroll one of the two again", "reported_by", names)
 	}
+	return !c.isContested
 }
 
 // isHeldByClone reports whether c must not be dialed yet, because that would only take its link from a clone.

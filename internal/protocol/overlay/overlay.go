@@ -303,8 +303,8 @@ func (o *Overlay) HandleLinkDown(now time.Duration, l *link.Link, reason link.Cl
 	o.discovery.visits = slices.DeleteFunc(o.discovery.visits, isThisLink)
 	if state.candidate != nil {
 		state.candidate.inUse = false
-		if reason.IsRemote() && reason.Cause() == link.ReasonCloned {
-			o.recordCloneReport(now, l, state.candidate)
+		if reason.IsRemote() && reason.Cause() == link.ReasonCloned && o.recordCloneReport(now, l, state.candidate) {
+			reason = link.ReasonReplaced
 		}
 	}
 	if state.role.isNeighbor() {

@@ -9,7 +9,10 @@
 - **Cost.** A fifth retry still waits while four others run, so that hanging retries cannot take every slot from new orders.
 - **Open.** `TestRetryStartsWithinMaximumBackoffBesideRunningRetries` is an expected failure. With finitely many slots, a higher limit only moves the wait.
 
-## Why it stays open
+## What no design can prevent
 
 Proof: a retry is due while others run, and no attempt's duration is known. In one history no new order follows, and the retry must start within 15 s. In the other, as many new orders follow as the consumer
 has free slots, all handlers block until their timeout, and the last order is late if the retry has taken a slot. The histories are the same until the decision, at any limit.
+
+A limit that follows `--concurrency` would gain little: each hanging attempt delays the next start by 2 s, so the ninth retry is late at any limit.
+The manual states the limit, and `TestRunningRetriesLeaveCapacityForNewOrders` asserts the safe response in place of the expected failure.

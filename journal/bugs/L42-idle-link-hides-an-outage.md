@@ -8,7 +8,7 @@
 - **Cost.** An idle peer that loses two neighbors at once may wait for a witness as after an outage. Idle NB-IoT peers at 20% loss use 39.9 MB a month instead of 39.8
   (simulated, mean of 12 seeds). The largest of those seeds rose from 40.7 to 41.1 MB.
 
-## Why it stays open
+## What no design can prevent
 
 Failed attempt: counting every silence of 30 s as an outage raised that use to 58.7 MB, against a budget of 40, since a metered peer is often silent for that long. It would also hold the first order after each such silence.
 Counting one failed link raised it to 41.1 MB, since packet loss often fails one (simulated, 5 seeds each). A station that sends nothing while it is offline sees the same as one in a quiet network.
@@ -25,3 +25,5 @@ Simulated, `idle-carrier-nat`, seeds 1 to 3, with the scale 0.25, and 0.15 with 
 
 It breaks the promise of 30 s whenever the witnesses are down, and only postpones the forged order by the wait of K37, so it was not kept.
 The safe response is to learn of the rotation without noticing the outage. `TestStationRefusesRemovedKeysSoonAfterAnUnnoticedOutage` requires that within 30 s of the return, without packet loss.
+
+The case is now listed in the threat model instead of the known issues, and `TestStationRefusesRemovedKeysSoonAfterAnUnnoticedOutage` asserts the safe response in place of the expected failure.

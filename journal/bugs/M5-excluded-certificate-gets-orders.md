@@ -15,7 +15,7 @@ When the page arrives, the peer closes the link or reconciles with it.
 
 **Cost.** Right after a retirement, an order waits for one page of 4 to 32 KiB, or for 10 s.
 
-## Why it stays open
+## What no design can prevent
 
 Failed attempt: the wait without a timeout made orders over 100 s late behind a gateway of 100 kbit/s, also with repeated offers. The file of M26 has the figures.
 A peer that lacks the page cannot tell a listed neighbor, which must get the order within 30 s, from an excluded one, which must not get it.
@@ -24,3 +24,5 @@ What remains is a link that was open before the retirement, at a peer that was o
 
 The safe response is to report the missing page, and to close the link as soon as it arrives (`TestLatePageEndsTheOrdersOfAnExcludedCertificate`). The requests for a page back off, so one that was withheld for minutes can take as long again.
 A neighbor cannot bring its own proof: the rotation commits to whole pages, which reach a station behind a gateway through that gateway.
+
+The case is now listed in the threat model instead of the known issues, and `TestOnlinePeerWithoutPagesServesItsNeighborInTimeAndReportsThePage` asserts the safe response in place of the expected failure.

@@ -21,7 +21,7 @@ Accepting it from witnesses was rejected without being built: one misled witness
 **Second fix.** Any two thresholds of a generation share a key. So `sign` records each revocation, and refuses a later rotation that omits it, whichever peer drafted that.
 The script `rotation_omits_signed_revocation` fails without it. It costs a file beside each key, and a new draft. A tester noted that one `sign` call still accepted both records; it now refuses them.
 
-## Why it stays open
+## What no design can prevent
 
 Proof: what remains is a revocation that is signed after the rotation, which is then published where the revocation is unknown. The rotation cannot name it, and refusing to sign it would keep a stolen device in the fleet.
 Take a peer that has the rotation and then gets the revocation. The same bytes reach it if a thief of the removed keys signs them afterwards, and it must admit one and refuse the other.
@@ -29,3 +29,5 @@ Fewer than M keys survive a rotation, so the kept keys alone never prove it.
 
 The safe response is that the current keys sign again, which the expected failure now also tests. `sign` warns a key that has signed a rotation of the same generation, so one signer of every such revocation
 learns that before a partition can hide it (`revocation_during_ceremony.txtar`). A refusal would close the gap, but would keep a stolen device in the fleet for as long as the ceremony takes.
+
+The case is now listed in the threat model instead of the known issues, and `TestRevocationThatARotationOmitsIsReportedUntilItIsRenewed` asserts the safe response in place of the expected failure.

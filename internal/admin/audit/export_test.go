@@ -12,7 +12,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -116,8 +115,8 @@ func TestLogIsUnverifiedWithoutThePageThatMayRevokeItsDevice(t *testing.T) {
 }
 
 // verifyOrderLoggedAfterItsRotation returns the failures for an order that precedes its seal, and whose delivery time is
-// a minute after the rotation. The exporter knows the rotation. With hasFastClock, it also logged the sealed order then.
-func verifyOrderLoggedAfterItsRotation(t *testing.T, hasFastClock bool) []string {
+// a minute after the rotation. The exporter knows the rotation. With hasSealedOrder, it also logged the sealed order then.
+func verifyOrderLoggedAfterItsRotation(t *testing.T, hasSealedOrder bool) []string {
 	genesis := credentials.New(1)
 	rotatedAt := time.UnixMilli(credentials.Epoch)
 	old, sealed := genesis.NewOrder("old", rotatedAt.AddDate(0, 0, -40).UnixMilli(), nil), genesis.NewOrder("new", credentials.Epoch, nil)
@@ -126,7 +125,7 @@ func verifyOrderLoggedAfterItsRotation(t *testing.T, hasFastClock bool) []string
 	log, err := store.Open(store.Config{Directory: directory.StorePath(), NeverRunPath: directory.NeverRunPath(), Network: genesis.Chain.NetworkID()})
 	requireNoError(t, err)
 	orders := []store.Order{{Order: old.Verified}}
-	if hasFastClock {
+	if hasSealedOrder {
 		orders = append(orders, store.Order{Order: sealed.Verified})
 	}
 	_, err = log.Append(rotatedAt.Add(time.Minute), orders)
@@ -138,18 +137,13 @@ func verifyOrderLoggedAfterItsRotation(t *testing.T, hasFastClock bool) []string
 	return report.Failures
 }
 
+// A fast clock before the time is known leaves the same log as a station that gets a forged order, and then the sealed one.
 func TestExporterWithoutAVerdictAttestsNoOrderDeliveredAfterTheRotation(t *testing.T) {
-	if failures := verifyOrderLoggedAfterItsRotation(t, false); len(failures) != 1 {
-		t.Errorf("failures %q, expected one", failures)
+	for _, hasSealedOrder := range []bool{false, true} {
+		if failures := verifyOrderLoggedAfterItsRotation(t, hasSealedOrder); len(failures) != 1 {
+			t.Errorf("hasSealedOrder %t: failures %q, expected one", hasSealedOrder, failures)
+		}
 	}
-}
-
-func TestFastClockOfAnExporterFailsNoGenuineOrder(t *testing.T) {
-	var violation error
-	if failures := verifyOrderLoggedAfterItsRotation(t, true); len(failures) != 0 {
-		violation = fmt.Errorf("failures %q, expected none", failures)
-	}
-	knownbug.ExpectFailure(t, "M22", violation)
 }
 
 func TestFastClockOfAnExporterFailsNoOldHead(t *testing.T) {

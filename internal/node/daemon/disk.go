@@ -47,9 +47,11 @@ type diskWork struct {
 type diskWriter struct {
 	signal, damageSignal chan struct{}
 	busySince            atomic.Pointer[time.Time]
-	mutex                sync.Mutex
-	queued               diskWork
-	journal              *journalQueue
+	// knownTime is that of the last queued orders, or nil if the time was unknown.
+	knownTime atomic.Pointer[knownTime]
+	mutex     sync.Mutex
+	queued    diskWork
+	journal   *journalQueue
 }
 
 func newDiskWriter() *diskWriter {
@@ -208,7 +210,7 @@ func (d *Daemon) appendOrders(writes []orderset.Write) error {
 		orders[index] = store.Order{Order: write.Order, Payload: write.Payload, Published: write.Origin == orderset.OriginPublish}
 		orders[index].IsAwaited = !orders[index].Published // The core takes a pruned order from a neighbor only on request.
 	}
-	entries, err := d.store.Append(d.options.Now(), orders)
+	entries, err := d.store.Append(d.writer.knownTime.Load().correctTime(d.options.Now()), orders)
 	d.Call(func(now time.Duration, core *peer.Peer) {
 		core.HandleOrdersWritten(now, ids, markDiskError(err))
 		d.log.HandleAppendReported()

@@ -161,6 +161,9 @@ func (l *eventLoop) performEffects() {
 	}
 	l.sendPackets()
 	l.queueReads(l.effects.OrderReads)
+	if len(l.effects.OrderWrites) > 0 {
+		l.writer.knownTime.Store(newKnownTime(l.core.GetEvidence(l.flushedAt).Time, l.origin.Add(l.flushedAt)))
+	}
 	l.writer.queueWrites(l.effects.OrderWrites, l.effects.StateWrites)
 	l.writer.journal.queueWrites(l.effects.JournalWrites)
 	deadline := l.core.NextDeadline()

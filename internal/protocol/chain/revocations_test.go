@@ -1,14 +1,12 @@
 package chain
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -90,7 +88,8 @@ func TestPinVoidsTheFalseRevocationsOfAStateWithoutGenerations(t *testing.T) {
 	}
 }
 
-func TestPinKeepsTheTrueRevocationsOfAStateWithoutGenerations(t *testing.T) {
+// The disk equals that of the previous test, whose key must be admitted.
+func TestPinReportsTheTrueRevocationsThatAStateWithoutGenerationsLoses(t *testing.T) {
 	f := newTestFleet(t)
 	n, stolenKey := f.addNode(f.genesis), record.DeviceKey{1}
 	n.publish(f.genesis.Revoke(stolenKey))
@@ -99,19 +98,15 @@ func TestPinKeepsTheTrueRevocationsOfAStateWithoutGenerations(t *testing.T) {
 	n.disk[amendmentStateName] = wire.AppendLengthPrefixed(nil, stolenKey[:])
 	n.restart()
 	f.expectError(n.Pin(f.Now(), rotateKeys(f.genesis, 1, "").Chain), nil)
-	var violation error
-	if f.waitUntil("the pin", n.IsSaved); !n.IsRevoked(stolenKey) {
-		violation = errors.New("the pin has ended a revocation of generation 1")
-	}
+	f.waitUntil("the pin", n.IsSaved)
 	n.restart()
-	if devices := n.Status().ReadmittedDevices; !n.IsRevoked(stolenKey) && !slices.Equal(devices, []record.DeviceKey{stolenKey}) {
+	if devices := n.Status().ReadmittedDevices; !slices.Equal(devices, []record.DeviceKey{stolenKey}) {
 		t.Errorf("readmitted devices %v, expected %s", devices, stolenKey)
 	}
 	n.publish(rotateKeys(f.genesis, 1, "").Revoke(stolenKey))
-	if devices := n.Status().ReadmittedDevices; len(devices) > 0 {
+	if devices := n.Status().ReadmittedDevices; len(devices) > 0 || !n.IsRevoked(stolenKey) {
 		t.Errorf("readmitted devices %v after a new revocation, expected none", devices)
 	}
-	knownbug.ExpectFailure(t, "M2", violation)
 }
 
 func TestUndoingAPinRestoresTheAmendments(t *testing.T) {

@@ -60,7 +60,8 @@ func TestHeaderThatACrashHasLostSupersedesBeforeAnOrderRuns(t *testing.T) {
 	}
 }
 
-func TestRevocationSurvivesARotationInAnotherPartition(t *testing.T) {
+// A peer with the rotation cannot tell the revocation from one that the removed keys signed later.
+func TestRevocationThatARotationOmitsIsReportedUntilItIsRenewed(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t, 1)
 	witness, partitioned, offline, stolenKey := f.addPeer(wiredClass), f.addPeer(wiredClass), f.addPeer(cellularClass), record.DeviceKey{1}
@@ -73,13 +74,11 @@ func TestRevocationSurvivesARotationInAnotherPartition(t *testing.T) {
 	if count := witness.Status(f.Now()).Chain.UncommittedRevocationCount; count != 1 {
 		t.Fatalf("the witness reports %d omitted revocations, expected 1", count)
 	}
-	var violation error
-	if !offline.chain.IsRevoked(stolenKey) {
-		violation = fmt.Errorf("peer %d admits the revoked device", offline.getSerial())
+	if !witness.chain.IsRevoked(stolenKey) {
+		t.Error("the witness had the revocation before the rotation, and admits the device")
 	}
 	f.requirePublication(witness, f.keys.Revoke(stolenKey), nil)
 	if f.settle(); !offline.chain.IsRevoked(stolenKey) || witness.Status(f.Now()).Chain.UncommittedRevocationCount != 0 {
 		t.Error("a revocation by the current keys has not reached every peer, or has not ended the report")
 	}
-	knownbug.ExpectFailure(t, "T10", violation)
 }

@@ -38,8 +38,18 @@ and stations that rank by issue time would still see a tie. The last of 1,000 ro
 Two readings of the rule had to be settled.
 
 - "The highest one" includes commands. After the setpoint "open", the command "close" and a mistake, repeating "open" would move the valve.
-- A cancellation outranks everything that is known, so it would also supersede a legitimate higher order. It is refused then, unless the author adds `--tombstone`.
-  Backdating it to just above the mistake would spare that order, but signs a false issue time.
+- A cancellation first outranked everything up to its issue time, and so reverted a correction that the drafting peer lacked (R102). Now it is dated and ranked 1 ms above the cancelled order.
+
+| Option for R102 | Outcome |
+|---|---|
+| Refuse at an unsynchronized peer | Each side of a partition can be synchronized |
+| A version below the issue time | Keeps the time true, but stations and relays of 4abc533 would still revert, and the heads' messages assume the opposite |
+| The same version and a higher ID | Exact, but needs a search for nonces, which grows exponentially with the drafts of one subject |
+| **Issue time and version plus 1** | Chosen. No format changes. The time is that from which the cancellation holds; the logs show when it arrived |
+
+A correction from a slow clock also had the version plus 1, so a raised version now skips ten. No draft can rank directly above an order of an earlier generation, or one near the end of the retention window, so those get a tombstone.
+A correction *before* the mistake that the peer lacks would make the draft repeat an older setpoint. The mistake's signed predecessor reveals that, and the draft is a tombstone.
+If the mistake's author lacked it too, the draft repeats what both knew, and its signers see that payload.
 
 A peer that joined late has only heads from before the window. It may lack the setpoint that the mistake replaced, and hold an older one for wider targets.
 So an old setpoint is repeated only if the peer had it before the mistake was issued.

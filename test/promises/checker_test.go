@@ -325,7 +325,9 @@ func (c *checker) checkEvent(observed event) {
 // checkVersion requires that an informed desk outranks what the control room held, and that any other signs its issue time.
 func (c *checker) checkVersion(observed event) {
 	order := observed.Entry
-	if !order.IsInformed {
+	if order.Tombstone { // It outranks only the cancelled order, which issueTombstone checks.
+		return
+	} else if !order.IsInformed {
 		if order.Version != 0 && order.Version != order.IssuedAt.UnixMilli() {
 			c.reportViolation(ruleRank, observed, "order %.8s has version %d, expected its issue time %d", order.ID, order.Version, order.IssuedAt.UnixMilli())
 		}

@@ -99,7 +99,8 @@ func (c *Clock) computeEstimate(now time.Duration) estimate {
 	isOwnSet := len(clocks) > 0 && clocks[0].isOwn()
 	set := c.findAgreement(clocks)
 	if len(set) == 0 || len(set) < len(clocks) && now < c.disputeUntil {
-		own.isKnown = isOwnSet && (c.isSynchronized || c.sources.IsWallClockTrusted)
+		isOutvoted := len(set) > 0 && !set[0].isOwn() // It would date a fence if the start's wait ended before the dispute.
+		own.isKnown = isOwnSet && !isOutvoted && (c.isSynchronized || c.sources.IsWallClockTrusted)
 		return own
 	}
 	median := findMedian(set)

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"fmt"
 	"maps"
 	"net/netip"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -147,15 +145,15 @@ func TestResumedSnapshotWithItsOldClocksRepeatsNoCommand(t *testing.T) {
 
 // The command's issue time passes again before the link to a silent witness has failed.
 func TestResumedSnapshotRepeatsNoCommandOfItsFirstSeconds(t *testing.T) {
-	t.Parallel()
-	var violation error
-	for seed := range uint64(siteSeedCount) {
-		s := newSite(t, seed, cellularClass)
-		if actions, _ := s.resumeSnapshotAfterCommand(10*time.Second, s.witnesses[0]); len(actions) != 1 {
-			violation = fmt.Errorf("seed %d: actions %q, expected the command once", seed, actions)
-		}
+	for _, delay := range []time.Duration{0, 3 * time.Second, 10 * time.Second, 25 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runSite(t, func(t *testing.T, s *site) {
+				if actions, _ := s.resumeSnapshotAfterCommand(delay, s.witnesses[0]); len(actions) != 1 {
+					t.Fatalf("actions %q, expected the command once", actions)
+				}
+			})
+		})
 	}
-	knownbug.ExpectFailure(t, "K90", violation)
 }
 
 // A host that is restored from a backup brings back a witness and a station together.

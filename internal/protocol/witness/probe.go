@@ -5,42 +5,69 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
 	// maxProbeCount limits the copies of a probe's request.
 	maxProbeCount = 4
-	// maxProbeWaitTime limits the wait of the actuators. On a longer path, a catch-up takes more round trips than the probe.
-	maxProbeWaitTime = time.Second
+	// maxProbeWaitTime limits the wait of the actuators, and maxCommandProbeWaitTime that after the arrival of a command.
+	maxProbeWaitTime        = time.Second
+	maxCommandProbeWaitTime = 5 * time.Second
 )
 
-// probe asks one peer for its clock once no link from before the last probe is left. A resumed snapshot of a running machine
-// has the clocks of its past, and sees only that all its sessions have ended. The actuators wait for the answer.
+// probe asks the newest link for its clock if no link from before the last probe shows that the process has run without a gap.
+// A resumed snapshot of a running machine has the clocks of its past, and sees only that its sessions have ended.
+// The actuators wait for the answer.
 type probe struct {
-	link      *link.Link
-	request   request
-	beganAt   time.Duration
-	isAwaited bool
+	link                *link.Link
+	request             request
+	beganAt, waitEndsAt time.Duration
+	isAwaited           bool
 }
 
-// beginProbe must follow each change of the links.
-func (s *Service) beginProbe(now time.Duration) {
+// beginProbe must follow each change of the links. An earlier link counts until it fails, so no neighbor holds the actuators
+// by reconnecting.
+func (s *Service) beginProbe(now time.Duration) { s.probeUnlessContinuous(now, false) }
+
+// probeForCommand must follow the arrival of an order. For a command, an earlier link counts only if it has been heard since
+// the newest one opened, because an idle link to a silent peer outlasts a snapshot.
+func (s *Service) probeForCommand(now time.Duration, header *record.Header) {
+	if !header.OneShot || !header.Targets(s.config.Certificate.ListTargets()) {
+		return
+	}
+	s.probeUnlessContinuous(now, true)
+	if p := &s.start.probe; p.link != nil {
+		p.isAwaited, p.waitEndsAt = true, p.beganAt+maxCommandProbeWaitTime
+		s.wakeAt(now)
+		s.reportEvidence(now)
+	}
+}
+
+func (s *Service) probeUnlessContinuous(now time.Duration, mustBeHeard bool) {
 	st := &s.start
 	if st.tracker.IsStartAwaited() || !st.clock.GetTime(now).IsKnown {
 		st.probe = probe{beganAt: now}
 		return
 	}
-	var newLink *link.Link
+	var newest *link.Link
+	heardAt := wire.Past
 	for l := range s.config.Endpoint.Links() {
-		if !l.IsResponsive() || s.config.Chain.IsChainOnly(l) {
-			continue
-		} else if l.OpenedAt() <= st.probe.beganAt {
+		switch {
+		case !l.IsResponsive() || s.config.Chain.IsChainOnly(l):
+		case l.OpenedAt() > st.probe.beganAt:
+			if newest == nil || l.OpenedAt() >= newest.OpenedAt() {
+				newest = l
+			}
+		case mustBeHeard:
+			heardAt = max(heardAt, l.LastHeard())
+		default:
 			return
 		}
-		newLink = l
 	}
-	if newLink != nil {
-		st.probe = probe{link: newLink, beganAt: now, isAwaited: true}
+	if newest != nil && heardAt < newest.OpenedAt() {
+		st.probe = probe{link: newest, beganAt: now, waitEndsAt: now + maxProbeWaitTime, isAwaited: true}
 		s.wakeAt(now)
 		s.reportEvidence(now)
 	}
@@ -48,8 +75,8 @@ func (s *Service) beginProbe(now time.Duration) {
 
 func (s *Service) advanceProbe(now time.Duration) {
 	p := &s.start.probe
-	if p.isAwaited = p.isAwaited && now < p.beganAt+maxProbeWaitTime; p.isAwaited {
-		s.wakeAt(p.beganAt + maxProbeWaitTime)
+	if p.isAwaited = p.isAwaited && now < p.waitEndsAt; p.isAwaited {
+		s.wakeAt(p.waitEndsAt)
 	}
 	switch {
 	case p.link == nil:

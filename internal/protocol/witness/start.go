@@ -76,8 +76,9 @@ func (s *Service) restoreStart(now time.Duration, journal map[string][]byte) {
 	st.savedState, _ = fence.DecodeState(journal[fence.JournalKey])
 	st.saveAt, st.wasUnregistered, st.tokenProgressAt, st.isActive = wire.Never, !st.registrar.HasToken(), now, true
 	st.hasOldOrder = config.OrderSet.Count() > 0
-	config.OrderSet.Subscribe(func(_ time.Duration, write orderset.Write) {
+	config.OrderSet.Subscribe(func(now time.Duration, write orderset.Write) {
 		st.hasOldOrder = st.hasOldOrder || write.Origin == orderset.OriginCatchUp
+		s.probeForCommand(now, write.Order.Header())
 	})
 	s.server = newServer(registration.NewTable(authority, journal, s.writeTokens))
 }

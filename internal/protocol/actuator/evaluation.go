@@ -140,7 +140,7 @@ func (s *Set) evaluateSubject(a *actuator, subject string, selected scope) evalu
 	cursor, device := s.getCursor(a, subject), s.config.Device
 	e := evaluation{subject: subject, evidence: s.getEvidence(a), Subject: decision.Subject{
 		Cursor: cursor.Cursor, IsBusy: cursor.hasAttempt(), IncludesExpired: a.Options.IncludesExpired,
-		IncludesFenced: a.Options.IncludesFenced, RetriesCommands: a.Options.RetriesCommands,
+		IncludesFenced: a.Options.IncludesFenced, RetriesCommands: a.Options.RetriesCommands, Floor: s.getFloor(subject),
 	}}
 	e.insertOrders(a, device.ListOrders(subject, a.View.Targets, cursor.Rank))
 	if selected.hasRecentCommands && len(e.Orders) > 0 {
@@ -208,6 +208,7 @@ func (s *Set) updateSubject(a *actuator, subject string, selected scope) {
 		}
 		e.ReviewAt = min(e.ReviewAt, s.startedAt+presenceTimeout)
 	}
+	s.updateFloor(a, &e)
 	s.recordSkips(a, &e)
 	s.updateWatch(a, &e)
 	a.revision++

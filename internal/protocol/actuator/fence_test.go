@@ -205,19 +205,6 @@ func TestActuatorThatIsPresentOrHasOtherSubjectsIsNotFenced(t *testing.T) {
 	}
 }
 
-func TestPeriodicConsumersEachGetEveryCommandAfterOneFence(t *testing.T) {
-	d := newOpenDevice(t, Options{})
-	d.open("b", Options{})
-	d.open("a", Options{})
-	for range 3 {
-		d.publish("gate", "dose", asCommand)
-		for _, name := range []string{"a", "b"} {
-			d.open(name, Options{})
-			d.requireActions(name, "dose")
-		}
-	}
-}
-
 func TestEpochIsNeverReused(t *testing.T) {
 	d := newOpenDevice(t, Options{})
 	backup, seen := maps.Clone(d.disk), map[uint64]bool{d.epochs["a"]: true}

@@ -46,6 +46,7 @@ type testDevice struct {
 	written     []wire.JournalWrite
 	awaitedID   record.OrderID
 	wakeCount   int
+	tokenNote   []byte
 	epochs      map[string]uint64
 	isInHistory func(record.OrderID) bool
 }
@@ -154,6 +155,7 @@ func (d *testDevice) restart() {
 	if d.Set, err = New(d.now, Config{
 		Device: d, Targets: d.targets, Journal: d.disk, LogEpoch: d.logEpoch, IsInHistory: d.isInHistory,
 		OnChanged: func() { d.wakeCount++ }, OnCommandHandedOut: func(time.Duration) {}, OnWitnessesAwaited: func(time.Duration) {},
+		OnFloorRaised: func(time.Duration) { d.tokenNote = d.EncodeFloors() },
 		OnBodyAwaited: func(id record.OrderID) { d.awaitedID = id },
 		WriteJournal: func(onSynced func(time.Duration, error), writes ...wire.JournalWrite) {
 			d.batches, d.written = append(d.batches, testBatch{writes, onSynced}), append(d.written, writes...)

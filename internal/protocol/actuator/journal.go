@@ -24,6 +24,7 @@ const (
 	keyCounters            // "a/NAME/counters"
 	keyCursor              // "c/NAME/SUBJECT"
 	keyResult              // "r/NAME/ID"
+	keyFloor               // "floor/HASH"
 )
 
 // Cursor is the stored state of one actuator and subject.
@@ -42,6 +43,7 @@ type journalKey struct {
 	kind          int
 	name, subject string
 	id            record.OrderID
+	hash          subjectHash
 }
 
 func (k journalKey) String() string {
@@ -52,6 +54,8 @@ func (k journalKey) String() string {
 		return "c/" + k.name + "/" + k.subject
 	case keyResult:
 		return "r/" + k.name + "/" + k.id.String()
+	case keyFloor:
+		return fmt.Sprintf("floor/%016x", k.hash)
 	}
 	return "a/" + k.name
 }
@@ -160,6 +164,8 @@ func (s *Set) encodeValue(key journalKey) []byte {
 	index, exists := s.searchActuator(key.name)
 	if key.kind == keyDeletedEpoch {
 		return s.deleted.encode()
+	} else if floor, hasFloor := s.floors[key.hash]; key.kind == keyFloor && hasFloor {
+		return appendFloor(nil, key.hash, floor)
 	} else if !exists {
 		return nil
 	}
@@ -270,7 +276,7 @@ func readResult(reader *wire.Reader) *Result {
 func (s *Set) load(journal map[string][]byte) error {
 	for _, key := range slices.Sorted(maps.Keys(journal)) {
 		prefix, rest, _ := strings.Cut(key, "/")
-		if prefix != "a" && prefix != "c" && prefix != "r" || len(journal[key]) == 0 {
+		if !slices.Contains([]string{"a", "c", "r", "floor"}, prefix) || len(journal[key]) == 0 {
 			continue
 		}
 		if err := s.loadValue(prefix, rest, journal[key]); err != nil {
@@ -283,7 +289,11 @@ func (s *Set) load(journal map[string][]byte) error {
 func (s *Set) loadValue(prefix, path string, value []byte) error {
 	name, item, hasItem := strings.Cut(path, "/")
 	reader := wire.NewReader(value)
-	if prefix == "a" && path == "" {
+	if prefix == "floor" {
+		hash, floor := readFloor(reader)
+		setElement(&s.floors, hash, floor)
+		return reader.Err()
+	} else if prefix == "a" && path == "" {
 		reader.Flags(&s.deleted.HasHadActuator)
 		s.deleted.Epoch = reader.Uvarint()
 		return reader.Err()

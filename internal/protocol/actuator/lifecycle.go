@@ -62,6 +62,8 @@ type definition struct {
 	IsFenceUndated bool  `json:"fence_undated,omitempty"`
 	// IsDisplaced means that another actuator has taken over some of its subjects, and that it has not asked for an order since.
 	IsDisplaced bool `json:"displaced,omitempty"`
+	// IsDisplacedByReturn means the same of an actuator that has returned, and whose cursors show what it has run since.
+	IsDisplacedByReturn bool `json:"displaced_by_return,omitempty"`
 }
 
 // ValidateOptions returns the ErrInvalidRequest with which Open would refuse name or options.
@@ -108,7 +110,7 @@ func (s *Set) Open(now time.Duration, name string, options Options, onDone func(
 	previousView := a.View
 	a.Epoch, a.Options = a.Epoch+1, options
 	s.markDefinition(a)
-	if s.updateView(a); a.IsDisplaced {
+	if s.updateView(a); a.IsDisplaced || a.IsDisplacedByReturn {
 		s.fenceReturnedActuator(a)
 	}
 	var displaced []*actuator
@@ -145,11 +147,18 @@ func (s *Set) hasActuator() bool { return slices.ContainsFunc(s.actuators, (*act
 
 func (a *actuator) hasHadOrders() bool { return !a.Options.IsObserver || len(a.PastViews) > 0 }
 
+// listRivals returns the actuators that may be other names of a.
+func (s *Set) listRivals(a *actuator) []*actuator {
+	return slices.DeleteFunc(slices.Clone(s.actuators), func(other *actuator) bool {
+		return other == a || !a.Options.movesEquipment() || !other.Options.movesEquipment() ||
+			!haveCommonSubject(a.View.Subjects, other.View.Subjects)
+	})
+}
+
 // displaceOthers marks the actuators that a may replace. One that is still served removes its mark with its next request.
 func (s *Set) displaceOthers(a *actuator) (displaced []*actuator) {
-	for _, other := range s.actuators {
-		isRival := other != a && a.Options.movesEquipment() && other.Options.movesEquipment()
-		if isRival && !other.IsDisplaced && haveCommonSubject(a.View.Subjects, other.View.Subjects) {
+	for _, other := range s.listRivals(a) {
+		if !other.IsDisplaced {
 			other.IsDisplaced, other.displacedAt, displaced = true, s.now, append(displaced, other)
 			s.markDefinition(other)
 			s.config.OnChanged()
@@ -159,10 +168,39 @@ func (s *Set) displaceOthers(a *actuator) (displaced []*actuator) {
 }
 
 // fenceReturnedActuator treats a as new, since another may have acted on its subjects in its absence.
-// It displaces no other in turn, so that consumers which run alternately each go on getting every order.
+// It displaces the others in turn. Their fences then cover only what it has got, so that one of the names runs each command.
 func (s *Set) fenceReturnedActuator(a *actuator) {
-	a.IsDisplaced, a.IsFenceUndated, a.changedAt, a.undatedHandouts = false, true, s.now, nil
+	for _, other := range s.listRivals(a) {
+		if !a.IsDisplaced {
+			s.adoptCursors(a, other)
+		}
+		if !other.IsDisplaced {
+			other.IsDisplacedByReturn, other.displacedAt = true, s.now
+			s.markDefinition(other)
+			s.config.OnChanged()
+		}
+	}
+	if a.IsDisplaced {
+		a.IsFenceUndated, a.changedAt, a.undatedHandouts = true, s.now, nil
+	}
+	a.IsDisplaced, a.IsDisplacedByReturn = false, false
 	s.markDefinition(a)
+}
+
+// adoptCursors fences each subject of a in which other has got a higher order.
+func (s *Set) adoptCursors(a, other *actuator) {
+	for _, subject := range slices.Sorted(maps.Keys(other.cursors)) {
+		source := other.cursors[subject]
+		isHandedOut := source.Attempt > 0 && source.Result != decision.ResultFenced
+		if !isHandedOut || !MatchesSubject(a.View.Subjects, subject) || !source.Rank.IsAbove(s.getCursor(a, subject).Rank) {
+			continue
+		}
+		cursor := s.modifyCursor(a, subject)
+		cursor.Rank, cursor.IsCommand, cursor.Result, cursor.Attempt = source.Rank, source.IsCommand, decision.ResultFenced, 1
+		if order, isKnown := s.config.Device.FindOrder(source.Rank.ID); isKnown && source.IsCommand {
+			cursor.FenceTime = max(cursor.FenceTime, order.IssuedAt+1) // A report of an earlier fence does not cover this one.
+		}
+	}
 }
 
 // recordPresence handles a request for an order. With an epoch, it proves that the process which opened a still serves it.
@@ -171,9 +209,9 @@ func (s *Set) recordPresence(a *actuator, hasEpoch bool) {
 		s.modifyCounters(a).HasMissedOrder = false
 	}
 	switch {
-	case !a.IsDisplaced:
+	case !a.IsDisplaced && !a.IsDisplacedByReturn:
 	case hasEpoch || a.displacedAt > s.startedAt && s.now-a.displacedAt < presenceTimeout:
-		a.IsDisplaced = false
+		a.IsDisplaced, a.IsDisplacedByReturn = false, false
 		s.markDefinition(a)
 	default:
 		s.fenceReturnedActuator(a)
@@ -208,6 +246,12 @@ func (s *Set) Delete(now time.Duration, name string, onDone func(error)) {
 	if err != nil {
 		onDone(err)
 		return
+	}
+	for _, other := range s.listRivals(a) {
+		if other.IsDisplacedByReturn { // The cursors that it would adopt are deleted.
+			other.IsDisplaced = true
+			s.markDefinition(other)
+		}
 	}
 	s.removeActuator(a)
 	s.deleted.HasHadActuator = s.deleted.HasHadActuator || a.hasHadOrders()

@@ -2,10 +2,10 @@ package actuator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 func TestCommandStaysOvertakenAfterTheReturnToItsGroup(t *testing.T) {
@@ -37,19 +37,55 @@ func TestCommandStaysOvertakenAfterTheReturnToItsGroup(t *testing.T) {
 	}
 }
 
-func TestSecondReturnToAnEarlierNameRepeatsNoCommand(t *testing.T) {
-	d := newOpenDevice(t, Options{})
-	for _, name := range []string{"b", "a"} {
-		d.restart()
-		d.open(name, Options{})
+// Two names that alternate make the same calls, whether they are one renamed consumer or two periodic ones.
+func TestNamesThatAlternateRunEachCommandOnce(t *testing.T) {
+	for name, beforeReturn := range map[string]func(*testDevice){"rename": (*testDevice).restart, "periodic": func(*testDevice) {}} {
+		t.Run(name, func(t *testing.T) {
+			d := newOpenDevice(t, Options{})
+			d.open("b", Options{})
+			d.open("a", Options{})
+			for round, names := range [][2]string{{"a", "b"}, {"b", "a"}, {"a", "b"}, {"b", "a"}} {
+				active, returning, label := names[0], names[1], fmt.Sprint("dose ", round)
+				command := d.publish("gate", label, asCommand)
+				d.publish("valve", "open")
+				d.requireActions(active, label, "open")
+				d.publish("pump", "prime", asCommand)
+				beforeReturn(d)
+				d.open(returning, Options{})
+				d.requireActions(returning, "open#2", "prime")
+				isReport := func(order UnresolvedOrder) bool { return order.ID == command.Rank.ID && order.Reason == ReasonFenced }
+				if reports := d.getStatus(returning).Unresolved; !slices.ContainsFunc(reports, isReport) {
+					t.Fatalf("round %d: reports of %q: %+v, expected %q as fenced", round, returning, reports, label)
+				}
+				d.respond(returning, command, ResponseDismissed)
+			}
+		})
 	}
+}
+
+func TestReturnAfterTheDeletionOfTheOtherNameRepeatsNoCommand(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	d.open("b", Options{})
+	d.open("a", Options{})
 	d.publish("gate", "dose", asCommand)
 	d.requireActions("a", "dose")
+	d.remove("a")
 	d.restart()
 	d.open("b", Options{})
-	var violation error
-	if handout := d.takeNext("b"); handout != nil {
-		violation = fmt.Errorf("the name b gets %q, which the name a has run", d.describeHandout(handout))
+	d.requireActions("b")
+	d.requireReports("b", "dose: fenced")
+}
+
+func TestPeriodicConsumersThatWereServedTogetherEachGetEveryCommand(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	d.open("b", Options{})
+	d.open("a", Options{})
+	d.requireActions("b")
+	for range 3 {
+		d.publish("gate", "dose", asCommand)
+		for _, name := range []string{"a", "b"} {
+			d.open(name, Options{})
+			d.requireActions(name, "dose")
+		}
 	}
-	knownbug.ExpectFailure(t, "R103", violation)
 }

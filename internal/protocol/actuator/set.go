@@ -60,6 +60,8 @@ type Config struct {
 	OnChanged func()
 	// OnCommandHandedOut is called before the handout of a command is released.
 	OnCommandHandedOut func(now time.Duration)
+	// OnFloorRaised means that the witnesses need a new result of EncodeFloors.
+	OnFloorRaised func(now time.Duration)
 	// OnBodyAwaited is called, possibly many times, for an order whose payload an actuator lacks.
 	OnBodyAwaited func(record.OrderID)
 	// OnWitnessesAwaited is called when Set.AwaitsWitnesses becomes true.
@@ -76,6 +78,7 @@ type Set struct {
 	startedAt time.Duration
 	actuators []*actuator // by name
 	deleted   deletions
+	floors    map[subjectHash]record.Rank
 	evidence  decision.Evidence
 	// newestIssuedAt is the latest issue time of the evaluated orders.
 	newestIssuedAt int64

@@ -27,6 +27,7 @@ var reducedEnvironments = []environment{
 	{name: "postdating", orderCount: 1, maxStartCount: 3, hasWipes: true, hasPostdating: true},
 	{name: "renames", orderCount: 2, maxStartCount: 1, hasRenames: true},
 	{name: "invalidation", orderCount: 2, maxStartCount: 1, hasInvalidation: true},
+	{name: "groups and renames", orderCount: 2, maxStartCount: 1, hasGroups: true, hasRenames: true},
 	{name: "groups", orderCount: 2, maxStartCount: 1, hasGroups: true},
 }
 
@@ -42,6 +43,7 @@ var fullEnvironments = []environment{
 	{name: "wipes and renames", orderCount: 2, maxStartCount: 2, hasWipes: true, hasRenames: true},
 	{name: "restarts and invalidation", orderCount: 2, maxStartCount: 2, hasInvalidation: true},
 	{name: "restarts and groups", orderCount: 2, maxStartCount: 2, hasGroups: true},
+	{name: "wipes and groups", orderCount: 2, maxStartCount: 2, hasWipes: true, hasGroups: true},
 	{name: "images and postdating", orderCount: 2, maxStartCount: 2, hasImages: true, hasPostdating: true},
 	{name: "images and wipes", orderCount: 2, maxStartCount: 3, hasImages: true, hasWipes: true},
 }

@@ -15,6 +15,8 @@ func (h *history) checkEffect(s *state) string {
 	switch {
 	case h.kinds[rank] == decision.KindCommand && contains(s.effectMask, rank):
 		return "a command runs twice"
+	case rank < s.lastEffect && s.lastEffect == s.registeredFloorRank && h.kinds[rank] == decision.KindSetpoint:
+		return "a setpoint undoes a command of a former group"
 	case rank >= s.lastEffect || !contains(h.getApplicableMask(s), s.lastEffect) || s.isHandoutExcused:
 		return ""
 	}
@@ -97,7 +99,7 @@ func (h *history) checkFinalStatus(s *state, highest decision.Order, status deci
 		isRight = h.isExpired(s, rank)
 	case decision.StatusFenced:
 		isFenceDue := s.hasLostWork || highest.IssuedAt < int64(s.disk.fenceTime)
-		isRight = highest.Kind == decision.KindCommand && isFenceDue || isBelowFormerCommand
+		isRight = highest.Kind == decision.KindCommand && isFenceDue || isBelowFormerCommand || rank < s.disk.floorRank
 	case decision.StatusOvertaken:
 		isRight = isBelowFormerCommand
 	case decision.StatusAtCursor:

@@ -47,7 +47,7 @@ type disk struct {
 	cursor                  cursor
 	fenceTime, joinedAt     int16
 	knownMask, completeMask uint8
-	token                   uint8
+	token, floorRank        uint8
 	isFirstFence            bool
 	needsFence, isNeverRun  bool
 	// isRenamed means that the actuator is new, and that its fence has no time yet.
@@ -79,7 +79,9 @@ type state struct {
 	process
 	witnesses                              [3]witness
 	slot, startCount, instant, toggleCount uint8
-	hasImage, hasRenamed                   bool
+	// registeredFloorRank is the floor that the witnesses keep with the token.
+	registeredFloorRank  uint8
+	hasImage, hasRenamed bool
 	// Ghost variables: the orders that have had an effect, and the one that had the last.
 	effectMask, lastEffect uint8
 	hasLostWork            bool
@@ -148,7 +150,7 @@ func (h *history) buildSubject(s *state) (subject decision.Subject) {
 	subject.Cursor = decision.Cursor{Rank: convertRank(c.rank), StartedAt: int64(c.startedAt), FenceTime: int64(c.fenceTime),
 		Attempt: uint32(c.attempt), Result: c.result, IsCommand: h.kinds[c.rank] == decision.KindCommand}
 	subject.IsCursorVoid = c.rank != 0 && !contains(h.getApplicableMask(s), c.rank) && (h.hasInvalidation || !subject.Cursor.IsCommand)
-	subject.IsBusy = s.outstandingRank != 0
+	subject.IsBusy, subject.Floor = s.outstandingRank != 0, convertRank(s.disk.floorRank)
 	for rank := uint8(1); rank <= h.orderCount; rank++ {
 		if !contains(s.disk.knownMask&h.getApplicableMask(s), rank) {
 			continue
@@ -289,6 +291,9 @@ func (h *history) listEvidenceTransitions(s state, emit emitFunc) {
 			if next.witnesses[index].hasAnswered = true; w.token > s.disk.token {
 				next.disk.needsFence, next.disk.isNeverRun, next.isFenceDated = true, false, s.isFenceDated && !s.disk.isNeverRun
 			}
+			if next.hasMajorityAnswered() {
+				next.disk.floorRank = s.registeredFloorRank
+			}
 			emit("a witness returns its token", next, "")
 		} else if s.hasSyncedToken && w.token != s.disk.token {
 			next.witnesses[index].token = s.disk.token
@@ -376,6 +381,11 @@ func (h *history) listDecisionTransitions(s state, emit emitFunc) {
 	result := decision.DecideSubject(subject, evidence)
 	next := s
 	next.cursor = compactCursor(result.Cursor)
+	if count := len(subject.Orders); count > 0 && h.hasGroups && result.Cursor.IsCommand { // as in package actuator
+		if highest := subject.Orders[count-1]; highest.Kind == decision.KindSetpoint && result.Cursor.Rank.IsAbove(highest.Rank) {
+			next.disk.floorRank, next.registeredFloorRank = next.cursor.rank, next.cursor.rank
+		}
+	}
 	emit("decide", next, h.checkDecision(&s, subject, evidence, result))
 	if next.disk.cursor = next.cursor; next.disk != s.disk {
 		emit("sync the fenced cursor", next, "")

@@ -32,6 +32,8 @@ var mutants = []struct {
 	{"that wait overtakes no complete command", "decision.go", "isHigherPending && status ==", "false && status ==", true},
 	{"that wait is bounded", "decision.go", "return e.isBefore(endsAt)", "return e.isBefore(endsAt + time.Hour)", true},
 	{"a cursor of this start is kept", "decision.go", "max(cursor.StartedAt, e.StartedAt)", "max(cursor.StartedAt, 0)", false},
+	{"a floor withholds lower orders", "decision.go", "case e.Floor.IsAbove(order.Rank) &&", "case false &&", false},
+	{"a floor needs a lost record", "decision.go", "e.Fence.Time != 0 && !e.Fence.IsFirst && (", "(", true},
 	{"an order must be complete", "evidence.go", "case !order.IsComplete:", "case false:", false},
 	{"an order must be sealed", "evidence.go", "case order.IsSealAwaited:", "case false:", true},
 	{"the start is awaited", "evidence.go", "case e.IsStartAwaited:", "case false:", false},

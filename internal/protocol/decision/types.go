@@ -117,6 +117,9 @@ type Subject struct {
 	// UnsealedOrders are in the log although a seal omits them, and ascend by rank. They never run and supersede nothing.
 	// A fence covers them like commands, since they may have run while they were valid.
 	UnsealedOrders []Order
+	// Floor is the rank of an order that has run at this device, and that is not among its heads.
+	// An actuator with a fence may lack the record of that, so it gets no lower order.
+	Floor record.Rank
 	// IsCursorVoid means that the order at the cursor has become invalid, or is a setpoint that no longer targets the actuator.
 	IsCursorVoid bool
 	// IsBusy means that an attempt is in progress, so that nothing else may be handed out.

@@ -17,7 +17,7 @@ func (p *Peer) newActuators(now time.Duration, journal map[string][]byte) (*actu
 		Device: actuatorDevice{p}, Targets: p.config.Certificate.ListTargets(), Journal: journal, WriteJournal: p.WriteJournal,
 		LogEpoch: p.getLostEpoch(), OnChanged: p.wakeConsumers, OnCommandHandedOut: p.handleCommandHandedOut,
 		OnWitnessesAwaited: func(now time.Duration) { p.witnesses.Wake(now) }, OnBodyAwaited: p.fetchPrunedOrder,
-		IsInHistory: p.config.IsInHistory,
+		OnFloorRaised: func(now time.Duration) { p.witnesses.RepeatRegistration(now) }, IsInHistory: p.config.IsInHistory,
 	})
 }
 

@@ -1,0 +1,119 @@
+package actuator
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// A fence rebuilds a cursor from the heads, which lack a command of a former group and an order that a seal omits.
+// If such an order is at a cursor above the setpoint in force, its rank becomes the subject's floor. Floors belong to the
+// device, so they outlast a name, and they are registered with its token, so they outlast a disk.
+
+const (
+	// maxEncodedFloorCount floors fit in a token. The lower ones are merged into the floor of allSubjects.
+	maxEncodedFloorCount = 20
+	// floorIDSize bytes of an order's ID are kept. With zeros for the others, a floor is not above its order.
+	floorIDSize = 4
+)
+
+// subjectHash identifies a subject in a token.
+type subjectHash uint64
+
+const allSubjects subjectHash = 0
+
+func hashSubject(subject string) subjectHash {
+	hash := sha256.Sum256([]byte(subject))
+	return subjectHash(binary.BigEndian.Uint64(hash[:]))
+}
+
+func appendFloor(encoded []byte, hash subjectHash, floor record.Rank) []byte {
+	encoded = appendIntegers(binary.BigEndian.AppendUint64(encoded, uint64(hash)), uint64(floor.Generation), uint64(floor.Version))
+	return append(encoded, floor.ID[:floorIDSize]...)
+}
+
+func readFloor(r *wire.Reader) (hash subjectHash, floor record.Rank) {
+	hash, floor.Generation, floor.Version = subjectHash(r.Uint64()), uint32(r.Count(record.MaxGeneration)), int64(r.Uvarint())
+	copy(floor.ID[:], r.Bytes(floorIDSize))
+	return hash, floor
+}
+
+func (s *Set) getFloor(subject string) record.Rank {
+	if len(s.floors) == 0 {
+		return record.Rank{}
+	}
+	return slices.MaxFunc([]record.Rank{s.floors[allSubjects], s.floors[hashSubject(subject)]}, record.Rank.Compare)
+}
+
+// raiseFloor reports whether floor is above the stored one.
+func (s *Set) raiseFloor(hash subjectHash, floor record.Rank) bool {
+	if clear(floor.ID[floorIDSize:]); !floor.IsAbove(s.floors[hash]) {
+		return false
+	}
+	setElement(&s.floors, hash, floor)
+	s.journal.changedKeys.add(journalKey{kind: keyFloor, hash: hash})
+	return true
+}
+
+// updateFloor raises the floor of a subject, or deletes it once the heads suffice or a pin has abandoned its order.
+func (s *Set) updateFloor(a *actuator, e *evaluation) {
+	cursor, count := e.Decision.Cursor.Rank, len(e.Orders)
+	if count > 0 && e.Orders[count-1].Kind == decision.KindSetpoint && cursor.IsAbove(e.Orders[count-1].Rank) && !e.IsCursorVoid {
+		// An unknown order may be a head that has yet to arrive.
+		_, isKnown := s.config.Device.FindOrder(cursor.ID)
+		if isKnown && a.Options.movesEquipment() && s.raiseFloor(hashSubject(e.subject), cursor) {
+			s.config.OnFloorRaised(s.now)
+		}
+	} else if e.Floor != (record.Rank{}) {
+		hash := hashSubject(e.subject)
+		floor, exists := s.floors[hash]
+		isAbandoned := e.IsCursorVoid && !floor.IsAbove(e.Subject.Cursor.Rank) && s.config.Device.IsCursorInvalid(e.Subject.Cursor.Rank)
+		if exists && (isAbandoned || s.areHeadsAbove(e.subject, floor)) {
+			delete(s.floors, hash)
+			s.journal.changedKeys.add(journalKey{kind: keyFloor, hash: hash})
+		}
+	}
+}
+
+// areHeadsAbove reports whether each actuator of subject has a sealed order that is not below floor.
+func (s *Set) areHeadsAbove(subject string, floor record.Rank) bool {
+	isAbove := func(order Order) bool { return !order.IsSealAwaited && !floor.IsAbove(order.Rank) }
+	return !slices.ContainsFunc(s.actuators, func(a *actuator) bool {
+		return MatchesSubject(a.View.Subjects, subject) &&
+			!slices.ContainsFunc(s.config.Device.ListOrders(subject, a.View.Targets, record.MaxRank), isAbove)
+	})
+}
+
+// EncodeFloors returns what the device's token must carry, which is usually nothing. It has no side effects.
+func (s *Set) EncodeFloors() (encoded []byte) {
+	hashes := slices.SortedFunc(maps.Keys(s.floors), func(a, b subjectHash) int {
+		return cmp.Or(s.floors[b].Compare(s.floors[a]), cmp.Compare(a, b))
+	})
+	for index, hash := range hashes {
+		if index == maxEncodedFloorCount-1 && len(hashes) > maxEncodedFloorCount || hash == allSubjects {
+			return appendFloor(encoded, allSubjects, s.floors[hash])
+		}
+		encoded = appendFloor(encoded, hash, s.floors[hash])
+	}
+	return encoded
+}
+
+// MergeFloors takes the result of EncodeFloors on another disk of this device.
+func (s *Set) MergeFloors(now time.Duration, encoded []byte) {
+	for reader := wire.NewReader(encoded); reader.Len() > 0; {
+		if hash, floor := readFloor(reader); reader.Err() != nil {
+			break
+		} else if s.raiseFloor(hash, floor) {
+			s.isRescanPending = true
+			s.config.OnFloorRaised(now)
+		}
+	}
+	s.commitChanges()
+}

@@ -1,0 +1,90 @@
+package actuator
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+)
+
+// newDeviceAfterAFormerCommand returns a device that has run, for each of subjectCount subjects, a setpoint and then a command
+// of a group that it has left.
+func newDeviceAfterAFormerCommand(t *testing.T, subjectCount int) *testDevice {
+	d := newOpenDevice(t, Options{})
+	for index := range subjectCount {
+		d.publish(fmt.Sprint("gate/", index), "open")
+		d.publish(fmt.Sprint("gate/", index), "close", asCommand, withTargets("north"))
+		d.requireActions("a", "open", "close")
+	}
+	d.setGroups()
+	return d
+}
+
+// replaceDisk starts with an empty disk, to which a witness supplies the note of the last token.
+func (d *testDevice) replaceDisk() {
+	d.restore(nil)
+	d.MergeFloors(d.now, d.tokenNote)
+	d.open("a", Options{})
+}
+
+func TestFloorOutlastsNamesAndDisks(t *testing.T) {
+	for name, event := range map[string]func(*testDevice){
+		"new name":  func(d *testDevice) { d.remove("a"); d.restart(); d.open("a", Options{}) },
+		"lost disk": (*testDevice).replaceDisk,
+		"two lost disks and a restart": func(d *testDevice) {
+			d.replaceDisk()
+			d.replaceDisk()
+			d.restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDeviceAfterAFormerCommand(t, 1)
+			d.publish("valve", "unrelated", withAge(reportPeriod))
+			event(d)
+			d.requireActions("a", "unrelated#2")
+			d.requireReports("a", "open: fenced")
+			d.publish("gate/0", "reopen")
+			d.requireActions("a", "reopen")
+			d.requireReports("a")
+			for key := range maps.Keys(d.disk) {
+				if note := d.EncodeFloors(); len(note) > 0 || key[0] == 'f' {
+					t.Fatalf("note %x and journal key %q, expected no floor below a setpoint", note, key)
+				}
+			}
+		})
+	}
+}
+
+func TestDeviceThatNeverRanTheCommandGetsItsSetpointAfterALostDisk(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	d.publish("gate", "open")
+	d.requireActions("a", "open")
+	d.setGroups()
+	d.publish("gate", "close", asCommand, withTargets("north"))
+	d.replaceDisk()
+	d.requireActions("a", "open#2")
+}
+
+func TestFloorsBeyondTheSizeOfATokenWithholdEveryLowerSetpoint(t *testing.T) {
+	const maxNoteSize = 512
+	d := newDeviceAfterAFormerCommand(t, 3*maxEncodedFloorCount)
+	d.publish("valve", "later")
+	for range 2 {
+		if d.replaceDisk(); len(d.tokenNote) > maxNoteSize {
+			t.Fatalf("note of %d bytes, expected at most %d", len(d.tokenNote), maxNoteSize)
+		}
+		d.requireActions("a", "later#2")
+	}
+}
+
+func FuzzMergeFloors(f *testing.F) {
+	f.Add(appendFloor(nil, hashSubject("gate"), newTestDevice(f).draft("gate", "open").Rank))
+	f.Fuzz(func(t *testing.T, note []byte) {
+		d := newOpenDevice(t, Options{})
+		d.MergeFloors(d.now, note)
+		d.syncJournal()
+		expected := d.floors
+		if d.restart(); !maps.Equal(d.floors, expected) {
+			t.Fatalf("floors %v after a restart, expected %v", d.floors, expected)
+		}
+	})
+}

@@ -192,6 +192,7 @@ func TestConfirmationNeedsAWitnessThatStoredTheOrder(t *testing.T) {
 func TestCommandMayBeSkippedOnlyOnceItHasExpiredAndNeverRunsThen(t *testing.T) {
 	for last, expected := range map[step]Violations{
 		{3600, "expired", 0}: {Skipped: 1}, {3601, "expired", 0}: {}, {3601, "delivery", 0}: {}, {3601.1, "delivery", 0}: {Expired: 1},
+		{3600, "log", 0}: {Skipped: 1},
 	} {
 		f := newFixture(t, nil, newStop(0, "station"), newPublish(1, 100), newStart(3599, "station", scenario.DiskKept))
 		f.plan.Orders[0].IsOneShot = true
@@ -296,6 +297,7 @@ func TestFenceCoversEarlierCommandsAndTheSetpointsBelowThem(t *testing.T) {
 		"setpoint above":      {"cs", 2, []step{{61, "fenced", 1}, {62, "superseded", 0}}, wrongSkip},
 		"within the margin":   {"c", 70, []step{{72, "fenced", 0}}, expectation{outcomes: Outcomes{Fenced: 1}}},
 		"after the margin":    {"c", 70.1, []step{{72, "fenced", 0}}, wrongSkip},
+		"below one that ran":  {"sc", 65, []step{{61, "log", 0}, {66, "delivery", 1}, {67, "fenced", 0}}, wrongSkip},
 		"below a new command": {"sc", 71, []step{{71.5, "fenced", 0}, {72, "delivery", 1}}, wrongSkip},
 	} {
 		f := newSubjectFixture(t, test.kinds, newStop(10, "station"), newStart(60, "station", scenario.DiskEmpty), newPublish(test.lastSeconds, 100))
@@ -358,6 +360,24 @@ func TestOmittedSuccessorMakesNothingStale(t *testing.T) {
 		f.recordSteps(step{3, "header", 1}, step{handoutSeconds, "delivery", 0})
 		if actual := f.evaluate().Violations; actual != expected {
 			t.Errorf("handout at %g s: %v, expected %v", handoutSeconds, actual, expected)
+		}
+	}
+}
+
+// The station has run a successor that the rotation at 5 s omits, and is wiped at 60 s. Its witness holds that successor.
+func TestOmittedSuccessorWithholdsASetpointAfterAWipe(t *testing.T) {
+	for event, expected := range map[string]Violations{"fenced": {}, "delivery": {Reverted: 1}} {
+		rotation := scenario.NewEvent(5, scenario.EventRotate)
+		rotation.From = "entry"
+		f := newFixture(t, nil, newPublish(1, 100), scenario.NewPublishEvent(2, "relay", 1, scenario.NewStream(1, 100)), rotation,
+			newStop(50, "station"), newStart(60, "station", scenario.DiskEmpty))
+		f.plan.Orders[1].Subject = f.plan.Orders[0].Subject
+		f.deliver(0, 1, entryPeer, relayPeer, stationPeer)
+		f.deliver(1, 2, relayPeer, stationPeer)
+		f.deliver(1, 5.5, entryPeer)
+		f.recordSteps(step{61, event, 0})
+		if actual := f.evaluate().Violations; actual != expected {
+			t.Errorf("%s: %v, expected %v", event, actual, expected)
 		}
 	}
 }

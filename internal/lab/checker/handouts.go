@@ -13,9 +13,8 @@ const (
 	headerSyncCount = 6
 )
 
-// earlierFinder returns the one of candidates that the consumer got before now, and that the peer had to remember.
-// After the loss of a disk, no witness supplies an order that a seal omits.
-type earlierFinder func(now time.Duration, candidates ...int32) (int32, bool)
+// earlierFinder returns the one of candidates that the consumer got earlier, and that the peer had to remember.
+type earlierFinder func(candidates ...int32) (int32, bool)
 
 // checkHandouts counts the orders that a peer's consumer should not have got.
 func (e *evaluator) checkHandouts(peerIndex int) {
@@ -23,15 +22,14 @@ func (e *evaluator) checkHandouts(peerIndex int) {
 	// diskIndexes holds the index of the last disk on which the consumer got each order.
 	diskIndexes := map[int32]int{}
 	for diskIndex, disk := range disks {
-		findEarlier := func(now time.Duration, candidates ...int32) (int32, bool) {
+		findEarlier := func(candidates ...int32) (int32, bool) {
 			isOutside := false
 			for _, candidate := range candidates {
 				earlierDisk, found := diskIndexes[candidate]
 				if !found && int(candidate) >= disks[0].historyCount {
 					continue
 				}
-				isUnsupplied := e.isOmittedBy(int(candidate), now) && !e.wasHeld(peerIndex, int(candidate), now)
-				if earlierDisk == diskIndex || !isUnsupplied && e.isWithinAssumption(peerIndex, int(candidate), disk.Start) {
+				if earlierDisk == diskIndex || e.isWithinAssumption(peerIndex, int(candidate), disk.Start) {
 					return candidate, true
 				}
 				isOutside = true
@@ -50,7 +48,7 @@ func (e *evaluator) checkHandouts(peerIndex int) {
 
 func (e *evaluator) checkHandout(peerIndex int, disk diskPeriod, got handout, findEarlier earlierFinder) {
 	order, found := &e.plan.Orders[got.orderIndex], &e.found
-	if higher, exists := findEarlier(got.at, e.higherOrders[got.orderIndex]...); exists {
+	if higher, exists := findEarlier(e.higherOrders[got.orderIndex]...); exists {
 		found.add(&found.Reverted, "reverted: peer %d got order %d at %v, after the higher order %d", peerIndex, got.orderIndex, got.at, higher)
 	}
 	for _, successor := range e.successors[got.orderIndex] {
@@ -69,7 +67,7 @@ func (e *evaluator) checkHandout(peerIndex int, disk diskPeriod, got handout, fi
 	if !order.IsOneShot {
 		return
 	}
-	if _, exists := findEarlier(got.at, got.orderIndex); exists {
+	if _, exists := findEarlier(got.orderIndex); exists {
 		found.add(&found.Repeated, "repeated: peer %d got command %d again at %v", peerIndex, got.orderIndex, got.at)
 	}
 }

@@ -45,17 +45,34 @@ func (e *evaluator) isSkipRight(peerIndex int, disk diskPeriod, orderIndex int) 
 	case SkipInterrupted:
 		return p.selectedAt != scenario.Forever
 	case SkipFenced, SkipOvertaken, SkipOvertakenWhileHeld:
-		return e.isFenceable(peerIndex, disk, orderIndex) || slices.ContainsFunc(e.higherCommands[orderIndex], func(command int32) bool {
-			return e.isFenceable(peerIndex, disk, int(command)) && e.plan.Orders[command].At <= p.skippedAt
-		}) || e.isRightlyOvertaken(peerIndex, disk, orderIndex)
+		// An order that ran on this disk was not fenced.
+		isWithheldBy := func(higher int32) bool {
+			order := &e.plan.Orders[higher]
+			return order.At <= p.skippedAt && e.progress[higher].handedAt > p.skippedAt && e.precedesFence(peerIndex, disk, int(higher)) &&
+				(order.IsOneShot || e.isOmittedBy(int(higher), p.skippedAt))
+		}
+		return e.isFenceable(peerIndex, disk, orderIndex) || slices.ContainsFunc(e.higherOrders[orderIndex], isWithheldBy) ||
+			e.isRightlyOvertaken(peerIndex, disk, orderIndex)
 	}
 	return false
 }
 
 // isFenceable reports whether an order is a command that a peer may assume to have run before its present disk.
 func (e *evaluator) isFenceable(peerIndex int, disk diskPeriod, orderIndex int) bool {
-	order := &e.plan.Orders[orderIndex]
-	return order.IsOneShot && disk.fencedAt != -scenario.Forever && order.At-fenceMargin <= e.findFenceStart(peerIndex, disk)
+	return e.plan.Orders[orderIndex].IsOneShot && e.precedesFence(peerIndex, disk, orderIndex)
+}
+
+func (e *evaluator) precedesFence(peerIndex int, disk diskPeriod, orderIndex int) bool {
+	return disk.fencedAt != -scenario.Forever && e.plan.Orders[orderIndex].At-fenceMargin <= e.findFenceStart(peerIndex, disk)
+}
+
+// isExpiryUnreported reports whether no receipt shows the skip of an expired command in the log,
+// although the peer has since had a source of time for CatchUpTimeout.
+func (e *evaluator) isExpiryUnreported(peerIndex int, disk diskPeriod, o *obligation) bool {
+	order := &e.plan.Orders[o.orderIndex]
+	dueAt := max(order.GetExpiry(), o.loggedAt)
+	return order.IsOneShot && o.skippedAt == scenario.Forever && dueAt < e.now &&
+		findPeriodStart(e.getWitnessAccess(peerIndex, disk).timeSources, dueAt, CatchUpTimeout) < e.now-CatchUpTimeout
 }
 
 // findFenceStart returns the first start on a replaced disk in which the peer could date its fence, or else its last start.
@@ -114,6 +131,8 @@ func (e *evaluator) checkSkip(peerIndex int, disk diskPeriod, o *obligation, isR
 	case o.isSkipWrong:
 		e.found.add(&e.found.Skipped, "skipped: peer %d skipped order %d, published at %v, as %v at %v",
 			peerIndex, o.orderIndex, order.At, o.skipReason, o.skippedAt)
+	case e.isExpiryUnreported(peerIndex, disk, o):
+		e.found.add(&e.found.Skipped, "skipped: no receipt of peer %d shows that command %d expired at %v", peerIndex, o.orderIndex, order.GetExpiry())
 	case o.arrivedAt != scenario.Forever && o.skippedAt != scenario.Forever:
 		group.countSkip(&o.progress)
 	case !verdict.isMissed || disk.End != scenario.Forever:

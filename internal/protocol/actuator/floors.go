@@ -91,6 +91,15 @@ func (s *Set) areHeadsAbove(subject string, floor record.Rank) bool {
 	})
 }
 
+// HandleUnsealedHead takes an order that a seal omits, and that a lost disk may have run.
+func (s *Set) HandleUnsealedHead(now time.Duration, subject string, rank record.Rank) {
+	if !s.config.Device.GetEvidence(now).Fence.IsFirst && s.raiseFloor(hashSubject(subject), rank) {
+		s.HandleOrderChanged(subject, rank.ID)
+		s.config.OnFloorRaised(now)
+		s.commitChanges()
+	}
+}
+
 // EncodeFloors returns what the device's token must carry, which is usually nothing. It has no side effects.
 func (s *Set) EncodeFloors() (encoded []byte) {
 	hashes := slices.SortedFunc(maps.Keys(s.floors), func(a, b subjectHash) int {

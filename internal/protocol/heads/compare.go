@@ -214,6 +214,9 @@ func (c *Comparer) lacksHeader(l *link.Link, head *Head) bool {
 func (c *Comparer) advanceComparison(now time.Duration, l *link.Link, comparison *comparison) {
 	previousCount := len(comparison.missing)
 	comparison.missing = slices.DeleteFunc(comparison.missing, func(head Head) bool {
+		if c.isUnsealed(comparison.request.Scope, &head) && !c.config.Chain.HasOtherAmendments(l) {
+			return c.verifyUnsealed(now, l, &head)
+		}
 		return !c.lacksHeader(l, &head) && (c.config.OrderSet.Contains(head.Rank.ID) || c.isRefused(&head))
 	})
 	if len(comparison.missing) < previousCount {
@@ -253,7 +256,8 @@ func (comparison *comparison) extendRetryInterval(now time.Duration, l *link.Lin
 func (c *Comparer) passHeads(now time.Duration, l *link.Link, comparison *comparison) {
 	page, passedRank, wasDone := comparison.page, comparison.passedRank, comparison.isDone
 	passed := page.Heads
-	if index := slices.IndexFunc(comparison.missing, func(head Head) bool { return c.lacksHeader(l, &head) }); index >= 0 {
+	isAwaited := func(head Head) bool { return c.lacksHeader(l, &head) || c.isUnsealed(comparison.request.Scope, &head) }
+	if index := slices.IndexFunc(comparison.missing, isAwaited); index >= 0 {
 		passed = passed[:max(len(passed)-len(selectBelow(passed, comparison.missing[index].Rank))-1, 0)]
 	}
 	if len(passed) > 0 && passedRank.IsAbove(passed[len(passed)-1].Rank) {

@@ -44,6 +44,8 @@ type Config struct {
 	// OnProgress reports that the result of GetProgress has changed, and OnCompared that IsCompared has become true.
 	OnProgress func(now time.Duration)
 	OnCompared func()
+	// OnUnsealed reports, possibly many times, a verified order that a seal omits, and that a witness has listed for a fence.
+	OnUnsealed func(now time.Duration, entry *orderset.Entry)
 	// OnRepaired reports that this peer holds or has refused every head of a witness.
 	OnRepaired func(Scope)
 }
@@ -147,7 +149,7 @@ type headList struct {
 	expiresAt time.Duration
 }
 
-// listHeads omits the heads that no other peer would accept, and those for which isIncluded is false.
+// listHeads omits the heads that no other peer would accept, except for a fence, and those for which isIncluded is false.
 func (c *Comparer) listHeads(
 	now time.Duration, devices orderset.Scope, scope Scope, isIncluded func(*orderset.Entry) bool,
 ) headList {
@@ -166,13 +168,17 @@ func (c *Comparer) listHeads(
 	for _, issuedBefore := range times {
 		entries = append(entries, orders.Index().ListHeads(devices, issuedBefore, orders.GetValidity)...)
 	}
-	if len(times) > 1 {
+	hasUnsealed := scope.includesUnsealed() && c.config.Chain.HasUnsealedOrders()
+	if hasUnsealed {
+		entries = append(entries, orders.Index().ListHeads(devices, scope.Before, nil)...)
+	}
+	if len(times) > 1 || hasUnsealed {
 		slices.SortFunc(entries, orderset.CompareRanks)
 	}
 	list := headList{heads: make([]Head, 0, len(entries)), scope: scope}
 	list.expiresAt = now + time.Duration(len(entries))*listLifetimePerHead
 	for _, entry := range slices.Backward(slices.Compact(entries)) {
-		if isIncluded(entry) && !c.config.Chain.IsUnlisted(entry) {
+		if isIncluded(entry) && (hasUnsealed || !c.config.Chain.IsUnlisted(entry)) {
 			list.heads = append(list.heads, Head{entry.Rank(), entry.IssuedAt, int(entry.PayloadSize)})
 		}
 	}

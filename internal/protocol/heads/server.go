@@ -84,6 +84,11 @@ func (c *Comparer) handleRequest(now time.Duration, l *link.Link, body []byte) e
 	if len(message.Body) > l.MaxUnfragmentedSize() {
 		message.Priority = link.PriorityBody
 	}
+	if request.includesUnsealed() { // The station may have a rotation that this peer lacks.
+		for range page.Heads {
+			c.config.Successors.AllowHeaderRequest(l)
+		}
+	}
 	client.headBudget.Charge(now, requestHeadCount)
 	client.byteBudget.Charge(now, float64(len(message.Body))/float64(listBurstFactor*headSize*len(heads)+minBurstBytes))
 	if page.Outcome != OutcomeEqual {

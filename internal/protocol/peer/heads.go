@@ -8,6 +8,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/fence"
 	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
@@ -33,6 +34,9 @@ func (p *Peer) newHeadComparer(random *rand.Rand) *heads.Comparer {
 		Targets: p.config.Certificate.ListTargets(), HasDiskCap: p.config.HasDiskCap, CanServe: p.canServeHeads, GetKnownTime: p.EstimateWallTime,
 		OnStarted: p.requireSeals, OnProgress: func(now time.Duration) { p.witnesses.Wake(now) },
 		OnCompared: p.handleAllSubjectsChanged, OnRepaired: p.handleHeadsRepaired,
+		OnUnsealed: func(now time.Duration, entry *orderset.Entry) {
+			p.actuators.HandleUnsealedHead(now, entry.Subject.String(), entry.Rank())
+		},
 		ListWitnessLinks: func(now time.Duration) []*link.Link {
 			return slices.DeleteFunc(slices.Clone(p.getWitnessContact(now).Links), func(l *link.Link) bool { return !l.SupportsRanks() })
 		},

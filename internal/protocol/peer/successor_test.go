@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -91,12 +90,12 @@ func TestUnsealedSuccessorSupersedesOnlyOnceItIsAdopted(t *testing.T) {
 		}
 		f.requireDelivery(open, 2*time.Minute, station)
 		f.settle()
-		expected := map[bool]string{false: "open", true: "open again"}[isWiped]
-		f.requireActions(station, expected)
+		// The lost disk may have run the successor, so its fence withholds the sealed order.
+		f.requireActions(station, map[bool][]string{false: {"open"}}[isWiped]...)
 		holder.filterOutgoing = nil
 		f.requirePublication(sealer, f.keys.Adopt(closing.ID), nil)
 		f.requireDelivery(closing, 2*time.Minute, station)
-		f.requireActions(station, expected, strings.Replace(expected, "open", "close", 1))
+		f.requireActions(station, map[bool][]string{false: {"open", "close"}, true: {"close again"}}[isWiped]...)
 	}
 }
 

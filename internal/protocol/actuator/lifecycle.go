@@ -89,7 +89,7 @@ func (s *Set) ValidateOptions(name string, options Options) error {
 // reused. onDone is called once, with the epoch, when that is on disk or the request has failed.
 // A failed creation leaves no actuator.
 func (s *Set) Open(now time.Duration, name string, options Options, onDone func(epoch uint64, err error)) {
-	s.refresh(now)
+	s.refreshAll(now)
 	if err := s.ValidateOptions(name, options); err != nil {
 		onDone(0, err)
 		return
@@ -122,7 +122,7 @@ func (s *Set) Open(now time.Duration, name string, options Options, onDone func(
 		s.startCursorsAtEnd(a)
 	}
 	s.interruptAttempts(a)
-	s.updateAllSubjects(a, new(subjectLists))
+	s.updateAllSubjects(a)
 	s.config.OnChanged()
 	epoch := a.Epoch
 	s.commit(func(err error) {
@@ -216,7 +216,7 @@ func (s *Set) recordPresence(a *actuator, hasEpoch bool) {
 	default:
 		s.fenceReturnedActuator(a)
 		s.dateChanges(a)
-		s.updateAllSubjects(a, new(subjectLists))
+		s.updateAllSubjects(a)
 	}
 }
 
@@ -241,7 +241,7 @@ func (s *Set) startCursorsAtEnd(a *actuator) {
 
 // Delete removes an actuator with its cursors and results. onDone is called once, when that is on disk or has failed.
 func (s *Set) Delete(now time.Duration, name string, onDone func(error)) {
-	s.refresh(now)
+	s.refreshAll(now)
 	a, err := s.findActuator(name, 0)
 	if err != nil {
 		onDone(err)
@@ -273,6 +273,7 @@ func (s *Set) removeActuator(a *actuator) {
 	s.journal.changedKeys.add(journalKey{kind: keyDeletedEpoch})
 	a.isDeleted, s.deleted.Epoch = true, max(s.deleted.Epoch, a.Epoch)
 	s.actuators = slices.DeleteFunc(s.actuators, func(other *actuator) bool { return other == a })
+	s.scan.actuators, s.scan.isListed = slices.DeleteFunc(s.scan.actuators, func(other *actuator) bool { return other == a }), false
 	s.config.OnChanged()
 }
 

@@ -86,6 +86,7 @@ type Set struct {
 	changedSubjects                    orderedSet[string]
 	changedIDs                         map[string][]record.OrderID
 	isEvidenceChanged, isRescanPending bool
+	scan                               scan
 	reviews                            queue
 	watchCount                         uint64
 	// witnessWaitCount counts the watches with awaitsWitnesses.
@@ -176,7 +177,7 @@ func (s *Set) AwaitsWitnesses() bool { return s.witnessWaitCount > 0 }
 
 // NextDeadline returns the time at which to call HandleTimer, or wire.Never.
 func (s *Set) NextDeadline() time.Duration {
-	if len(s.actuators) > 0 && (s.isRescanPending || s.isEvidenceChanged || s.changedSubjects.count() > 0) {
+	if len(s.actuators) > 0 && (s.isRescanPending || s.isEvidenceChanged || s.changedSubjects.count() > 0 || len(s.scan.actuators) > 0) {
 		return s.now
 	}
 	if next := s.reviews.peek(); next != nil {
@@ -193,7 +194,7 @@ func (s *Set) HandleTimer(now time.Duration) {
 	}
 }
 
-// refresh brings every decision up to date. Its cost is proportional to the subjects that changed.
+// refresh evaluates the subjects that have changed or are due, and one batch of a scan.
 func (s *Set) refresh(now time.Duration) {
 	previous := s.evidence
 	s.now, s.evidence = now, s.config.Device.GetEvidence(now)
@@ -204,14 +205,13 @@ func (s *Set) refresh(now time.Duration) {
 		previous.IsStartAwaited != s.evidence.IsStartAwaited || previous.Time.IsKnown != s.evidence.Time.IsKnown
 	changedSubjects, changedIDs, isEvidenceChanged := s.changedSubjects.take(), s.changedIDs, s.isEvidenceChanged
 	s.changedIDs, s.isRescanPending, s.isEvidenceChanged = nil, false, false
-	var subjects subjectLists
 	for _, a := range s.actuators {
 		isDated := s.dateChanges(a)
 		for _, subject := range changedSubjects {
 			s.updateSubject(a, subject, scope{ids: changedIDs[subject]})
 		}
 		if isRescanDue || isDated {
-			s.updateAllSubjects(a, &subjects)
+			s.beginScan(a)
 		} else if isEvidenceChanged {
 			a.revision++
 			for _, w := range a.listWatches() {
@@ -220,49 +220,9 @@ func (s *Set) refresh(now time.Duration) {
 		}
 		s.discardResults(a)
 	}
+	s.advanceScan(scanBatchSize)
 	for next := s.reviews.peek(); next != nil && next.reviewAt <= now; next = s.reviews.peek() {
 		s.updateSubject(next.actuator, next.subject, scope{})
 	}
 	s.commitChanges()
-}
-
-// subjectLists keeps the results of Device.ListSubjects during one call, for all actuators.
-type subjectLists struct{ all, afterHistory []string }
-
-func (s *Set) updateAllSubjects(a *actuator, lists *subjectLists) {
-	// Only a fence makes an order of the history due again.
-	fence, list := s.getEvidence(a).Fence, &lists.all
-	omitsHistory := s.config.IsInHistory != nil && len(a.PastViews) == 0 && (fence.Time == 0 || fence.IsFirst)
-	if omitsHistory {
-		list = &lists.afterHistory
-	}
-	if *list == nil {
-		*list = s.config.Device.ListSubjects(omitsHistory)
-	}
-	for _, subject := range a.selectSubjects(*list) {
-		s.updateSubject(a, subject, scope{hasRecentCommands: true})
-	}
-}
-
-// selectSubjects returns those of deviceSubjects and of the cursors that match the filters of a, and the watched subjects.
-func (a *actuator) selectSubjects(deviceSubjects []string) []string {
-	var subjects orderedSet[string]
-	for _, subject := range deviceSubjects {
-		if MatchesSubject(a.View.Subjects, subject) {
-			subjects.add(subject)
-		}
-	}
-	var others []string
-	for subject := range a.cursors {
-		if !subjects.contains(subject) && MatchesSubject(a.View.Subjects, subject) {
-			others = append(others, subject)
-		}
-	}
-	for subject := range a.watches {
-		if !subjects.contains(subject) && a.cursors[subject] == nil {
-			others = append(others, subject)
-		}
-	}
-	slices.Sort(others)
-	return append(subjects.take(), others...)
 }

@@ -43,7 +43,7 @@ func (r Reason) IsFailure() bool {
 
 // GetStatus returns the status of an actuator, or ErrNotFound. Its cost is proportional to the unread and unresolved orders.
 func (s *Set) GetStatus(now time.Duration, name string) (Status, error) {
-	s.refresh(now)
+	s.refreshAll(now)
 	a, err := s.findActuator(name, 0)
 	if err != nil {
 		return Status{}, err
@@ -199,7 +199,7 @@ func (s *Set) describeSubject(a *actuator, subject string) (state SubjectState, 
 
 // IsOrderNeeded reports whether an actuator works on an order or may still get it, so that pruning must keep its payload.
 func (s *Set) IsOrderNeeded(now time.Duration, id record.OrderID) bool {
-	s.refresh(now)
+	s.refreshAll(now)
 	order, isKnown := s.config.Device.FindOrder(id)
 	return isKnown && slices.ContainsFunc(s.actuators, func(a *actuator) bool {
 		if !a.View.matchesOrder(&order) {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
@@ -43,10 +44,15 @@ func BenchmarkActuatorsOfALargeStation(b *testing.B) {
 		"all subjects": station.handleAllSubjectsChanged,
 	} {
 		b.Run(name, func(b *testing.B) {
+			var longestStep time.Duration
 			for b.Loop() {
-				change()
-				station.actuators.HandleTimer(f.Now())
+				for change(); station.actuators.NextDeadline() <= f.Now(); {
+					startedAt := time.Now()
+					station.actuators.HandleTimer(f.Now())
+					longestStep = max(longestStep, time.Since(startedAt))
+				}
 			}
+			b.ReportMetric(longestStep.Seconds()*1000, "longest-step-ms")
 		})
 	}
 }

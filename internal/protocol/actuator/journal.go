@@ -289,15 +289,16 @@ func (s *Set) load(journal map[string][]byte) error {
 func (s *Set) loadValue(prefix, path string, value []byte) error {
 	name, item, hasItem := strings.Cut(path, "/")
 	reader := wire.NewReader(value)
-	if prefix == "floor" {
+	switch {
+	case prefix == "floor":
 		hash, floor := readFloor(reader)
 		setElement(&s.floors, hash, floor)
 		return reader.Err()
-	} else if prefix == "a" && path == "" {
+	case prefix == "a" && path == "":
 		reader.Flags(&s.deleted.HasHadActuator)
 		s.deleted.Epoch = reader.Uvarint()
 		return reader.Err()
-	} else if prefix == "a" && !hasItem {
+	case prefix == "a" && !hasItem:
 		return json.Unmarshal(value, &s.addActuator(name).definition)
 	}
 	a, err := s.findActuator(name, 0)

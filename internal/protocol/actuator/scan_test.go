@@ -15,7 +15,8 @@ func TestScanProceedsInBatchesAndDelaysNoNewOrder(t *testing.T) {
 	last := d.orders[d.subjects[subjectCount-1]][0]
 	d.evidence.Fence.Time, d.readCount = d.getWallTime()+1, 0
 	if d.HandleTimer(d.now); d.readCount > 2*scanBatchSize || d.NextDeadline() != d.now {
-		t.Fatalf("one step has read %d orders with the deadline %v, expected at most %d and %v", d.readCount, d.NextDeadline(), 2*scanBatchSize, d.now)
+		t.Fatalf("one step has read %d orders with the deadline %v, expected at most %d and %v",
+			d.readCount, d.NextDeadline(), 2*scanBatchSize, d.now)
 	}
 	command := d.receive(d.draft("pump", "prime", asCommand))
 	d.requireNext("a", "prime")

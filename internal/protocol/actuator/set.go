@@ -177,7 +177,8 @@ func (s *Set) AwaitsWitnesses() bool { return s.witnessWaitCount > 0 }
 
 // NextDeadline returns the time at which to call HandleTimer, or wire.Never.
 func (s *Set) NextDeadline() time.Duration {
-	if len(s.actuators) > 0 && (s.isRescanPending || s.isEvidenceChanged || s.changedSubjects.count() > 0 || len(s.scan.actuators) > 0) {
+	isChanged := s.isRescanPending || s.isEvidenceChanged || s.changedSubjects.count() > 0
+	if len(s.actuators) > 0 && isChanged || len(s.scan.actuators) > 0 {
 		return s.now
 	}
 	if next := s.reviews.peek(); next != nil {

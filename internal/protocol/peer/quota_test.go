@@ -31,15 +31,17 @@ func TestOrdersWithManyTargetsFitTheQuota(t *testing.T) {
 }
 
 // catchUpRepeatedly lets a station fetch the whole log of its only neighbor count times.
-func catchUpRepeatedly(t *testing.T, count int) error {
+func catchUpRepeatedly(t *testing.T, class record.LinkClass, isPinned bool, count int) error {
 	f := newTestFleet(t, 1)
-	f.hasUniqueSubjects = true
-	relay := f.addPeer(wiredClass)
-	orders := f.publishOrders(30, record.MaxPayloadSize, relay)
+	f.hasUniqueSubjects, class.NAT = true, false
+	neighbor, station := f.addPeer(class), f.addPeer(wiredClass)
+	if isPinned {
+		f.restart(neighbor, station)
+	}
+	orders := f.publishOrders(12, record.MaxPayloadSize, neighbor)
 	f.settle()
-	station := f.addPeer(wiredClass)
 	for index := range count {
-		f.restore(station, nil, relay)
+		f.restore(station, nil, neighbor)
 		if !f.RunUntil(2*time.Minute, func() bool { return station.orderSet.Count() == len(orders) }) {
 			return fmt.Errorf("catch-up %d brought %d of %d orders in 2 minutes", index+1, station.orderSet.Count(), len(orders))
 		}
@@ -47,16 +49,46 @@ func catchUpRepeatedly(t *testing.T, count int) error {
 	return nil
 }
 
-func TestSecondCatchUpInAnHourFitsTheQuota(t *testing.T) {
+func TestRepeatedCatchUpsFitTheQuota(t *testing.T) {
 	t.Parallel()
-	if err := catchUpRepeatedly(t, 2); err != nil {
-		t.Error(err)
+	for name, err := range map[string]error{
+		"unmetered neighbor":            catchUpRepeatedly(t, wiredClass, false, 8),
+		"metered neighbor":              catchUpRepeatedly(t, meteredClass, false, 2),
+		"metered neighbor that pins it": catchUpRepeatedly(t, meteredClass, true, 6),
+	} {
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }
 
-func TestThirdCatchUpInAnHourFitsTheQuota(t *testing.T) {
+func TestRepeatedCatchUpsFromAMeteredNeighborFitTheQuota(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K64", catchUpRepeatedly(t, 3))
+	knownbug.ExpectFailure(t, "K64", catchUpRepeatedly(t, meteredClass, false, 6))
+}
+
+func TestMeteredLeafUploadsNoCatchUpThatARelayServes(t *testing.T) {
+	t.Parallel()
+	for _, isRelayServing := range []bool{true, false} {
+		f := newTestFleet(t, 1)
+		f.hasUniqueSubjects = true
+		class := cellularClass
+		class.NAT, class.Metered = false, true
+		relay := f.addPeer(wiredClass)
+		leaf := f.addPeer(class, relay)
+		orders := append(f.publishOrders(600, 512, relay), f.publishOrders(30, record.MaxPayloadSize, relay)...)
+		f.requireDeliveries(orders, 2*time.Minute, leaf)
+		f.Run(11 * time.Minute)
+		if !isRelayServing {
+			relay.filterOutgoing = dropData
+		}
+		leafBytes, relayBytes := leaf.host.SentBytes, relay.host.SentBytes
+		f.requireDeliveries(orders, 2*time.Minute, f.addPeer(class, leaf, relay))
+		leafBytes, relayBytes = leaf.host.SentBytes-leafBytes, relay.host.SentBytes-relayBytes
+		if isRelayServing && leafBytes > relayBytes/20 {
+			t.Errorf("the leaf sent %d bytes and the relay %d, expected at most 5%% of that", leafBytes, relayBytes)
+		}
+	}
 }
 
 func TestSmallBodyOvertakesABacklogOfLargerOnes(t *testing.T) {

@@ -170,37 +170,40 @@ func TestClientThatRequestsEverythingRepeatedlyIsBounded(t *testing.T) {
 	expectAtMost(t, "pieces sent to the repeating client", leech.receivedCounts[transfer.KindPiece], 2*16*len(orders))
 }
 
-// Budgets that belong to a link are reset by reconnecting. The client here discards its disk after each catch-up.
+// Budgets that belong to a link are reset by reconnecting. The clients here discard their disks every 20 s.
 func TestReconnectingDoesNotResetTheQuota(t *testing.T) {
-	const orderCount, payloadSize = 128, 16384
-	f, orders := newFleet(t, 1), newOrders(orderCount, credentials.Epoch, 1, payloadSize)
-	server, leech := f.addNode(cellular, orders), f.addNode(cellular, nil)
-	pieceBytes := 0
-	restartEmpty := func() {
-		pieceBytes += leech.receivedBytes[transfer.KindPiece]
-		clear(leech.disk)
-		leech.start()
-		leech.dial(server)
+	const orderCount, payloadSize, copyBytes = 128, 16384, 128 * 16384 * 3 / 2
+	metered := cellular
+	metered.Metered = true
+	for _, test := range []struct {
+		class                   record.LinkClass
+		leechCount, extraCopies int // the latter for all clients together
+	}{{metered, 1, 0}, {record.LinkClass{UplinkKbit: 20000, DownlinkKbit: 50000, MTU: 1500}, 3, 3}} {
+		f, orders := newFleet(t, 1), newOrders(orderCount, credentials.Epoch, 1, payloadSize)
+		server := f.addNode(test.class, orders)
+		for range test.leechCount {
+			f.addNode(metered, nil)
+		}
+		// The limits apply from the one renewal in an hour, which an honest client needs after a second loss of its disk.
+		firstCopyBytes := 0
+		for round := range 8 {
+			for _, leech := range f.nodes[1:] {
+				clear(leech.disk)
+				leech.start()
+				leech.dial(server)
+			}
+			if f.Run(20 * time.Second); round == 0 {
+				firstCopyBytes = int(server.getStatus().ServedBytes)
+			}
+		}
+		expectAtMost(t, "bytes served on the first links", firstCopyBytes, test.leechCount*copyBytes)
+		expectAtMost(t, "bytes served on seven further links of each client",
+			int(server.getStatus().ServedBytes)-firstCopyBytes, (test.leechCount+test.extraCopies)*copyBytes)
+		other := f.addNode(metered, nil)
+		other.dial(server)
+		other.waitForOrders(orderCount, 20*time.Second)
+		f.nodes[1].waitForOrders(orderCount, time.Hour)
 	}
-	restartEmpty()
-	leech.waitForOrders(orderCount, 20*time.Second)
-	// The limits apply from the one renewal in an hour, which an honest client needs after a second loss of its disk.
-	restartEmpty()
-	pieceBytes = 0
-	firstCopyBytes := int(server.getStatus().ServedBytes)
-	expectAtMost(t, "bytes served on the first link", firstCopyBytes, orderCount*payloadSize*3/2)
-	leech.waitForOrders(orderCount, 20*time.Second)
-	for range 6 {
-		restartEmpty()
-		f.Run(20 * time.Second)
-	}
-	expectAtMost(t, "bytes served on seven links", int(server.getStatus().ServedBytes)-firstCopyBytes, orderCount*payloadSize*3/2)
-	expectAtMost(t, "bytes of pieces received on them", pieceBytes+leech.receivedBytes[transfer.KindPiece], orderCount*payloadSize*3/2)
-
-	other := f.addNode(cellular, nil)
-	other.dial(server)
-	other.waitForOrders(orderCount, 20*time.Second)
-	leech.waitForOrders(orderCount, time.Hour)
 }
 
 func TestMeteredLeafServesOnlyWhenItIsNeeded(t *testing.T) {

@@ -120,6 +120,7 @@ func (t *Transfer) CancelFetch(now time.Duration, prefix uint64) {
 
 // handleAccepted ends the fetch of an order and passes the order on, however it has reached the order set.
 func (t *Transfer) handleAccepted(now time.Duration, write orderset.Write) {
+	t.creditOrder(write)
 	prefix := write.Order.ID().Prefix()
 	it := t.missing.byPrefix[prefix]
 	if it != nil {

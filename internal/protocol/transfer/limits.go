@@ -34,6 +34,8 @@ const (
 	quotaFactor     = 1.25
 	quotaSlackBytes = 256 << 10
 	quotaPeriod     = time.Hour
+	// All clients together may draw one further quota in each surplusPeriod, which leaves a margin to the catch-up deadline.
+	surplusPeriod = 80 * time.Second
 	// Lost packets are not charged, up to maxExcusedLossRate, since a client can withhold acknowledgements.
 	maxExcusedLossRate = 0.3
 	// maxQuotaFactor limits the slack of a peer that holds little.
@@ -77,6 +79,9 @@ type client struct {
 	wasOfferedDirectly bool
 	// isRefetching is set by a KindQuotaRenewal, and earns the renewal of a reconnection.
 	isRefetching bool
+	// isBeyondQuota is as of its last request for catch-up. linkBytes is the catch-up that this link has carried.
+	isBeyondQuota bool
+	linkBytes     float64
 	// hasExceededLiveCredit is set once a live request for a fresh body has been charged to its quota, as on a new link.
 	// The proofs and margins of such requests can exceed quotaFactor, so that earns the renewal of a reconnection too.
 	hasExceededLiveCredit bool
@@ -125,6 +130,10 @@ type server struct {
 	readBytes int
 	// catchUpClientCount is the number of other links with queued catch-up, as of the current request.
 	catchUpClientCount int
+	// isUplinkClaimed means that one of them is within its quota, and not slow.
+	isUplinkClaimed bool
+	// surplus is in debt for surplusPeriod after one quota has been served beyond the quotas.
+	surplus timeBudget
 	// formerClients keeps the usage of identities without a link, so that reconnecting does not reset it.
 	formerClients []usage
 	servedBytes   int64
@@ -174,13 +183,14 @@ func (t *Transfer) computeQuota() float64 {
 	return min(quotaFactor*heldBytes+quotaSlackBytes, maxQuotaFactor*heldBytes)
 }
 
-func (t *Transfer) countCatchUpClients(except *neighbor) (count int) {
+func (t *Transfer) countCatchUpClients(except *neighbor) (count int, isUplinkClaimed bool) {
 	for _, n := range t.neighbors {
 		if n != except && n.link.QueuedBytes(link.PriorityCatchUp) > 0 {
 			count++
+			isUplinkClaimed = isUplinkClaimed || !n.isBeyondQuota && !n.link.GetRemoteAccess().IsSlow()
 		}
 	}
-	return count
+	return count, isUplinkClaimed
 }
 
 // admitJob sets the priority of j, and reports whether its client may be sent anything at that priority.
@@ -244,10 +254,32 @@ func (t *Transfer) hasRoom(now time.Duration, j *job) bool {
 		return n.liveBytes < t.server.liveBytes+record.MaxPayloadSize
 	}
 	quota := t.computeQuota()
+	linkQuota := quota
 	if n.isRefetching || n.hasExceededLiveCredit {
 		n.usage.renewAbove(now, quota, quota)
+		linkQuota *= 2
 	}
-	return n.usage.getServedBytes(now, quota) < quota
+	n.isBeyondQuota = n.usage.getServedBytes(now, quota) >= quota
+	return !n.isBeyondQuota || n.linkBytes < linkQuota && t.hasSurplus(now, n)
+}
+
+// hasSurplus reports whether n may be served beyond its quota. A client that keeps losing its disk sends the packets of
+// a leech that reconnects, so both get only what costs no money and delays no other client, unless the operator trusts them.
+func (t *Transfer) hasSurplus(now time.Duration, n *neighbor) bool {
+	return n.link.IsLocal() || t.isPinned(n) ||
+		!t.getAccess().IsMetered && !t.server.isUplinkClaimed && t.server.surplus.getDebt(now) < surplusPeriod
+}
+
+// creditOrder lets each client draw a further order. The quota does not grow with it if this peer prunes others for it.
+func (t *Transfer) creditOrder(write orderset.Write) {
+	byteCount := float64(len(write.Payload) + typicalEnvelopeSize)
+	for _, n := range t.neighbors {
+		n.usage.servedBytes, n.linkBytes = max(n.usage.servedBytes-byteCount, 0), max(n.linkBytes-byteCount, 0)
+	}
+	for index := range t.server.formerClients {
+		u := &t.server.formerClients[index]
+		u.servedBytes = max(u.servedBytes-byteCount, 0)
+	}
 }
 
 // refundExpired returns to n what it was charged for responses that were never sent.
@@ -256,6 +288,7 @@ func (t *Transfer) refundExpired(n *neighbor) {
 	byteCount := n.deductLosses(n.link.TakeDiscardedBytes(link.PriorityCatchUp))
 	n.usage.servedBytes -= float64(byteCount)
 	n.usage.longTermBytes -= float64(byteCount)
+	n.linkBytes -= float64(byteCount)
 	t.server.servedBytes -= int64(byteCount)
 }
 
@@ -286,5 +319,10 @@ func (t *Transfer) chargeJob(now time.Duration, j *job, size int) {
 	t.server.servedBytes += int64(size)
 	quota := t.computeQuota()
 	n.usage.longTermBytes = n.usage.getLongTermBytes(now, quota) + float64(size)
-	n.usage.servedBytes, n.usage.updatedAt = n.usage.getServedBytes(now, quota)+float64(size), now
+	n.usage.servedBytes, n.usage.updatedAt = n.usage.getServedBytes(now, quota), now
+	if n.linkBytes += float64(size); n.isBeyondQuota {
+		t.server.surplus.charge(now, scaleDuration(surplusPeriod, float64(size)/quota))
+	} else {
+		n.usage.servedBytes += float64(size)
+	}
 }

@@ -50,7 +50,7 @@ func (t *Transfer) handleRequest(now time.Duration, n *neighbor, body []byte) er
 	t.refundExpired(n)
 	n.heldRange, n.isRationed = t.config.GetHeldRange(n.link), t.config.HasBetterSources(now, n.link)
 	if slices.ContainsFunc(message.Items, func(item RequestItem) bool { return !item.IsLive }) {
-		t.server.catchUpClientCount = t.countCatchUpClients(n)
+		t.server.catchUpClientCount, t.server.isUplinkClaimed = t.countCatchUpClients(n)
 	}
 	isServed, expiresAt := false, t.computeExpiry(now, message.Lifetime)
 	for index, asked := range message.Items {

@@ -35,6 +35,8 @@ const (
 	failureCostFactor = 2
 	// leafPenalty makes a neighbor that does not offer to relay the last resort.
 	leafPenalty = 10 * time.Second
+	// minFreeSourceProbability is that of an honest source after chance losses, and above that of one after two failures.
+	minFreeSourceProbability = 0.25
 	// maxSourceRequests limits the open requests to one neighbor.
 	maxSourceRequests = 256
 )
@@ -205,7 +207,8 @@ type selection struct {
 func (t *Transfer) selectSource(now time.Duration, it *item, allowed selection) choice {
 	best := choice{cost: math.Inf(1)}
 	consider := func(h *holder) {
-		if now < h.retryAt || allowed.isSpeculative && h.neighbor.speculation.getDebt(now) > 0 {
+		if now < h.retryAt || !it.isLive && h.neighbor.paysForUpload() && t.hasFreeSource(now, it, h.neighbor, allowed) ||
+			allowed.isSpeculative && h.neighbor.speculation.getDebt(now) > 0 {
 			return
 		}
 		c := t.evaluateSource(now, it, h)
@@ -225,6 +228,24 @@ func (t *Transfer) selectSource(now time.Duration, it *item, allowed selection) 
 		}
 	}
 	return best
+}
+
+func (n *neighbor) paysForUpload() bool {
+	return n.link.GetRemoteAccess().IsMetered && !n.link.IsLocal()
+}
+
+// hasFreeSource reports whether catch-up should wait for an unmetered neighbor, even one that is busy, instead of
+// requesting it from metered. That neighbor must be at least as fast, and must be delivering.
+func (t *Transfer) hasFreeSource(now time.Duration, it *item, metered *neighbor, allowed selection) bool {
+	minRate := min(metered.link.GetRemoteAccess().Uplink, t.getAccess().Downlink)
+	return slices.ContainsFunc(t.ranking.candidates, func(n *neighbor) bool {
+		h := it.findHolder(n)
+		if h == nil {
+			h = &holder{neighbor: n}
+		}
+		return !n.paysForUpload() && n.link.GetRemoteAccess().Uplink >= minRate && n.silentRoundCount < minSilentRounds &&
+			!h.isPartial && (h.claim != claimNone || allowed.mayPresume) && t.evaluateSource(now, it, h).probability >= minFreeSourceProbability
+	})
 }
 
 func (t *Transfer) evaluateSource(now time.Duration, it *item, h *holder) choice {

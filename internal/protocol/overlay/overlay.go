@@ -68,7 +68,8 @@ func (r role) isNeighbor() bool { return r <= roleInbound }
 
 // linkState is the overlay's state for one link.
 type linkState struct {
-	link *link.Link
+	link          *link.Link
+	openedAddress netip.AddrPort
 	// candidate is the entry that was dialed, or nil for an inbound link.
 	candidate *candidate
 	// alternate is the address that the remote peer states in the other IP version, or nil.
@@ -100,7 +101,8 @@ type Overlay struct {
 	bans   banList
 
 	links             link.Table[linkState]
-	chosen            []*linkState // the links with roleChosen
+	linksByAddress    map[netip.AddrPort]*linkState // the newest link with each openedAddress
+	chosen            []*linkState                  // the links with roleChosen
 	neighborCount     int
 	siteNeighborCount int // the neighbors with isInsideSite
 	pinned            []*candidate
@@ -132,7 +134,7 @@ type Overlay struct {
 // New returns an Overlay that starts to connect at its first HandleTimer.
 func New(now time.Duration, config Config) *Overlay {
 	o := &Overlay{
-		config: config, maintainAt: now, startedAt: now,
+		config: config, maintainAt: now, startedAt: now, linksByAddress: map[netip.AddrPort]*linkState{},
 		admission: admission{sweepAt: wire.Never, shedAt: wire.Never, scanBudget: wire.NewBudget(500, 100)},
 		saver:     newSaver(), health: newHealth(now), reachability: reachability{testAt: now},
 	}
@@ -263,10 +265,11 @@ func (o *Overlay) addLink(now time.Duration, l *link.Link, linkRole role, c *can
 	}
 	state := o.links.Add(l)
 	*state = linkState{
-		link: l, candidate: c, role: linkRole, addedAtOrder: o.quality.orderCount,
+		link: l, openedAddress: l.Address(), candidate: c, role: linkRole, addedAtOrder: o.quality.orderCount,
 		requestBudget: wire.NewBudget(requestsPerSecond, requestBurst), dialBackBudget: wire.NewBudget(dialBacksPerSecond, dialBackBurst),
 		class: getApplicantClass(l.GetRemoteAccess()),
 	}
+	o.linksByAddress[state.openedAddress] = state
 	if linkRole == roleChosen {
 		o.chosen = append(o.chosen, state)
 	}
@@ -298,6 +301,9 @@ func (o *Overlay) HandleLinkDown(now time.Duration, l *link.Link, reason link.Cl
 		return
 	}
 	o.links.Delete(l)
+	if o.linksByAddress[state.openedAddress] == state {
+		delete(o.linksByAddress, state.openedAddress)
+	}
 	o.reachability.markContacted(l.Address())
 	isThisLink := func(other *linkState) bool { return other == state }
 	o.discovery.visits = slices.DeleteFunc(o.discovery.visits, isThisLink)

@@ -308,10 +308,11 @@ func (o *Overlay) connectPinned(now time.Duration) {
 
 // findConfiguredLink returns the state of the link to a configured address, or nil.
 func (o *Overlay) findConfiguredLink(c *candidate) *linkState {
-	for l, state := range o.links.All() {
-		if l.IsOpen() && c.matchesLink(l) {
-			return state
-		}
+	if state := o.linksByAddress[c.address]; state != nil && state.link.IsOpen() && c.matchesLink(state.link) {
+		return state
+	}
+	if l := o.config.Endpoint.FindLink(c.serial); l != nil && l.IsOpen() && c.matchesLink(l) {
+		return o.links.Get(l)
 	}
 	return nil
 }

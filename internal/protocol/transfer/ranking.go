@@ -122,6 +122,16 @@ func (t *Transfer) scheduleReview(now time.Duration) {
 	t.ranking.reviewAt = min(t.ranking.reviewAt, now+minReviewDelay)
 }
 
+// reviewLinkChange follows the opening or the end of the link of n. A review sorts all neighbors, so a peer with many
+// of them, which has enough sources meanwhile, merges the reviews for those that do not push.
+func (t *Transfer) reviewLinkChange(now time.Duration, n *neighbor) {
+	if len(t.neighbors) > 2*maxCandidateCount && len(t.ranking.candidates) >= maxCandidateCount && n.subscribedCopies == 0 {
+		t.scheduleReview(now)
+	} else {
+		t.ranking.reviewAt = now
+	}
+}
+
 // reviewSources updates the ranking, subscribes to the best neighbors, and unsubscribes from the others.
 func (t *Transfer) reviewSources(now time.Duration) {
 	r := &t.ranking

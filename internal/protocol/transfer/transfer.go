@@ -143,7 +143,7 @@ func (t *Transfer) HandleLinkUp(now time.Duration, l *link.Link) {
 	n.offerPhase = t.config.Random.Float64()
 	t.neighbors = append(t.neighbors, n)
 	t.pushEntries(now, n)
-	t.ranking.reviewAt = now
+	t.reviewLinkChange(now, n)
 }
 
 // AddNeighbor makes l carry new orders too.
@@ -152,7 +152,7 @@ func (t *Transfer) AddNeighbor(now time.Duration, l *link.Link) {
 	if n := t.byLink.Get(l); !n.isSubscribable {
 		n.isSubscribable = true
 		t.offerRecentOrders(now, n)
-		t.ranking.reviewAt = now
+		t.reviewLinkChange(now, n)
 	}
 }
 
@@ -181,8 +181,8 @@ func (t *Transfer) HandleLinkDown(now time.Duration, l *link.Link, reason link.C
 	}
 	t.withdrawClaims(now, n)
 	t.server.dismissClient(now, n, t.computeQuota())
+	t.reviewLinkChange(now, n)
 	t.byLink.Delete(l)
-	t.ranking.reviewAt = now
 }
 
 // HandleMessage processes one message. It ignores unknown kinds.

@@ -244,7 +244,8 @@ func (t *Transfer) hasFreeSource(now time.Duration, it *item, metered *neighbor,
 			h = &holder{neighbor: n}
 		}
 		return !n.paysForUpload() && n.link.GetRemoteAccess().Uplink >= minRate && n.silentRoundCount < minSilentRounds &&
-			!h.isPartial && (h.claim != claimNone || allowed.mayPresume) && t.evaluateSource(now, it, h).probability >= minFreeSourceProbability
+			!h.isPartial && (h.claim != claimNone || allowed.mayPresume) &&
+			t.evaluateSource(now, it, h).probability >= minFreeSourceProbability
 	})
 }
 

@@ -20,6 +20,7 @@ import (
 type orderOptions struct {
 	targetOptions
 	knownOrderOptions
+	consoleOptions
 	chainPath, payloadPath, sheetPath, outputPath string
 	subject, issuedAt, expiresAt                  string
 	expiresIn                                     time.Duration
@@ -34,8 +35,8 @@ func newOrderCommand() *cobra.Command {
 		Short: "Draft an unsigned order, or a batch of orders from a spreadsheet",
 		Long: `Draft an unsigned order, or a batch of orders from a spreadsheet.
 
-With --data or --known, each order outranks the known ones of its subject, even if a
-clock is wrong, and the command shows what it replaces. Otherwise its issue time decides.
+With --data, --console or --known, each order outranks the known ones of its subject, even
+if a clock is wrong, and the command shows what it replaces. Otherwise its issue time decides.
 A running peer also supplies the time.
 
 SHEET is CSV or tab-separated text, with a header and one order in each row:
@@ -66,6 +67,8 @@ is one file, which sign, inspect, verify, merge and publish take like a record.`
 	flags.StringVar(&options.issuedAt, "issued-at", "", "issue `TIME` in RFC 3339 (default: now)")
 	flags.StringVar(&options.dataPath, "data", "", "learn the subjects' versions from the peer with data directory `DIR`, running or not")
 	flags.StringArrayVar(&options.knownPaths, "known", nil, "learn them from a `FILE` of 'state --export', or of a signed order or batch (repeatable)")
+	options.addConsoleFlags(create, "learn them from the console at `URL`")
+	options.addTokenFlag(create)
 	options.addFlags(create)
 	requireFlags(create, "chain", "out")
 	create.MarkFlagsOneRequired("subject", "from")
@@ -120,7 +123,7 @@ func runOrderCreate(command *cobra.Command, options *orderOptions) (err error) {
 
 // learnVersions is called after the input is read, like getIssueTime.
 func (d *orderDrafter) learnVersions(drafts []drafting.Draft) error {
-	if !d.command.Flags().Changed("data") && len(d.knownPaths) == 0 {
+	if !d.command.Flags().Changed("data") && len(d.knownPaths)+len(d.consoleURLs) == 0 {
 		return nil
 	}
 	defer d.closeLog()
@@ -130,7 +133,11 @@ func (d *orderDrafter) learnVersions(drafts []drafting.Draft) error {
 	for index := range drafts {
 		drafts[index].ClockOffset = d.clockOffset
 	}
-	known, err := d.readKnownOrders(d.chain, drafting.ListSubjects(drafts))
+	fetched, err := d.fetchKnownOrders(d.command, d.chain, drafts)
+	if err != nil {
+		return err
+	}
+	known, err := d.readKnownOrders(d.chain, drafting.ListSubjects(drafts), fetched...)
 	if err == nil {
 		d.replacements = learnVersions(d.command.ErrOrStderr(), d.chain, drafts, known, d.fleet)
 	}
@@ -221,7 +228,7 @@ func (d *orderDrafter) readEarlierDraft() []*record.File {
 // checkOrders refuses what a signer would refuse. getLocation names the order at an index.
 func (d *orderDrafter) checkOrders(document *record.Document, getLocation func(index int) string) error {
 	for index, file := range document.Files() {
-		if err := checkRecordTimes(file, d.getTime()); err != nil {
+		if err := drafting.CheckTimes(file, d.getTime()); err != nil {
 			return fmt.Errorf("%s: %w", getLocation(index), err)
 		}
 	}
@@ -245,15 +252,6 @@ func parseTimeFlag(command *cobra.Command, name string) (int64, error) {
 		return 0, fmt.Errorf("--%s %q: %w", name, flag.Value, err)
 	}
 	return parsed, nil
-}
-
-// checkRecordTimes refuses a record that is issued in the future or has expired.
-func checkRecordTimes(file *record.File, now time.Time) error {
-	if header := file.Header(); header != nil && header.ExpiresAt != 0 && header.ExpiresAt <= now.UnixMilli() {
-		return fmt.Errorf("the order expired at %s, and this clock shows %s; draft a new order, or correct the clock",
-			formatTime(header.ExpiresAt), formatTime(now.UnixMilli()))
-	}
-	return file.CheckIssueTime(now)
 }
 
 // printTransferWarning says when orders need longer than the delivery deadline on the slowest link. fleet may be nil.

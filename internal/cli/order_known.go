@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/drafting"
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
@@ -30,9 +30,6 @@ type knownOrderOptions struct {
 	clockOffset time.Duration
 }
 
-// maxClockError is the distance from the peer's time that this machine's clock may have.
-const maxClockError = 2 * time.Second
-
 // getTime returns the time by this machine's clock, unless openLog has found that wrong.
 func (o *knownOrderOptions) getTime() time.Time { return time.Now().Add(o.clockOffset) }
 
@@ -43,7 +40,8 @@ func (o *knownOrderOptions) openLog(command *cobra.Command, chain *record.Chain)
 	} else if o.dataPath == "" {
 		return errors.New("--data is empty")
 	}
-	warnings := o.queryPeer(command.Context())
+	var warnings []string
+	o.clockOffset, warnings = drafting.QueryPeer(command.Context(), client.New(o.dataPath))
 	if o.log, err = inforce.OpenLog(datadir.Directory(o.dataPath), o.getTime().UnixMilli()); err == nil && chain != nil {
 		err = suggestNextStep(o.log.CheckChain(chain))
 	}
@@ -59,39 +57,14 @@ func (o *knownOrderOptions) openLog(command *cobra.Command, chain *record.Chain)
 	return nil
 }
 
-// queryPeer sets clockOffset. A true issue time matters although the version ranks an order: it decides the expiry,
-// and whether a station's fence covers a command.
-func (o *knownOrderOptions) queryPeer(ctx context.Context) (warnings []string) {
-	requestedAt := time.Now()
-	status, err := getPeerStatus(ctx, o.dataPath)
-	if err != nil {
-		return []string{"this peer is not running, so it may lack later orders"}
-	} else if !status.Synchronized {
-		warnings = append(warnings, "this peer is not synchronized, so it may lack later orders; see 'quorumcast status'")
-	}
-	if status.Evidence.EarliestTime.IsZero() {
-		return warnings
-	}
-	if lag := time.Until(status.Evidence.EarliestTime.Time); lag > maxClockError {
-		o.clockOffset = lag
-	} else if lead := requestedAt.Sub(status.Evidence.LatestTime.Time); lead > maxClockError {
-		o.clockOffset = -lead
-	} else {
-		return warnings
-	}
-	return append(warnings, fmt.Sprintf("this clock differs by %s from the time that the peer and its witnesses agree on, "+
-		"which is used instead; correct the clock", o.clockOffset.Abs().Round(time.Second)))
-}
-
 func (o *knownOrderOptions) closeLog() {
 	if o.log != nil {
 		o.log.Close()
 	}
 }
 
-// readKnownOrders returns the result of inforce.GroupBySubject for subjects. It requires openLog.
-func (o *knownOrderOptions) readKnownOrders(chain *record.Chain, subjects map[string]bool) (map[string][]*inforce.Order, error) {
-	var orders []*inforce.Order
+// readKnownOrders returns the result of inforce.GroupBySubject for orders and the known ones of subjects. It requires openLog.
+func (o *knownOrderOptions) readKnownOrders(chain *record.Chain, subjects map[string]bool, orders ...*inforce.Order) (map[string][]*inforce.Order, error) {
 	for _, path := range o.knownPaths {
 		listed, err := inforce.ReadFile(path, chain, subjects, o.getTime().UnixMilli())
 		if err != nil {

@@ -61,13 +61,13 @@ func newRootCommand() *cobra.Command {
 		newKeyCommand(), newGenesisCommand(), newDeviceCommand())
 
 	addCommandGroup(root, "Create, sign and check records:",
-		newOrderCommand(), newSignCommand(), newMergeCommand(), newInspectCommand(), newVerifyCommand())
+		newOrderCommand(), newProposeCommand(), newSignCommand(), newMergeCommand(), newInspectCommand(), newVerifyCommand())
 
 	addCommandGroup(root, "Change who is trusted:",
 		newRotationCommand(), newRevocationCommand(), newSupplementCommand())
 
 	addCommandGroup(root, "Run and operate a peer:",
-		newDemoCommand(), newRunCommand(), newPublishCommand(), newStatusCommand(), newCoverageCommand(), newDashboardCommand(),
+		newDemoCommand(), newRunCommand(), newPublishCommand(), newStatusCommand(), newCoverageCommand(), newConsoleCommand(), newDashboardCommand(),
 		newDoctorCommand(), newRecoveryCommand(), newChainCommand(), newAuditCommand())
 
 	addCommandGroup(root, "Read and act on orders:",

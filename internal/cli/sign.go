@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/internal/admin/ceremony"
+	"marrowbasin.example/quorumcast/internal/admin/drafting"
 	"marrowbasin.example/quorumcast/internal/admin/keyfile"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/internal/parallel"
@@ -20,17 +21,18 @@ import (
 
 type signOptions struct {
 	targetOptions
+	consoleOptions
 	chainPath, keyPath              string
 	signaturePaths                  []string
 	isConfirmed, isFull, isExternal bool
-	hasNoOtherRotation              bool
+	hasNoOtherRotation, isFollowing bool
 }
 
 func newSignCommand() *cobra.Command {
 	var options signOptions
 	command := &cobra.Command{
-		Use:   "sign --chain CHAIN --key FILE [--yes] RECORD...",
-		Short: "Show records, and add a signature to each in place",
+		Use:   "sign --chain CHAIN --key FILE ([--yes] RECORD... | --console URL [--follow])",
+		Short: "Show and sign records, or a console's proposals",
 		Long: `Show records, and add a signature to each in place.
 
 The display is decoded from the bytes that are signed, with every invisible
@@ -39,9 +41,25 @@ If any record is refused, none is signed. A batch is shown as one table with one
 fingerprint.
 
 FILE is a private key, or the .pub file of a key in ssh-agent. To sign with stock
-ssh-keygen instead, use --external and then --attach.`,
-		Args: cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, paths []string) error { return runSign(command, paths, &options) },
+ssh-keygen instead, use --external and then --attach.
+
+With --console, it shows the open proposals with a number each, and reads the answers
+'sign 1-4,7', 'reject 5 REASON', 'show 6' and 'quit'. It signs only orders, and marks
+whatever it cannot verify with the chain file.`,
+		Args: func(command *cobra.Command, paths []string) error {
+			if len(options.consoleURLs) > 0 {
+				return cobra.ExactArgs(0)(command, paths)
+			} else if options.isFollowing {
+				return errors.New("--follow needs --console")
+			}
+			return cobra.MinimumNArgs(1)(command, paths)
+		},
+		RunE: func(command *cobra.Command, paths []string) error {
+			if len(paths) == 0 {
+				return runSignAtConsoles(command, &options)
+			}
+			return runSign(command, paths, &options)
+		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
@@ -52,6 +70,11 @@ ssh-keygen instead, use --external and then --attach.`,
 	options.addFlags(command)
 	flags.BoolVar(&options.isExternal, "external", false, "after the review, write RECORD"+statementSuffix+" for ssh-keygen -Y sign instead of signing")
 	flags.StringArrayVar(&options.signaturePaths, "attach", nil, "add the signature in `FILE.sig`, made by ssh-keygen -Y sign (repeatable)")
+	options.addConsoleFlags(command, "answer the proposals of the console at `URL`")
+	flags.BoolVar(&options.isFollowing, "follow", false, "keep running, and ring for each new proposal")
+	for _, name := range []string{"yes", "external", "attach"} {
+		command.MarkFlagsMutuallyExclusive("console", name)
+	}
 	requireFlags(command, "chain")
 	command.MarkFlagsOneRequired("key", "attach")
 	command.MarkFlagsMutuallyExclusive("key", "attach")
@@ -86,7 +109,7 @@ func runSign(command *cobra.Command, paths []string, options *signOptions) error
 func checkSignable(chain *record.Chain, item recordItem, key record.PublicKey) error {
 	err := chain.CheckSigner(item.file, key)
 	if err == nil {
-		err = checkRecordTimes(item.file, time.Now())
+		err = drafting.CheckTimes(item.file, time.Now())
 	}
 	if rotation := item.file.Rotation(); err == nil && rotation != nil {
 		err = ceremony.CheckKeyOwners(&chain.Head().Membership, &rotation.Membership)

@@ -1,0 +1,95 @@
+package console
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	orderJob = "follow the peer's log"
+	// orderCursorKey has the peer's cursor of the last order.delivered event.
+	orderCursorKey = "order_cursor"
+	// maxDeliveryBatchCount is the number of orders that can share a transaction.
+	maxDeliveryBatchCount = 128
+)
+
+// followOrders emits an event for each order of the peer's log, once. After a wipe of the peer, it starts again.
+func (s *Server) followOrders(ctx context.Context) error {
+	orders := make(chan client.Order, maxDeliveryBatchCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(orders)
+		for order, err := range s.peer.FollowOrders(ctx, string(s.LoadState(orderCursorKey))) {
+			if err != nil {
+				return err
+			}
+			select {
+			case orders <- order:
+			case <-ctx.Done():
+			}
+		}
+		return nil
+	})
+	group.Go(func() error {
+		for first := range orders {
+			batch := []client.Order{first}
+			for range len(orders) {
+				batch = append(batch, <-orders)
+			}
+			if err := s.emitDeliveries(ctx, batch); err != nil {
+				return err
+			}
+			s.SetProblem(orderJob, nil)
+		}
+		return nil
+	})
+	if err := group.Wait(); !client.HasCode(err, client.CodeCursorMismatch) {
+		return err
+	}
+	return s.EmitWithState(orderCursorKey, nil)
+}
+
+func (s *Server) emitDeliveries(ctx context.Context, orders []client.Order) (err error) {
+	if err := s.refreshChain(ctx); err != nil {
+		return err
+	}
+	events, proposalIDs := make([]Event, len(orders)), map[string]bool{}
+	for index, order := range orders {
+		delivery := Delivery{Order: order, Proposal: string(s.loadValue(orderBucket, order.ID))}
+		if delivery.Signers, err = ReadSigners(ctx, s.peer, s.chain.Load(), order.ID); err != nil {
+			return err
+		}
+		events[index] = Event{Type: "order.delivered", Summary: fmt.Sprintf("Order %.12s for %s", order.ID, order.Subject), Data: delivery}
+		proposalIDs[delivery.Proposal] = true
+	}
+	for id := range proposalIDs {
+		if err := s.detectForeignPublication(ctx, id); err != nil {
+			return err
+		}
+	}
+	return s.EmitWithState(orderCursorKey, []byte(orders[len(orders)-1].Cursor), events...)
+}
+
+// ReadSigners returns the names of an order's signers, or an empty list if peer no longer has a valid record of it.
+func ReadSigners(ctx context.Context, peer *client.Client, chain *record.Chain, id string) ([]string, error) {
+	text, err := peer.GetOrderRecord(ctx, id)
+	if client.HasCode(err, client.CodeNotFound) {
+		return []string{}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	file, err := record.ParseFile(text)
+	if err != nil {
+		return nil, err
+	}
+	quorums, err := chain.ListQuorums(file)
+	if err != nil {
+		return nil, err
+	}
+	return listNames(quorums[0].Signed), nil
+}

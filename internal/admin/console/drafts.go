@@ -1,0 +1,195 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/admin/drafting"
+	"marrowbasin.example/quorumcast/internal/admin/inforce"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/record"
+)
+
+var idPrefixPattern = regexp.MustCompile(`^[0-9a-f]{8,64}$`)
+
+// drafter holds the inputs of one DraftRequest.
+type drafter struct {
+	*Server
+	clockOffset time.Duration
+	warnings    []string
+}
+
+func (s *Server) createDraft(request *http.Request, body DraftRequest) (Draft, error) {
+	ctx, d := request.Context(), drafter{Server: s}
+	if err := s.refreshChain(ctx); err != nil {
+		return Draft{}, err
+	}
+	d.clockOffset, d.warnings = drafting.QueryPeer(ctx, s.peer)
+	var document *record.Document
+	var err error
+	switch hasOrder, hasSheet, hasCancel := body.Order != nil, body.Sheet != nil, body.Cancel != ""; {
+	case hasCancel && !hasOrder && !hasSheet:
+		document, err = d.draftCancellation(strings.ToLower(strings.TrimSpace(body.Cancel)), body.Tombstone)
+	case hasOrder != hasSheet && !hasCancel && !body.Tombstone:
+		document, err = d.draftOrders(ctx, body)
+	default:
+		err = errors.New("expected exactly one of order, sheet and cancel, and tombstone only with cancel")
+	}
+	if _, hasCode := errors.AsType[*client.Error](err); hasCode || errors.Is(err, client.ErrUnavailable) {
+		return Draft{}, err
+	} else if err != nil {
+		return Draft{}, newInvalidError("%v", err)
+	}
+	replaced, err := s.findReplacedOrders(ctx, listScopes(document))
+	s.proposals.mutex.Lock()
+	for _, conflict := range s.proposals.listConflicts(document) {
+		d.warnings = append(d.warnings, formatConflict(conflict.proposalID, conflict.subject))
+	}
+	s.proposals.mutex.Unlock()
+	return Draft{
+		ID: document.ID().String(), Record: string(document.Armor()), Orders: s.describeOrders(document, replaced),
+		Warnings: append([]string{}, append(d.warnings, s.listWarnings(document, replaced)...)...),
+	}, err
+}
+
+func (d *drafter) getTime() time.Time { return time.Now().Add(d.clockOffset) }
+
+func (d *drafter) parseDrafts(body DraftRequest) (drafts []drafting.Draft, err error) {
+	fleet, draft := d.options.GetRoster(), drafting.Draft{ClockOffset: d.clockOffset, Line: 1}
+	if order := body.Order; order != nil {
+		draft.Subject, draft.Payload, draft.IsOneShot = order.Subject, []byte(order.Payload), order.OneShot
+		if order.Payload == "" {
+			return nil, errors.New("payload is empty")
+		} else if order.Expires != "" {
+			draft.Expiry, err = drafting.ParseExpiry(order.Expires)
+		}
+		if err == nil {
+			draft.Targets, err = drafting.ParseTargets(order.Groups, order.Devices, fleet)
+		}
+		return []drafting.Draft{draft}, err
+	}
+	parser := drafting.SheetParser{Defaults: draft, Fleet: fleet, ReadPayload: func(string) ([]byte, error) {
+		return nil, errors.New("a console reads no payload_file; draft this sheet with 'quorumcast order create --from', and propose that file")
+	}}
+	drafts, ignoredColumns, err := parser.Parse(body.Sheet)
+	if len(ignoredColumns) > 0 {
+		d.warnings = append(d.warnings, fmt.Sprintf("the columns %.40q are ignored", ignoredColumns))
+	}
+	return drafts, err
+}
+
+func (d *drafter) draftOrders(ctx context.Context, body DraftRequest) (*record.Document, error) {
+	chain, fleet := d.chain.Load(), d.options.GetRoster()
+	drafts, err := d.parseDrafts(body)
+	if err != nil {
+		return nil, err
+	}
+	known, err := d.readHeads(ctx, drafting.ListSubjects(drafts))
+	if err != nil {
+		return nil, err
+	}
+	drafting.LearnVersions(chain, drafts, known, fleet)
+	d.outrankProposals(drafts)
+	document, err := drafting.BuildBatch(chain, drafts, d.getTime().UnixMilli(), fleet)
+	if err != nil {
+		return nil, err
+	}
+	for index, file := range document.Files() {
+		if err := cmp.Or(fleet.CheckTargets(file.Header().TargetGroups), drafting.CheckTimes(file, d.getTime())); err != nil && body.Order != nil {
+			return nil, err
+		} else if err != nil {
+			return nil, fmt.Errorf("line %d: %w", drafts[index].Line, err)
+		}
+	}
+	if body.Order != nil {
+		return record.NewDocument(document.Files()[0]), nil
+	}
+	return document, nil
+}
+
+// outrankProposals makes the later decision prevail, also where versions are ahead of the clock.
+// Nobody has signed the version of a proposal, so one that is far ahead of both is ignored.
+func (d *drafter) outrankProposals(drafts []drafting.Draft) {
+	d.proposals.mutex.Lock()
+	defer d.proposals.mutex.Unlock()
+	for index := range drafts {
+		draft := &drafts[index]
+		limit := max(draft.HighestVersion, d.getTime().UnixMilli()) + record.MaxClockSkew.Milliseconds()
+		for subject := range drafting.ListSubjects(drafts[index : index+1]) {
+			for _, versions := range d.proposals.versions {
+				if versions[subject] <= limit {
+					draft.HighestVersion = max(draft.HighestVersion, versions[subject])
+				}
+			}
+		}
+	}
+}
+
+// draftCancellation needs the orders below the heads, so it reads the peer's log from the disk.
+func (d *drafter) draftCancellation(idPrefix string, forcesTombstone bool) (*record.Document, error) {
+	if !idPrefixPattern.MatchString(idPrefix) {
+		return nil, fmt.Errorf("cancel is %.70q, expected 8 to 64 hexadecimal digits", idPrefix)
+	}
+	chain, now := d.chain.Load(), d.getTime().UnixMilli()
+	log, err := inforce.OpenLog(datadir.Directory(d.options.DataDirectory), now)
+	if err != nil {
+		return nil, client.NewError(client.CodeUnavailable, "read the peer's log: %v", err)
+	}
+	defer log.Close()
+	orders, err := d.findOrdersToCancel(log, idPrefix)
+	if err != nil {
+		return nil, err
+	}
+	subjects := map[string]bool{}
+	for _, order := range orders {
+		subjects[order.Subject] = true
+	}
+	canceller := drafting.Canceller{
+		Chain: chain, Fleet: d.options.GetRoster(), Known: inforce.GroupBySubject(log.ListOrders(subjects)), ForcesTombstone: forcesTombstone, Now: now,
+	}
+	for _, order := range orders {
+		group := canceller.Known[order.Subject]
+		if index := slices.IndexFunc(group, func(other *inforce.Order) bool { return other.Rank == order.Rank }); index >= 0 {
+			order.DeliveredAt = group[index].DeliveredAt
+		}
+	}
+	cancellations, err := canceller.CancelOrders(orders)
+	if err != nil {
+		return nil, err
+	}
+	for _, cancellation := range cancellations[:min(len(cancellations), MaxWarningCount)] {
+		if cancellation.Repeated == nil {
+			d.warnings = append(d.warnings, fmt.Sprintf("order %.12s gets a tombstone, so equipment that has moved stays as it is, because %s",
+				cancellation.Cancelled[0].Rank.ID, cancellation.Reason))
+		}
+	}
+	return drafting.BuildCancellations(chain, cancellations)
+}
+
+// findOrdersToCancel returns the orders of a proposal, or one order of log.
+func (d *drafter) findOrdersToCancel(log *inforce.Log, idPrefix string) (orders []*inforce.Order, err error) {
+	_, document, err := d.loadProposal(idPrefix)
+	published := log.FindOrders(idPrefix)
+	switch {
+	case err != nil && !client.HasCode(err, client.CodeNotFound):
+		return nil, err
+	case len(published) > 1 || len(published) == 1 && err == nil && record.Hash(published[0].Rank.ID) != document.ID():
+		return nil, fmt.Errorf("several IDs start with %s; give more digits", idPrefix)
+	case len(published) == 1:
+		return published, published[0].Verify(d.chain.Load())
+	case err != nil:
+		return nil, client.NewError(client.CodeNotFound, "neither a proposal nor a published order has the ID %s", idPrefix)
+	}
+	for _, file := range document.Files() {
+		orders = append(orders, inforce.NewOrder(record.OrderID(file.ID()), file.Header(), file.Payload(), d.getTime().UnixMilli()))
+	}
+	return orders, nil
+}

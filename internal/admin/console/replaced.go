@@ -1,0 +1,175 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/admin/drafting"
+	"marrowbasin.example/quorumcast/internal/admin/inforce"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// maxTextSize is the length to which OrderSummary.Text is cut.
+	maxTextSize = 256
+	// maxPatternCount is the number of subjects above which all heads are read, since the peer matches each against each.
+	maxPatternCount = 16
+	// maxReplacedRecordSize bounds the signed records of one answer, in bytes.
+	maxReplacedRecordSize = 16 << 20
+)
+
+// readHeads returns the result of inforce.GroupBySubject for the heads of subjects.
+func (s *Server) readHeads(ctx context.Context, subjects map[string]bool) (map[string][]*inforce.Order, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	var patterns []string
+	if len(subjects) <= maxPatternCount {
+		patterns = slices.Collect(maps.Keys(subjects))
+	}
+	var heads []*inforce.Order
+	for order, err := range s.peer.ReadHeads(ctx, patterns...) {
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", client.NewError(client.CodeUnavailable, "read the orders in force"), err)
+		} else if subjects[order.Subject] {
+			head, err := inforce.ConvertOrder(&order)
+			if err != nil {
+				return nil, err
+			}
+			heads = append(heads, head)
+		}
+	}
+	return inforce.GroupBySubject(heads), nil
+}
+
+func listScopes(document *record.Document) (scopes []OrderScope) {
+	for _, file := range document.Files() {
+		scopes = append(scopes, OrderScope{file.Header().Subject, file.Header().TargetGroups})
+	}
+	return scopes
+}
+
+// replacedOrders describes the orders in force for a list of scopes. The zero value has none.
+type replacedOrders struct {
+	heads        map[string][]*inforce.Order
+	replacements []drafting.Replacement
+}
+
+func (s *Server) findReplacedOrders(ctx context.Context, scopes []OrderScope) (replaced replacedOrders, err error) {
+	drafts := make([]drafting.Draft, len(scopes))
+	for index, scope := range scopes {
+		drafts[index] = drafting.Draft{Subject: scope.Subject, Targets: scope.TargetGroups}
+	}
+	if replaced.heads, err = s.readHeads(ctx, drafting.ListSubjects(drafts)); err == nil {
+		replaced.replacements, _ = drafting.LearnVersions(s.chain.Load(), drafts, replaced.heads, s.options.GetRoster()) // The peer has verified them.
+	}
+	return replaced, err
+}
+
+func (r replacedOrders) getOrders(scopeIndex int) []*inforce.Order {
+	if r.replacements == nil {
+		return nil
+	}
+	return r.replacements[scopeIndex].Orders
+}
+
+func (r replacedOrders) listOrders() (orders []*inforce.Order) {
+	for _, replacement := range r.replacements {
+		orders = append(orders, replacement.Orders...)
+	}
+	return orders
+}
+
+// readRecords returns the signed record of each distinct order. After an error, it still returns the others.
+func (s *Server) readRecords(ctx context.Context, orders []*inforce.Order) (records []string, failure error) {
+	records, size, isRead := []string{}, 0, map[record.OrderID]bool{}
+	for _, order := range orders {
+		if isRead[order.Rank.ID] {
+			continue
+		}
+		text, err := s.peer.GetOrderRecord(ctx, order.Rank.ID.String())
+		if size, isRead[order.Rank.ID] = size+len(text), true; size > maxReplacedRecordSize {
+			return records, fmt.Errorf("their records exceed %d bytes", maxReplacedRecordSize)
+		} else if err != nil {
+			failure = err
+		} else {
+			records = append(records, string(text))
+		}
+	}
+	return records, failure
+}
+
+func (s *Server) getKnownOrders(request *http.Request, body KnownOrdersRequest) (known KnownOrders, err error) {
+	if len(body.Orders) == 0 || len(body.Orders) > record.MaxBatchOrderCount || slices.ContainsFunc(body.Orders, func(scope OrderScope) bool {
+		return len(scope.Subject) > record.MaxSubjectSize || len(scope.TargetGroups) > record.MaxGroupCount
+	}) {
+		return known, newInvalidError("expected 1 to %d orders, each with a subject of up to %d bytes and up to %d targets",
+			record.MaxBatchOrderCount, record.MaxSubjectSize, record.MaxGroupCount)
+	}
+	replaced, err := s.findReplacedOrders(request.Context(), body.Orders)
+	if err != nil {
+		return known, err
+	}
+	var highest []*inforce.Order
+	for _, heads := range replaced.heads {
+		highest = append(highest, heads[0])
+	}
+	_, warnings := drafting.QueryPeer(request.Context(), s.peer)
+	if known.Records, err = s.readRecords(request.Context(), append(highest, replaced.listOrders()...)); err != nil {
+		warnings = append(warnings, "an order in force is missing, and may outrank the draft: "+err.Error())
+	}
+	known.Warnings = append([]string{}, warnings...)
+	return known, nil
+}
+
+func summarizeOrder(order *inforce.Order) OrderSummary {
+	summary := OrderSummary{ID: order.Rank.ID.String(), PayloadSize: len(order.Payload), Targets: []string{}, OneShot: order.IsOneShot, Tombstone: order.IsTombstone}
+	if utf8.Valid(order.Payload) {
+		summary.Text = strings.ToValidUTF8(string(order.Payload[:min(len(order.Payload), maxTextSize)]), "")
+	}
+	for _, target := range order.Targets {
+		kind, name := record.DescribeTarget(target)
+		summary.Targets = append(summary.Targets, kind+" "+name)
+	}
+	return summary
+}
+
+func (s *Server) describeOrders(document *record.Document, replaced replacedOrders) []Order {
+	orders, fleet := make([]Order, len(document.Files())), s.options.GetRoster()
+	for index, file := range document.Files() {
+		order := inforce.NewOrder(record.OrderID(file.ID()), file.Header(), file.Payload(), 0)
+		orders[index] = Order{
+			OrderSummary: summarizeOrder(order), Subject: order.Subject, IssuedAt: client.NewTimestamp(order.IssuedAt),
+			ExpiresAt: client.NewTimestamp(order.ExpiresAt), Version: order.Rank.Version, StationCount: len(fleet.ListTargeted(order.Targets)),
+		}
+		for _, other := range replaced.getOrders(index) {
+			if other.Rank != order.Rank {
+				orders[index].Replaces = append(orders[index].Replaces, summarizeOrder(other))
+			}
+		}
+	}
+	return orders
+}
+
+// listWarnings returns up to MaxWarningCount reasons why the orders of document may not have the intended effect.
+func (s *Server) listWarnings(document *record.Document, replaced replacedOrders) (warnings []string) {
+	fleet := s.options.GetRoster()
+	if estimate := drafting.EstimateTransfer(document.Files(), fleet); estimate.Duration > drafting.DeliveryDeadline {
+		warnings = append(warnings, fmt.Sprintf("the slowest links need about %s for these %d bytes", estimate.Duration.Round(time.Second), estimate.Size))
+	}
+	for index, file := range document.Files() {
+		if err := fleet.CheckTargets(file.Header().TargetGroups); err != nil {
+			warnings = append(warnings, fmt.Sprintf("order %.12s: %v", file.ID(), err))
+		}
+		if others := replaced.getOrders(index); len(others) > 0 && others[0].Rank.IsAbove(file.Header().GetRank(record.OrderID(file.ID()))) {
+			warnings = append(warnings, fmt.Sprintf("order %.12s ranks below the published order %.12s, which prevails at a common station", file.ID(), others[0].Rank.ID))
+		}
+	}
+	return warnings[:min(len(warnings), MaxWarningCount)]
+}

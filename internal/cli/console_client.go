@@ -1,0 +1,200 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"marrowbasin.example/quorumcast/internal/admin/console"
+	"marrowbasin.example/quorumcast/internal/admin/drafting"
+	"marrowbasin.example/quorumcast/internal/admin/inforce"
+	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// tokenVariable has a token for each --console, separated by commas.
+	tokenVariable         = "QUORUMCAST_TOKEN"
+	maxCredentialFileSize = 1 << 20
+)
+
+// consoleOptions are the flags of the commands that call consoles.
+type consoleOptions struct {
+	consoleURLs, tokenPaths []string
+	authorityPath           string
+}
+
+func (o *consoleOptions) addConsoleFlags(command *cobra.Command, usage string) {
+	command.Flags().StringArrayVar(&o.consoleURLs, "console", nil, usage+" (repeatable)")
+	command.Flags().StringVar(&o.authorityPath, "console-ca", "", "PEM `FILE` of the consoles' certificates or their authority (default: the system's authorities)")
+}
+
+func (o *consoleOptions) addTokenFlag(command *cobra.Command) {
+	command.Flags().StringArrayVar(&o.tokenPaths, "token-file", nil, "`FILE` with the operator's token, once for each --console (default: $"+tokenVariable+")")
+}
+
+// newClients returns a client without credentials for each --console.
+func (o *consoleOptions) newClients() (clients []*console.Client, err error) {
+	var roots *x509.CertPool
+	if o.authorityPath != "" {
+		content, err := safefile.Read(o.authorityPath, maxCredentialFileSize)
+		if roots = x509.NewCertPool(); err != nil {
+			return nil, err
+		} else if !roots.AppendCertsFromPEM(content) {
+			return nil, fmt.Errorf("--console-ca %s holds no PEM certificate", o.authorityPath)
+		}
+	}
+	clients = make([]*console.Client, len(o.consoleURLs))
+	for index, consoleURL := range o.consoleURLs {
+		if clients[index], err = console.NewClient(consoleURL, roots); err != nil {
+			return nil, err
+		}
+	}
+	return clients, nil
+}
+
+// newOperatorClients gives each console only its own token.
+func (o *consoleOptions) newOperatorClients() ([]*console.Client, error) {
+	var tokens []string
+	for _, path := range o.tokenPaths {
+		content, err := safefile.Read(path, maxCredentialFileSize)
+		if err != nil {
+			return nil, err
+		}
+		tokens = append(tokens, strings.TrimPrefix(string(content), "\ufeff"))
+	}
+	if variable := os.Getenv(tokenVariable); tokens == nil && variable != "" {
+		tokens = strings.Split(variable, ",")
+	}
+	clients, err := o.newClients()
+	if err == nil && len(tokens) != len(clients) {
+		return nil, fmt.Errorf("%s for %s; give one for each with --token-file or $%s, from 'quorumcast console token create'",
+			formatCount(len(tokens), "token"), formatCount(len(clients), "console"), tokenVariable)
+	}
+	for index := range clients {
+		clients[index].Token = strings.TrimSpace(tokens[index])
+	}
+	return clients, err
+}
+
+// callFirstConsole returns the first successful answer to a POST request that changes nothing.
+func callFirstConsole[Response any](ctx context.Context, clients []*console.Client, path string, request any) (response Response, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for result := range callConsoles[Response](ctx, clients, path, request) {
+		if result.err == nil {
+			return result.response, nil
+		}
+		err = errors.Join(err, result.err)
+	}
+	return response, err
+}
+
+type consoleResult[Response any] struct {
+	url      string
+	response Response
+	err      error
+}
+
+// callConsoles posts request to all consoles at once, so that one that hangs delays no other. It yields the results as they arrive.
+func callConsoles[Response any](ctx context.Context, clients []*console.Client, path string, request any) iter.Seq[consoleResult[Response]] {
+	return func(yield func(consoleResult[Response]) bool) {
+		results := make(chan consoleResult[Response], len(clients))
+		for _, client := range clients {
+			go func() {
+				result := consoleResult[Response]{url: client.URL}
+				result.err = wrapConsoleError(client, client.Call(ctx, http.MethodPost, path, request, &result.response))
+				results <- result
+			}()
+		}
+		for range clients {
+			if !yield(<-results) {
+				return
+			}
+		}
+	}
+}
+
+// consoleError has a message of one line, since a console could otherwise print lines of its choice.
+type consoleError struct {
+	url   string
+	cause error
+}
+
+func (e consoleError) Error() string {
+	return fmt.Sprintf("console %s: %.1000s", e.url, display.EscapeMessage(strings.Join(strings.Fields(e.cause.Error()), " ")))
+}
+
+func (e consoleError) Unwrap() error { return e.cause }
+
+func wrapConsoleError(client *console.Client, err error) error {
+	if err == nil {
+		return nil
+	}
+	return consoleError{client.URL, err}
+}
+
+// verifyOrderRecords returns those of a console's records that chain verifies, and the first failure.
+func verifyOrderRecords(chain *record.Chain, records []string, now int64) (orders []*inforce.Order, failure error) {
+	for _, text := range records {
+		file, err := record.ParseFile([]byte(text))
+		if err == nil {
+			_, err = chain.VerifyOrderFile(file, nil)
+		}
+		if failure = cmp.Or(failure, suggestNextStep(err)); err == nil {
+			order := inforce.NewOrder(record.OrderID(file.ID()), file.Header(), file.Payload(), now)
+			order.IsSealUnchecked, orders = order.Rank.Generation != chain.Generation(), append(orders, order)
+		}
+	}
+	return orders, failure
+}
+
+// fetchKnownOrders returns the verified orders that drafts must outrank.
+func (o *consoleOptions) fetchKnownOrders(command *cobra.Command, chain *record.Chain, drafts []drafting.Draft) ([]*inforce.Order, error) {
+	if len(o.consoleURLs) == 0 {
+		return nil, nil
+	}
+	clients, err := o.newOperatorClients()
+	if err != nil {
+		return nil, err
+	}
+	var request console.KnownOrdersRequest
+	for _, draft := range drafts {
+		request.Orders = append(request.Orders, console.OrderScope{Subject: draft.Subject, TargetGroups: draft.Targets})
+	}
+	known, err := callFirstConsole[console.KnownOrders](command.Context(), clients, "/v1/known-orders", request)
+	if err != nil {
+		return nil, err
+	}
+	printConsoleWarnings(command.ErrOrStderr(), known.Warnings)
+	orders, err := verifyOrderRecords(chain, known.Records, time.Now().UnixMilli())
+	if err != nil {
+		return nil, fmt.Errorf("an order from the console: %w", err)
+	}
+	return orders, nil
+}
+
+// printConsoleText marks every row of text, so that it cannot pass for the program's own output.
+func printConsoleText(output io.Writer, label, text string) {
+	for row := range display.WrapEscaped(text[:min(len(text), 2*console.MaxReasonSize)], payloadLineWidth-12) {
+		printField(output, label, "> %s", row)
+		label = ""
+	}
+}
+
+func printConsoleWarnings(output io.Writer, warnings []string) {
+	for _, warning := range warnings[:min(len(warnings), 2*console.MaxWarningCount)] {
+		printConsoleText(output, "WARNING", warning)
+	}
+}

@@ -9,7 +9,21 @@ A process that leaves its group, clears its environment and resets its limits ca
 - **The cgroup is a fourth mark, not a replacement.** A login session's PAM module can move a process out of it, and the other marks still find some of those.
 - **`setsid` still exempts a service of a successful handler,** since the manual has promised that. The bridge moves it to its own cgroup. After a failure, a timeout or a kill of the bridge, nothing is exempt.
 
-K16 remains without delegation, and for work that a handler passes to another service.
+### A subreaper replaces the marks
+
+Without delegation K16 remained. Now a second process of the program is each handler's parent and a child subreaper, so `wait4` tells exactly whether a descendant is left.
+It replaces the variable, the resource limit, the shell watchdog and the search of `/proc` after every attempt. The cgroup stays only to kill other users' processes.
+
+| Option | Result |
+|---|---|
+| The marks | 2.6 to 2.9 ms for an attempt of `true`, on real processes and a busy host |
+| The bridge as the subreaper | Not built. It cannot attribute an orphan to one of several attempts, and its death releases all |
+| A new reaper for each attempt | Not built. The program takes 7.6 ms to start |
+| **A reaper that is reused once it has no child** | 1.2 to 1.3 ms (`BenchmarkAttempt`, three alternating runs) |
+
+The first version spared `setsid` processes as soon as the handler had succeeded. A bridge that died at that moment repeated the attempt beside them, so the bridge now confirms the success.
+The costs are a Go process in place of a shell, and that a handler's parent is not the bridge. A killed reaper releases its detached descendants, so the bridge exits, and a service manager kills them.
+Work that a handler passes to another service is outside any process tree; the manual says so.
 
 ## A stopping bridge (F75)
 

@@ -10,7 +10,4 @@
 - **Test.** Three cases of `TestDescendantOfHandlerEndsBeforeNextOrderOfItsSubject`, and `TestWatchdogWaitsForProcessThatItMayNotKill`.
 - **Cost.** One more file is read for each young process. Another user's lasting process that a failed handler has started blocks its subject until it ends.
 
-## Why it stays open
-
-Failed attempt: the resource limit does not survive a process that sets it, as `pam_limits` can. `TestDetachedProcessWithoutEnvironmentOrLimitsEndsWithItsHandler` measures that, and is the expected failure.
-Work that a handler passes to another service is no descendant, so no marker, subreaper or cgroup finds it.
+The resource limit did not survive a process that sets it, as `pam_limits` can. [A subreaper](../handler-cgroups.md#a-subreaper-replaces-the-marks) has since replaced all marks.

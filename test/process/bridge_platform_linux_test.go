@@ -100,7 +100,7 @@ func TestDetachedProcessEndsWithItsAttemptInADelegatedCgroup(t *testing.T) {
 	for name, test := range map[string]struct{ launcher, ending, expected string }{
 		"handler fails":                 {detach, "exit 1", "ended"},
 		"timeout":                       {detach, "wait", "ended"},
-		"bridge is killed":              {detach, "sleep 0.5; kill -9 $PPID", "ended"},
+		"bridge is killed":              {detach, "sleep 0.5; kill -9 " + bridgeID, "ended"},
 		"own group and success":         {"env -i prlimit --locks=unlimited timeout 600", "exit 0", "ended"},
 		"service of successful handler": {detach, "exit 0", "alive"},
 	} {

@@ -13,7 +13,6 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -142,20 +141,6 @@ database = sqlite3.connect(sys.argv[1]); database.execute("BEGIN"); database.exe
 	if _ = example.endWithSignal(syscall.SIGKILL); example.output.String() != "set 'intake/14' to 40%\n" {
 		t.Errorf("output %q, expected one line for the attempt that succeeded", &example.output)
 	}
-}
-
-func TestDetachedProcessWithoutEnvironmentOrLimitsEndsWithItsHandler(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 2)
-	bridge := c.startConsumer("exec", "--max-attempts", "1", "sh", "-c", descendantScript, filepath.Join(t.TempDir(), "child"), "env -i setsid prlimit --locks=unlimited", "exit 1")
-	c.publishText("intake", "open")
-	bridge.waitForOutput("moving")
-	c.publishText("intake", "close")
-	var violation error
-	if bridge.waitForOutput("child: "); strings.Contains(bridge.output.String(), "alive") {
-		violation = errors.New("the handler of close ran beside a child process of the handler of open")
-	}
-	knownbug.ExpectFailure(t, "K16", violation)
 }
 
 func TestHandlerOfAStoppingBridgeDelaysOnlyItsSubjectAtAnotherConsumer(t *testing.T) {

@@ -146,6 +146,9 @@ func TestBlockedHandlerDelaysOnlyItsOwnSubject(t *testing.T) {
 	}
 }
 
+// bridgeID expands, in a handler's shell, to the process ID of the bridge, which is the parent of the handler's reaper.
+const bridgeID = `$(cut -d' ' -f4 /proc/$PPID/stat)`
+
 func TestInterruptedCommandIsReportedAndNotRepeated(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2)
@@ -173,11 +176,11 @@ func TestHandlerAttemptAfterCrashIsMarkedAndStopLetsItFinish(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.publishText("intake/14", "close")
-	if err := c.startConsumer("exec", "sh", "-c", `kill -KILL $PPID`).waitForExit(); err == nil {
+	if err := c.startConsumer("exec", "sh", "-c", "kill -KILL "+bridgeID).waitForExit(); err == nil {
 		t.Fatal("the consumer survived SIGKILL")
 	}
 	c.restartFirstPeer()
-	consumer := c.startConsumer("exec", "sh", "-c", `kill -TERM $PPID; sleep 0.2; echo "finished attempt $QUORUMCAST_ATTEMPT"`)
+	consumer := c.startConsumer("exec", "sh", "-c", `kill -TERM `+bridgeID+`; sleep 0.2; echo "finished attempt $QUORUMCAST_ATTEMPT"`)
 	requireSuccess(t, consumer.waitForExit())
 	consumer.waitForOutput("finished attempt 2")
 	c.waitForResults(1, 0)

@@ -28,10 +28,14 @@ func TestDescendantOfHandlerEndsBeforeNextOrderOfItsSubject(t *testing.T) {
 		"setsid and handler fails":              {"setsid", "exit 1"},
 		"own group and success":                 {"timeout 600", "exit 0"},
 		"own group and timeout":                 {"timeout 600", "wait"},
-		"setsid and consumer is killed":         {"setsid", "sleep 0.5; kill -9 $PPID"},
+		"setsid and consumer is killed":         {"setsid", "sleep 0.5; kill -9 " + bridgeID},
 		"no environment and handler fails":      {"env -i setsid", "exit 1"},
 		"no environment and success":            {"env -i timeout 600", "exit 0"},
-		"no environment and consumer is killed": {"env -i setsid", "sleep 0.5; kill -9 $PPID"},
+		"no environment and consumer is killed": {"env -i setsid", "sleep 0.5; kill -9 " + bridgeID},
+		"no marks and handler fails":            {"env -i setsid prlimit --locks=unlimited", "exit 1"},
+		"no marks and timeout":                  {"env -i setsid prlimit --locks=unlimited", "wait"},
+		"no marks and success":                  {"env -i prlimit --locks=unlimited timeout 600", "exit 0"},
+		"no marks and consumer is killed":       {"env -i setsid prlimit --locks=unlimited", "sleep 0.5; kill -9 " + bridgeID},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -75,9 +75,6 @@ func (c cgroup) createChild(token string) (cgroup, error) {
 	return cgroup(path), os.Mkdir(path, 0o755)
 }
 
-// getLastElement returns the end of the path from its last slash, which is unique for a result of createChild.
-func (c cgroup) getLastElement() string { return "/" + filepath.Base(string(c)) }
-
 // startProcess starts command inside c, so that it cannot fork before it is a member. command.SysProcAttr must be set.
 func (c cgroup) startProcess(command *exec.Cmd) error {
 	if c != "" {
@@ -89,19 +86,6 @@ func (c cgroup) startProcess(command *exec.Cmd) error {
 		command.SysProcAttr.UseCgroupFD, command.SysProcAttr.CgroupFD = true, int(directory.Fd())
 	}
 	return command.Start()
-}
-
-func (c cgroup) hasProcess(processID int) bool {
-	if c == "" {
-		return false
-	}
-	memberships, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", processID)) // The process may have ended.
-	return c.isListed(memberships)
-}
-
-// isListed takes the content of /proc/PID/cgroup. A member of a descendant of c counts too.
-func (c cgroup) isListed(memberships []byte) bool {
-	return bytes.Contains(memberships, []byte(c.getLastElement()))
 }
 
 // killProcesses also reaches the processes of other users. It has no effect before Linux 5.14.

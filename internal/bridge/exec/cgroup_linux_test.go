@@ -2,10 +2,9 @@ package exec
 
 import (
 	"crypto/rand"
-	"fmt"
+	"errors"
 	"log/slog"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -83,17 +82,6 @@ func TestCgroupIsDelegatedByAnAttributeOrByAnUnprivilegedOwner(t *testing.T) {
 	}
 }
 
-func TestCgroupListsOnlyTheProcessesOfItsAttempt(t *testing.T) {
-	attempt := cgroup("/sys/fs/cgroup/gate/attempt-A")
-	for path, expected := range map[string]bool{
-		"/gate/attempt-A": true, "/gate/attempt-A/nested": true, "/gate/attempt-B": false, "/gate": false,
-	} {
-		if attempt.isListed([]byte("0::"+path+"\n")) != expected {
-			t.Errorf("path %s: membership expected: %t", path, expected)
-		}
-	}
-}
-
 // The kernel refuses to start a process in an ordinary directory, which shows that the handler was to start in its cgroup.
 func TestHandlerDoesNotStartOutsideItsCgroup(t *testing.T) {
 	handlers, err := startSupervisor(t.Context(), Options{DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
@@ -102,30 +90,9 @@ func TestHandlerDoesNotStartOutsideItsCgroup(t *testing.T) {
 	}
 	defer handlers.releaseLock()
 	handlers.cgroup = cgroup(t.TempDir())
-	command := exec.CommandContext(t.Context(), "true")
-	setProcessGroup(command)
-	err = handlers.runHandler(t.Context(), command, "gate")
-	if children, _ := os.ReadDir(string(handlers.cgroup)); err == nil || command.Process != nil || len(children) > 0 {
+	err = handlers.runHandler(t.Context(), newCommand("true"), "gate")
+	if children, _ := os.ReadDir(string(handlers.cgroup)); !errors.As(err, new(startError)) || len(children) > 0 {
 		t.Errorf("error %v and cgroups %v, expected a failure to start and none", err, children)
-	}
-}
-
-func TestBridgeAndWatchdogKillACgroupUnlessItMayHoldAService(t *testing.T) {
-	for name, kill := range map[string]func(cgroup, descendants){
-		"bridge": func(_ cgroup, attempt descendants) { attempt.killProcesses() },
-		"watchdog": func(parent cgroup, attempt descendants) {
-			watchdog := exec.Command("/bin/sh", "-c", watchdogScript, "sh", string(parent))
-			watchdog.Stdin = strings.NewReader(fmt.Sprintln(strings.Join(attempt.listWatchdogTargets(), " ")))
-			_ = watchdog.Run() // Its rmdir fails, since the control files are ordinary ones.
-		},
-	} {
-		for excludesServices, expected := range map[bool]string{false: "1", true: ""} {
-			parent := cgroup(t.TempDir())
-			attempt := descendants{token: rand.Text(), cgroup: createAttemptCgroup(t, parent), excludesServices: excludesServices}
-			if kill(parent, attempt); readFile(t, attempt.cgroup, "cgroup.kill") != expected {
-				t.Errorf("%s, excludesServices %t: cgroup.kill is not %q", name, excludesServices, expected)
-			}
-		}
 	}
 }
 

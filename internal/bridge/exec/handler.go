@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
 	"marrowbasin.example/quorumcast/client"
 )
@@ -21,9 +20,13 @@ const (
 	startFailurePrefix = "start the handler: "
 	// maxReasonSize is how much of a handler's standard error is kept.
 	maxReasonSize = 1024
-	// killDelay is the time after which a handler that has survived the signal to its process group is killed by its ID.
-	killDelay = time.Second
 )
+
+// errReaperLost ends the bridge, so that a service manager kills the processes that nothing supervises any longer.
+var errReaperLost = errors.New("the process that supervises a handler was killed")
+
+// startError means that the handler has not run.
+type startError struct{ error }
 
 // runAttempt returns why the handler failed, or "" if it exited with status 0.
 func runAttempt(delivery client.Delivery, options Options, handlers *supervisor, unfinished *unfinishedAttempts) (failure string) {
@@ -32,22 +35,24 @@ func runAttempt(delivery client.Delivery, options Options, handlers *supervisor,
 	var errorTail tailBuffer
 	command := exec.CommandContext(ctx, options.Command[0], options.Command[1:]...)
 	command.Env = append(os.Environ(), buildEnvironment(delivery)...)
-	setProcessGroup(command)
-	command.WaitDelay = killDelay
 	var pipes streams
 	err := pipes.attachStreams(command, delivery.Payload, options.Output, io.MultiWriter(&errorTail, options.ErrorOutput))
-	if err == nil {
+	if err != nil {
+		err = startError{err}
+	} else {
 		err = unfinished.runWithDeadline(ctx, delivery.Subject, func() error { return handlers.runHandler(ctx, command, delivery.Subject) })
 	}
 	isTimedOut := errors.Is(ctx.Err(), context.DeadlineExceeded)
 	pipes.closeStreams()
-	switch {
-	case errors.Is(err, errProcessSurvives): // command is still in use.
-		return fmt.Sprintf("timeout after %s: %v", options.Timeout, err)
-	case command.Process == nil:
-		return fmt.Sprint(startFailurePrefix, err)
-	case command.ProcessState != nil && command.ProcessState.Success():
+	switch _, isUnstarted := errors.AsType[startError](err); {
+	case err == nil:
 		return ""
+	case errors.Is(err, errProcessSurvives):
+		return fmt.Sprintf("timeout after %s: %v", options.Timeout, err)
+	case isUnstarted:
+		return fmt.Sprint(startFailurePrefix, err)
+	case errors.Is(err, errReaperLost):
+		return err.Error()
 	case isTimedOut:
 		return fmt.Sprintf("timeout after %s", options.Timeout)
 	default:

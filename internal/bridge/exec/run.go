@@ -36,7 +36,7 @@ type Options struct {
 	DataDirectory, ConsumerName string
 	// Command is the executable and its arguments. No shell is involved.
 	Command []string
-	// Timeout limits one attempt. The handler's process group is then killed.
+	// Timeout limits one attempt. The handler's processes are then killed.
 	Timeout time.Duration
 	// MaxAttempts is the attempt at which a failure is final, or 0 for no limit. Attempts that a surviving process blocks do not count.
 	MaxAttempts uint32
@@ -218,7 +218,7 @@ func (r *runner) listBusySubjects() (subjects []string) {
 }
 
 // isLockTimedOut updates the element of lockedSubjects, and reports whether its lock has outlasted the stopping process by killTimeout.
-// The watchdog of that process then waits for a process that it cannot kill.
+// A reaper of that process then waits for a process that it cannot kill.
 func (r *runner) isLockTimedOut(subject string) bool {
 	switch exitTime, isAwaited := r.lockedSubjects[subject]; {
 	case !isAwaited || !r.handlers.isSubjectLocked(subject):
@@ -245,6 +245,9 @@ func (r *runner) releaseSlot(subject string) {
 // finishAttempt reports the result of runAttempt, and releases the attempt's slot.
 func (r *runner) finishAttempt(ctx context.Context, delivery client.Delivery, failure string) error {
 	defer r.releaseSlot(delivery.Subject)
+	if failure == errReaperLost.Error() { // The peer then takes the attempt for interrupted, as if this process had been killed.
+		return errReaperLost
+	}
 	logger := r.options.Logger.With("order_id", delivery.ID, "subject", delivery.Subject, "attempt", delivery.Attempt)
 	acknowledgement := client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultApplied}
 	if failure == "" {

@@ -1,51 +1,91 @@
 package exec
 
 import (
-	"crypto/rand"
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// The watchdog holds the consumer's lock, so the next process starts no handler while it runs.
-func TestWatchdogWaitsForProcessThatItMayNotKill(t *testing.T) {
-	if os.Getuid() != 0 {
-		t.Skip("processes of two users need root")
-	}
-	const unprivilegedID = 65534
-	watchdog, privileged := exec.Command("/bin/sh", "-c", watchdogScript), exec.Command("sleep", "60")
-	watchdog.Dir, watchdog.SysProcAttr = "/", &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: unprivilegedID, Gid: unprivilegedID}}
-	privileged.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	input, err := watchdog.StdinPipe()
+func newCommand(name string, arguments ...string) *exec.Cmd {
+	command := exec.Command(name, arguments...)
+	command.Stdin, command.Stdout, command.Stderr, command.Env = os.Stdin, os.Stdout, os.Stderr, os.Environ()
+	return command
+}
+
+func startTestSupervisor(t testing.TB) *supervisor {
+	t.Helper()
+	handlers, err := startSupervisor(t.Context(), Options{DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := watchdog.Start(); err != nil {
-		t.Skip("cannot start a process of another user:", err)
+	t.Cleanup(handlers.releaseLock)
+	return handlers
+}
+
+func TestReaperIsReusedAndReportsEachOutcome(t *testing.T) {
+	handlers := startTestSupervisor(t)
+	first := handlers.idleReaper
+	for _, testCase := range [][2]string{
+		{"exit 3", "exit status 3"}, {"kill $$", "signal: terminated"}, {"kill -TERM $PPID", "<nil>"},
+		{`[ "$0" = "$(printf '\377')" ] && [ ! -e /proc/$$/fd/3 ] && [ ! -e /proc/$$/fd/4 ]`, "<nil>"},
+	} {
+		if err := handlers.runHandler(t.Context(), newCommand("sh", "-c", testCase[0], "\xff"), "gate"); fmt.Sprint(err) != testCase[1] {
+			t.Errorf("script %q: error %v, expected %s", testCase[0], err, testCase[1])
+		}
 	}
-	if err := privileged.Start(); err != nil {
-		t.Fatal(err)
+	if err := handlers.runHandler(t.Context(), newCommand(t.TempDir()+"/absent"), "gate"); !errors.As(err, new(startError)) || handlers.idleReaper != first {
+		t.Errorf("error %v, expected a failure to start, and one reaper for all attempts", err)
 	}
-	fmt.Fprintln(input, strings.Join(descendants{groupID: privileged.Process.Pid, token: "unused"}.listWatchdogTargets(), " "))
-	_ = input.Close()
-	exit := make(chan struct{})
-	go func() { _ = watchdog.Wait(); close(exit) }()
-	select {
-	case <-exit:
-		t.Error("the watchdog ended before the privileged process")
-	case <-time.After(2 * time.Second):
+	first.stopReaper()
+	<-first.exit
+	if err := handlers.runHandler(t.Context(), newCommand("true"), "gate"); err != nil {
+		t.Errorf("error %v after the end of the idle reaper, expected none", err)
 	}
-	_ = privileged.Process.Kill()
-	<-exit // The process is a zombie until Wait, and must not count.
-	_ = privileged.Wait()
+	if err := handlers.runHandler(t.Context(), newCommand("sh", "-c", "kill -9 $PPID; exec sleep 60"), "gate"); !errors.Is(err, errReaperLost) {
+		t.Errorf("error %v, expected %v", err, errReaperLost)
+	}
+}
+
+func TestFailedAttemptKillsOnlyItsOwnDetachedProcesses(t *testing.T) {
+	handlers, directory := startTestSupervisor(t), t.TempDir()
+	const script = `(env -i setsid sh -c 'echo $$ >"$0.new"; mv "$0.new" "$0"; exec sleep 600' "$0" &); until [ -e "$0" ] && [ -e "$1" ]; do sleep 0.01; done; eval "$2"`
+	paths := []string{filepath.Join(directory, "failing"), filepath.Join(directory, "lasting")}
+	isAlive := func(path string) bool {
+		content, _ := os.ReadFile(path)
+		processID, err := strconv.Atoi(strings.TrimSpace(string(content)))
+		return err == nil && syscall.Kill(processID, 0) == nil
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	results := make(chan error)
+	go func() {
+		results <- handlers.runHandler(ctx, newCommand("sh", "-c", script, paths[1], paths[0], "exec sleep 600"), "pump")
+	}()
+	err := handlers.runHandler(t.Context(), newCommand("sh", "-c", script, paths[0], paths[1], "exit 1"), "gate")
+	if err == nil || isAlive(paths[0]) || !isAlive(paths[1]) {
+		t.Errorf("error %v, own process alive %t, other process alive %t; expected a failure and only the other", err, isAlive(paths[0]), isAlive(paths[1]))
+	}
+	if cancel(); <-results == nil || isAlive(paths[1]) {
+		t.Error("the cancelled attempt has succeeded, or has left its process")
+	}
+}
+
+func BenchmarkAttempt(b *testing.B) {
+	handlers := startTestSupervisor(b)
+	for b.Loop() {
+		if err := handlers.runHandler(b.Context(), newCommand("true"), "gate"); err != nil {
+			b.Fatal(err)
+		}
+	}
 }
 
 func TestReleaseLocksTheSubjectsThatStillHaveAProcess(t *testing.T) {
@@ -60,37 +100,13 @@ func TestReleaseLocksTheSubjectsThatStillHaveAProcess(t *testing.T) {
 	}
 	stopping, other := supervisors[0], supervisors[1]
 	defer other.releaseLock()
-	descriptor, err := unix.FcntlInt(stopping.directory.Fd(), unix.F_DUPFD_CLOEXEC, 0) // It keeps the locks, like a watchdog that cannot end.
+	descriptor, err := unix.FcntlInt(stopping.directory.Fd(), unix.F_DUPFD_CLOEXEC, 0) // It keeps the locks, like a reaper that cannot end.
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer func() { _ = unix.Close(descriptor) }()
-	stopping.attempts["valve"] = descendants{}
+	stopping.attempts["valve"] = stopping.idleReaper
 	if stopping.releaseLock(); !other.isSubjectLocked("valve") {
 		t.Error("the subject is not locked after releaseLock")
-	}
-}
-
-func TestWatchdogStartsOneGrepForEachTarget(t *testing.T) {
-	logPath := filepath.Join(t.TempDir(), "calls")
-	watchdog := exec.Command("/bin/sh", "-c", `grep() { echo >>"$0"; command grep "$@"; }; `+watchdogScript, logPath)
-	input, err := watchdog.StdinPipe()
-	if err == nil {
-		err = watchdog.Start()
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	for range 3 { // These are newer than the watchdog, so it examines them.
-		unrelated := exec.Command("sleep", "600")
-		if err := unrelated.Start(); err != nil {
-			t.Fatal(err)
-		}
-		defer func() { _, _ = unrelated.Process.Kill(), unrelated.Wait() }()
-	}
-	fmt.Fprintln(input, strings.Join(descendants{token: rand.Text()}.listWatchdogTargets(), " "))
-	_, _ = input.Close(), watchdog.Wait()
-	if calls, err := os.ReadFile(logPath); len(calls) != 1 {
-		t.Errorf("%d calls of grep, error %v, expected 1", len(calls), err)
 	}
 }

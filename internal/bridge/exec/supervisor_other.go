@@ -5,7 +5,11 @@ package exec
 import (
 	"context"
 	"os/exec"
+	"time"
 )
+
+// killDelay is the time after which a handler that has survived the signal to its process group is killed by its ID.
+const killDelay = time.Second
 
 // supervisor only runs handlers on this operating system.
 type supervisor struct{}
@@ -17,10 +21,15 @@ func startSupervisor(_ context.Context, options Options) (*supervisor, error) {
 
 // runHandler ends the process group of a handler that fails, where the operating system can.
 func (*supervisor) runHandler(_ context.Context, command *exec.Cmd, _ string) error {
+	setProcessGroup(command)
+	command.WaitDelay = killDelay
 	err := command.Run()
-	if command.ProcessState != nil && !command.ProcessState.Success() {
-		_ = command.Cancel() // The group may be empty.
+	if command.Process == nil {
+		return startError{err}
+	} else if command.ProcessState != nil && command.ProcessState.Success() {
+		return nil
 	}
+	_ = command.Cancel() // The group may be empty.
 	return err
 }
 

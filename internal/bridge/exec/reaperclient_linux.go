@@ -1,0 +1,78 @@
+package exec
+
+import (
+	"encoding/gob"
+	"errors"
+	"net"
+	"os"
+	"os/exec"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// reaperClient is the bridge's end of a reaper.
+type reaperClient struct {
+	socket   *net.UnixConn
+	requests *gob.Encoder
+	// events holds those of one attempt. It is closed once the reaper has exited, after exit.
+	events chan attemptEvent
+	exit   chan struct{}
+}
+
+// startReaper shares directory, and so its locks, with the new process.
+func startReaper(directory *os.File) (*reaperClient, error) {
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	remoteEnd := os.NewFile(uintptr(descriptors[1]), reaperName)
+	defer func() { _ = remoteEnd.Close() }() // This process wrote nothing to it.
+	socket, err := openSocket(descriptors[0])
+	if err != nil {
+		return nil, err
+	}
+	// That path remains valid after an upgrade has replaced the executable.
+	command := &exec.Cmd{Path: "/proc/self/exe", Args: []string{reaperName},
+		ExtraFiles: []*os.File{remoteEnd, directory}, SysProcAttr: &syscall.SysProcAttr{Setpgid: true}}
+	if err := command.Start(); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	const eventsPerAttempt = 3
+	c := &reaperClient{socket: socket, requests: gob.NewEncoder(socket), events: make(chan attemptEvent, eventsPerAttempt), exit: make(chan struct{})}
+	go func() {
+		for decoder := gob.NewDecoder(socket); ; {
+			var event attemptEvent
+			if decoder.Decode(&event) != nil {
+				break
+			}
+			c.events <- event
+		}
+		_, _ = socket.Close(), command.Wait() // The missing events show a failure.
+		close(c.exit)
+		close(c.events)
+	}()
+	return c, nil
+}
+
+// sendRequest requires that the streams of command are files. After an error, the handler has not started.
+func (c *reaperClient) sendRequest(command *exec.Cmd, attemptCgroup cgroup) error {
+	var descriptors []int
+	for _, stream := range [streamCount]any{command.Stdin, command.Stdout, command.Stderr} {
+		descriptors = append(descriptors, int(stream.(*os.File).Fd()))
+	}
+	_, _, err := c.socket.WriteMsgUnix([]byte{0}, unix.UnixRights(descriptors...), nil)
+	if err == nil {
+		err = c.requests.Encode(attemptRequest{Path: command.Path, Arguments: command.Args, Environment: command.Env, Cgroup: attemptCgroup})
+	}
+	if err != nil {
+		c.stopReaper()
+	}
+	return err
+}
+
+// confirmSuccess exempts the attempt's services. It has no effect after stopReaper.
+func (c *reaperClient) confirmSuccess() { _, _ = c.socket.Write([]byte{0}) }
+
+// stopReaper makes the reaper kill its attempt, and then exit.
+func (c *reaperClient) stopReaper() { _ = c.socket.CloseWrite() } // It may have exited already.

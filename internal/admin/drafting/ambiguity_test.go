@@ -53,6 +53,7 @@ func TestDecorationDoesNotBecomeOrders(t *testing.T) {
 	for name, text := range map[string]string{
 		"concatenated files": "subject,payload\na,#FF0000\n\ufeffSubject,PAYLOAD\nb,2",
 		"Markdown":           "| subject | payload |\n|---|:-:|\n| a | 1 |\n| b | 2 |",
+		"code block":         "```csv\nsubject,payload\na,1\nb,2\n```",
 		"labelled title":     "Date:,Friday\nsubject,payload\na,1\nb,2",
 		"row index":          ",subject,payload\n0,a,1\n1,b,2",
 		"row numbers":        "#,subject,payload\n7,a,1\n3,b,2",

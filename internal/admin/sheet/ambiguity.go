@@ -66,7 +66,7 @@ func (s *Sheet) isRowNumber(cell string, cellIndex, rowIndex int) bool {
 	return !slices.ContainsFunc(s.table.header[:cellIndex], isFilled) && (cell == strconv.Itoa(rowIndex) || cell == strconv.Itoa(rowIndex+1))
 }
 
-// isHorizontalRule reports whether row is a line of dashes, as below the header of a Markdown table.
+// isHorizontalRule reports whether row is a line of dashes, as below the header of a Markdown table, or the end of a code block.
 func isHorizontalRule(row []string) bool {
-	return !slices.ContainsFunc(row, func(cell string) bool { return strings.Trim(cell, "-:+=") != "" })
+	return !slices.ContainsFunc(row, func(cell string) bool { return strings.Trim(cell, "-:+=`") != "" })
 }

@@ -72,8 +72,10 @@ Among 7 peers, of which four were wiped in turn, the last confirmation came up t
 
 ## Overlapping registrations
 
-A store does not depend on the read before it, so it can replace a token that has arrived in between (R106). An answer that names the replaced token would not suffice, because that answer can be lost.
-The store must state the latest token that its sender has seen, and the witness must refuse it if it has a later one. That changes the message, and is not done.
+A store did not depend on the read before it, so it could replace a token that has arrived in between (R106). An answer that names the replaced token would not suffice, because that answer can be lost.
+The store now states the token that its sender has seen at that witness, and the witness refuses it if it has another.
+That alone left one history: a unit syncs the value 2000, another is confirmed with 1000, and the first restarts before it has stored anything. Its read then asked only for tokens above 2000.
+So the disk keeps its latest 16 values, and any other value above the lowest of them causes a fence.
 
 ## Found on the way
 

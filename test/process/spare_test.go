@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,17 +32,11 @@ func TestSpareThatRanBeforeTheSwapTakesNoCommandOfItsPredecessorAsNew(t *testing
 			return !status.Recovering && len(status.Evidence.Awaited) == 0 && status.OrderCount == orderCount
 		}))
 	}
-	// A registration that has read a witness before the spare's would replace the spare's token without seeing it.
-	requireSuccess(t, predecessor.WaitForStatus(newContext(t, catchUpDeadline), func(status client.Status) bool {
-		return len(status.Evidence.Awaited) == 0
-	}))
 	runSpare(0)
 	requireSuccess(t, spare.Stop())
 
 	ctx := newContext(t, catchUpDeadline)
 	_, err = predecessor.Client.OpenConsumer(ctx, "siren", client.ConsumerOptions{})
-	requireSuccess(t, err)
-	before, err := predecessor.Client.GetStatus(ctx)
 	requireSuccess(t, err)
 	c.waitForStartDate(predecessor)
 	command := c.publishSirenCommand()
@@ -51,9 +46,12 @@ func TestSpareThatRanBeforeTheSwapTakesNoCommandOfItsPredecessorAsNew(t *testing
 	if handout.ID != command.ID.String() {
 		t.Fatalf("the predecessor got order %q, expected the command %s", handout.ID, command.ID)
 	}
-	// The predecessor registers after the command, and fences since it finds the spare's token.
+	// The predecessor finds the spare's token in its first registration if the two overlap, or else in the one after the command.
+	requireSuccess(t, predecessor.WaitForStatus(ctx, func(client.Status) bool {
+		return strings.Contains(predecessor.ReadLogTail(), "a witness has a later token")
+	}))
 	requireSuccess(t, predecessor.WaitForStatus(ctx, func(status client.Status) bool {
-		return status.Evidence.FenceTime.After(before.Evidence.FenceTime.Time) && len(status.Evidence.Awaited) == 0
+		return len(status.Evidence.Awaited) == 0
 	}))
 	requireSuccess(t, predecessor.Stop())
 

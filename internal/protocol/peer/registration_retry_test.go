@@ -9,7 +9,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -111,5 +110,9 @@ func TestTokenThatIsStoredBeforeTheReadOfAnotherUnitFencesThatUnit(t *testing.T)
 }
 
 func TestTokenThatIsStoredAfterTheReadOfAnotherUnitFencesThatUnit(t *testing.T) {
-	runSite(t, func(t *testing.T, s *site) { knownbug.ExpectFailure(t, "R106", runOverlappingRegistrations(s, true)) })
+	runSite(t, func(t *testing.T, s *site) {
+		if err := runOverlappingRegistrations(s, true); err != nil {
+			t.Error(err)
+		}
+	})
 }

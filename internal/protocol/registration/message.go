@@ -42,6 +42,13 @@ func (t Token) appendTo(encoded []byte) []byte {
 	return wire.AppendLengthPrefixed(append(binary.AppendUvarint(encoded, uint64(t.Value)), t.Signature...), t.Certificate)
 }
 
+func appendValues(encoded []byte, values ...int64) []byte {
+	for _, value := range values {
+		encoded = binary.AppendUvarint(encoded, uint64(value))
+	}
+	return encoded
+}
+
 func readValue(reader *wire.Reader) int64 {
 	value := reader.Uvarint()
 	if value > maxValue {
@@ -54,26 +61,35 @@ func readToken(reader *wire.Reader) Token {
 	return Token{Value: readValue(reader), Signature: reader.Bytes(ed25519.SignatureSize), Certificate: reader.LengthPrefixed()}
 }
 
-// Request asks for a token that is later than Value. With a Signature, it also asks to store Value.
+// Request asks for a token that its sender does not know: one above Floor, other than Seen.
+// With a Signature, it asks to store Value unless the witness has such a token, which is a compare-and-swap.
 type Request struct {
 	Nonce uint64
 	// IsNamed means that the sender's configuration names the receiver, which is otherwise just a neighbor.
-	IsNamed   bool
-	Value     int64
-	Signature []byte
+	IsNamed     bool
+	Floor, Seen int64
+	Value       int64
+	Signature   []byte
 }
 
 // Encode returns the body of a message of KindRequest.
 func (r Request) Encode() []byte {
-	encoded := append(binary.BigEndian.AppendUint64(nil, r.Nonce), wire.EncodeFlags(r.IsNamed, r.Signature != nil))
-	return append(binary.AppendUvarint(encoded, uint64(r.Value)), r.Signature...)
+	encoded := append(binary.BigEndian.AppendUint64(nil, r.Nonce), wire.EncodeFlags(r.IsNamed, r.Signature != nil, r.Seen != 0))
+	if r.Seen != 0 {
+		encoded = appendValues(encoded, r.Floor, r.Seen)
+	}
+	return append(appendValues(encoded, r.Value), r.Signature...)
 }
 
 // DecodeRequest is the inverse of Request.Encode. The result aliases body.
 func DecodeRequest(body []byte) (r Request, err error) {
-	reader, isSigned := wire.NewReader(body), false
+	reader, isSigned, hasSeen := wire.NewReader(body), false, false
 	r.Nonce = reader.Uint64()
-	reader.Flags(&r.IsNamed, &isSigned)
+	if reader.Flags(&r.IsNamed, &isSigned, &hasSeen); hasSeen {
+		if r.Floor, r.Seen = readValue(reader), readValue(reader); r.Seen == 0 {
+			reader.Fail()
+		}
+	}
 	if r.Value = readValue(reader); isSigned {
 		r.Signature = reader.Bytes(ed25519.SignatureSize)
 	}

@@ -7,19 +7,21 @@ package registration
 
 import (
 	"crypto/ed25519"
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// JournalKey is the key of the value of the device's latest token.
+// JournalKey is the key of the values of the device's latest tokens.
 const JournalKey = "token"
 
 const (
+	// maxKnownCount limits Registrar.knownValues.
+	maxKnownCount = 16
 	// writeRetryDelay follows a failed write to the journal.
 	writeRetryDelay = 2 * time.Second
 	// A round without haste visits the witnesses in the slot of the device's serial number. So a command for the whole
@@ -72,8 +74,13 @@ type Registrar struct {
 	config Config
 	// token is the latest one that may be on this disk. It is sent only in phaseStoring.
 	token Token
+	// knownValues descends from the value of token. It has those of this disk's tokens, and of the others that it has fenced for.
+	// Another unit may have stored a value between two of them, if the higher one reached no witness in time.
+	knownValues []int64
 	// baseValue is the value of token when the round began, and latestValue the highest that the next token must exceed.
 	baseValue, latestValue int64
+	// seenValues has the value that each witness has stated in this round.
+	seenValues map[[32]byte]int64
 
 	phase       phase
 	nonce       uint64
@@ -95,7 +102,14 @@ func NewRegistrar(now time.Duration, config Config) *Registrar {
 		interval = meteredRoundInterval
 	}
 	r := &Registrar{config: config, roundBudget: wire.NewBudget(1/interval.Seconds(), roundBurst)}
-	r.token.Value = readValue(wire.NewReader(config.Saved)) // An unreadable value is below every token, which causes a fence.
+	reader := wire.NewReader(config.Saved)
+	for reader.Len() > 0 {
+		r.knownValues = append(r.knownValues, readValue(reader))
+	}
+	if reader.Finish() != nil || len(r.knownValues) == 0 {
+		r.knownValues = []int64{0} // It is below every token, which causes a fence.
+	}
+	r.token.Value = slices.Max(r.knownValues)
 	r.config.Saved = nil
 	r.BeginStart(now, 0)
 	return r
@@ -108,9 +122,12 @@ func (r *Registrar) BeginStart(now time.Duration, entropy uint64) {
 }
 
 func (r *Registrar) beginRound(now, visitAt time.Duration) {
+	if r.isStored { // No lower token can reach a majority any more.
+		r.knownValues = []int64{r.token.Value}
+	}
 	r.baseValue, r.latestValue = r.token.Value, max(r.latestValue, r.token.Value)
 	r.phase, r.nonce, r.statuses, r.writeAt = phaseReading, r.config.Random.Uint64(), nil, now
-	r.isStart, r.isStored, r.visitAt, r.dueAt = false, false, visitAt, wire.Never
+	r.isStart, r.isStored, r.visitAt, r.dueAt, r.seenValues = false, false, visitAt, wire.Never, map[[32]byte]int64{}
 }
 
 // Repeat schedules a round without haste, which uses open links after delay, and visits witnesses in its slot.
@@ -147,6 +164,14 @@ func (r *Registrar) Advance(now time.Duration, majority int, minValue int64) (de
 func (r *Registrar) writeToken(value int64) {
 	signature := ed25519.Sign(r.config.DeviceKey, buildSignedMessage(r.config.Network, r.config.Certificate.Serial, value))
 	r.token, r.latestValue, r.phase = Token{Value: value, Signature: signature}, value, phaseSyncing
+	for _, seen := range r.seenValues {
+		r.knownValues = append(r.knownValues, min(seen, value))
+	}
+	r.knownValues = append(r.knownValues, value)
+	slices.Sort(r.knownValues)
+	slices.Reverse(r.knownValues)
+	r.knownValues = slices.Compact(r.knownValues)
+	r.knownValues = r.knownValues[:min(len(r.knownValues), maxKnownCount)]
 	r.config.WriteJournal(func(now time.Duration, err error) {
 		switch {
 		case r.phase != phaseSyncing || r.token.Value != value:
@@ -158,7 +183,7 @@ func (r *Registrar) writeToken(value int64) {
 				r.roundBudget.Charge(now, 1)
 			}
 		}
-	}, wire.JournalWrite{Key: JournalKey, Value: binary.AppendUvarint(nil, uint64(value))})
+	}, wire.JournalWrite{Key: JournalKey, Value: appendValues(nil, r.knownValues...)})
 }
 
 func (r *Registrar) countStatus(status Status) (count int) {
@@ -185,10 +210,13 @@ func (r *Registrar) CountMissing(majority int) (count int, visitAt time.Duration
 // which would replace the evidence.
 func (r *Registrar) BuildRequest(witness [32]byte) (request Request, isNeeded bool) {
 	status, isRead := r.statuses[witness]
+	request = Request{Nonce: r.nonce, Floor: slices.Min(r.knownValues), Seen: r.baseValue}
 	if !isRead {
-		return Request{Nonce: r.nonce, Value: r.baseValue}, true
+		return request, true
+	} else if seen, isStated := r.seenValues[witness]; isStated {
+		request.Seen = seen
 	}
-	request = Request{Nonce: r.getStoreNonce(), Value: r.token.Value, Signature: r.token.Signature}
+	request.Nonce, request.Value, request.Signature = r.getStoreNonce(), r.token.Value, r.token.Signature
 	return request, r.phase == phaseStoring && status != StatusStored
 }
 
@@ -206,6 +234,7 @@ func (r *Registrar) HandleAnswer(now time.Duration, witness [32]byte, answer Ans
 		if err := r.handleLaterToken(now, *answer.Later); err != nil {
 			return false, err
 		}
+		r.seenValues[witness] = answer.Later.Value
 	}
 	if r.statuses == nil {
 		r.statuses = map[[32]byte]Status{}
@@ -228,7 +257,8 @@ func (r *Registrar) handleLaterToken(now time.Duration, later Token) (err error)
 			r.config.Certificate.Serial)
 	}
 	// Another witness may have copied this round's token.
-	if later.Value <= r.baseValue || later.Value == r.token.Value && signer.DeviceKey == r.config.Certificate.DeviceKey {
+	isKnown := later.Value < slices.Min(r.knownValues) || slices.Contains(r.knownValues, later.Value)
+	if isKnown && (later.Value != r.token.Value || signer.DeviceKey == r.config.Certificate.DeviceKey) {
 		return nil
 	}
 	wasStart := r.isStart && (!r.isConfirmed || later.Value < r.token.Value)

@@ -197,6 +197,24 @@ func TestLateWitnessStillExposesAPartialRegistration(t *testing.T) {
 	requireState(t, image, true, true)
 }
 
+// The first unit chooses the higher value, and stores it after the second unit is confirmed.
+func TestStoreReplacesNoUnseenToken(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		n := newTestNetwork(t)
+		first, second := n.startStation(n.enroll("first"), nil), n.startStation(n.enroll("second"), nil)
+		first.knownTime, second.knownTime = 2000, 1000
+		n.ask(first, 0, 2)
+		first.journal.sync(n.now, nil)
+		n.register(second, 0, 1)
+		requireState(t, second, true)
+		if isRestarted {
+			first = n.startStation(first.device, first.journal.values)
+		}
+		n.register(first, 0, 2)
+		requireState(t, first, true, true)
+	}
+}
+
 func TestLaterRegistrationExposesASnapshotOfARunningMachine(t *testing.T) {
 	n := newTestNetwork(t)
 	device := n.enroll("station")
@@ -330,7 +348,7 @@ func TestTableAnswersABatchAfterOneSync(t *testing.T) {
 		t.Fatalf("answers %v after %d syncs of %d tokens, expected %v, 2 and 100",
 			statuses, w.journal.syncCount, len(w.journal.values), expected)
 	}
-	request.Value++
+	request.Seen, request.Value = request.Value, request.Value+1
 	if err := w.HandleRequest(n.now, certificate, request, nil); !errors.Is(err, wire.ErrMisbehavior) {
 		t.Fatalf("error %v for a wrong signature, expected ErrMisbehavior", err)
 	}

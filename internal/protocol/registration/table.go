@@ -106,6 +106,7 @@ func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, req
 	replyStatus := func(status Status) { reply(Answer{Nonce: request.Nonce, Status: status}) }
 	isStore := request.Signature != nil
 	isHeld := isStore && e.token.Value == request.Value && bytes.Equal(e.token.Signature, request.Signature)
+	isUnseen := e.token.Value > request.Floor && e.token.Value != request.Seen && t.isVerifiable(e.token, sender)
 	switch {
 	case isHeld && e.isSynced:
 		replyStatus(StatusStored)
@@ -113,9 +114,9 @@ func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, req
 		replyStatus(StatusUnavailable)
 	case isHeld:
 		e.onSynced = replyStatus
-	case !isStore && (e.token.Value <= request.Value || !t.isVerifiable(e.token, sender)):
+	case !isStore && !isUnseen:
 		replyStatus(StatusRead)
-	case !isStore || e.token.Value >= request.Value && !t.isExcluded(e.token):
+	case isUnseen || e.token.Value >= request.Value && !t.isExcluded(e.token):
 		later := e.token
 		if bytes.Equal(later.Certificate, sender.Encode()) {
 			later.Certificate = nil

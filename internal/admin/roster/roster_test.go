@@ -114,6 +114,7 @@ func TestCertificateMustBelongToItsRow(t *testing.T) {
 
 func FuzzParsedRosterSurvivesEncoding(f *testing.F) {
 	f.Add([]byte(cleanSheet))
+	f.Add([]byte("name;serial\n,;0"))
 	f.Add([]byte("t\nName;Serial;MTU;downlink_kbit\n'=a;1;576;1.2345\n"))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		roster, err := Parse(bytes.NewReader(content))

@@ -17,8 +17,8 @@ const (
 	// separators are the field separators that spreadsheets write.
 	separators = ",;\t|"
 	// formulaPrefixes make a spreadsheet evaluate a cell. The apostrophe is
-	// included so that ProtectCell is reversible.
-	formulaPrefixes = "=+-@'"
+	// included so that ProtectCell is reversible, and the comma so that a quoted cell is not taken for ditto marks.
+	formulaPrefixes = "=+-@',"
 )
 
 // table reads the rows of a CSV file as spreadsheets save it.

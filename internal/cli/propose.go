@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -148,8 +149,10 @@ func (o *proposeOptions) getDocument(command *cobra.Command, clients []*console.
 // sendRequest reports each console's proposal, and returns the number of consoles that have accepted request.
 func (o *proposeOptions) sendRequest(command *cobra.Command, clients []*console.Client, path string, request any) (acceptedCount int, err error) {
 	output := command.OutOrStdout()
+	var failures []error
 	for result := range callConsoles[console.Proposal](command.Context(), clients, path, request) {
-		if err = errors.Join(err, result.err); result.err != nil {
+		if result.err != nil {
+			failures = append(failures, result.err)
 			continue
 		}
 		proposal := result.response
@@ -167,5 +170,8 @@ func (o *proposeOptions) sendRequest(command *cobra.Command, clients []*console.
 		fmt.Fprintf(output, "%s: %s\n", result.url, display.Escape(fmt.Sprintf("proposal %.12s is %s with %d of %d signatures; deadline %s",
 			proposal.ID, proposal.State, len(proposal.Signed), proposal.Threshold, proposal.Deadline)))
 	}
-	return acceptedCount, err
+	if acceptedCount > 0 { // A console that lacks a proposal needs no withdrawal.
+		failures = slices.DeleteFunc(failures, func(err error) bool { return client.HasCode(err, client.CodeNotFound) })
+	}
+	return acceptedCount, errors.Join(failures...)
 }

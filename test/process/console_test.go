@@ -130,6 +130,11 @@ func TestDraftsOutrankTheOrderInForceAndOpenProposals(t *testing.T) {
 		t.Errorf("versions %d, %d and %d do not ascend", version, first.Orders[0].Version, second.Orders[0].Version)
 	}
 
+	c.publishOrder(c.Peers[2], c.Network.NewOrder("gate", time.Now().UnixMilli(), []byte("by file")))
+	p.waitForProposal(first.ID, "a warning of the later order", func(proposal console.Proposal) bool {
+		return strings.Contains(strings.Join(proposal.Warnings, ""), `has been published since the proposal: "by file"`)
+	})
+
 	path := filepath.Join(t.TempDir(), "order.txt")
 	output := runProgram(t, executable, "order", "create", "--chain", writeConsoleFile(t, "chain", c.Network.Chain.Armor()), "--console", p.url,
 		"--token-file", p.tokenPath, "--subject", "gate", "--payload", writeConsoleFile(t, "payload", []byte{0xff}), "--out", path)

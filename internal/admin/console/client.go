@@ -27,6 +27,7 @@ import (
 const (
 	maxResponseSize = 64 << 20
 	maxErrorSize    = 16 << 10
+	maxNonceSize    = 200
 	maxEventSize    = 16 << 20
 	// answerTimeout lets a caller turn to another console soon.
 	answerTimeout = 20 * time.Second
@@ -35,7 +36,7 @@ const (
 // ErrNoAnswer means that the console may have carried out the request.
 var ErrNoAnswer = errors.New("no answer")
 
-var noncePattern = regexp.MustCompile(`^[\w.]{16,200}$`)
+var noncePattern = regexp.MustCompile(`^[\w.]+$`)
 
 // Client calls one console. It is safe for concurrent use. Set Token or Signer before the first call.
 type Client struct {
@@ -112,7 +113,7 @@ func (c *Client) getToken(ctx context.Context, refusedToken string) (string, err
 	body, err := c.openResponse(ctx, http.MethodPost, "/v1/challenges", "", nil)
 	if err := decodeResponse(body, err, &challenge); err != nil {
 		return "", err
-	} else if !noncePattern.MatchString(challenge.Nonce) {
+	} else if len(challenge.Nonce) > maxNonceSize || !noncePattern.MatchString(challenge.Nonce) {
 		return "", errors.New("the console's nonce is malformed")
 	}
 	signature, err := sshsig.Sign(formatLoginMessage(c.URL, challenge.Nonce), c.Signer, sshsig.HashSHA512, LoginNamespace)

@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -66,6 +67,9 @@ func (s *Server) emitDeliveries(ctx context.Context, orders []client.Order) (err
 		}
 		events[index] = Event{Type: "order.delivered", Summary: fmt.Sprintf("Order %.12s for %s", order.ID, order.Subject), Data: delivery}
 		proposalIDs[delivery.Proposal] = true
+		if err := s.warnOfDelivery(delivery); err != nil {
+			return err
+		}
 	}
 	for id := range proposalIDs {
 		if err := s.detectForeignPublication(ctx, id); err != nil {
@@ -73,6 +77,26 @@ func (s *Server) emitDeliveries(ctx context.Context, orders []client.Order) (err
 		}
 	}
 	return s.EmitWithState(orderCursorKey, []byte(orders[len(orders)-1].Cursor), events...)
+}
+
+// warnOfDelivery tells the signers of open proposals that the order which they were shown as replaced may be outdated.
+func (s *Server) warnOfDelivery(delivery Delivery) error {
+	s.proposals.mutex.Lock()
+	defer s.proposals.mutex.Unlock()
+	order := delivery.Order
+	warning := fmt.Sprintf("order %.12s of subject %q has been published since the proposal: %.60q", order.ID, order.Subject, order.Payload)
+	var changes []*change
+	for id, versions := range s.proposals.versions {
+		if proposal := s.proposals.byID[id]; versions[order.Subject] != 0 && id != delivery.Proposal && proposal.State == StateOpen &&
+			order.DeliveredAt.After(proposal.CreatedAt.Time) && !slices.Contains(proposal.Warnings, warning) {
+			proposal.Warnings = append(slices.Clip(proposal.Warnings), warning)
+			changes = append(changes, &change{Proposal: proposal, kind: "updated", summary: warning})
+		}
+	}
+	if changes == nil {
+		return nil
+	}
+	return s.saveChanges(changes...)
 }
 
 // ReadSigners returns the names of an order's signers, or an empty list if peer no longer has a valid record of it.

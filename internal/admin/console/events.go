@@ -21,6 +21,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/osutil/ownership"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 )
 
@@ -70,6 +71,8 @@ func openEventLog(directory string) (*eventLog, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
+	ownership.InheritFromParent(directory)
+	ownership.InheritFromParent(path)
 	l := &eventLog{database: database, maxSize: maxEventLogSize, lastCursor: startCursor, changed: make(chan struct{})}
 	if err := cmp.Or(database.Update(func(transaction *bbolt.Tx) error {
 		for _, name := range [][]byte{eventBucket, stateBucket, proposalBucket, recordBucket, orderBucket} {

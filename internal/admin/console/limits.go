@@ -16,6 +16,7 @@ const (
 	maxSmallBodySize = 16 << 10
 	// maxRecordBodySize admits a full batch with the signatures of every administrator.
 	maxRecordBodySize = 16 << 20
+	maxScopeBodySize  = 2 << 20
 	headerTimeout     = 10 * time.Second
 	// transferTimeout bounds the reading of a body, the work on it, and each write to a stream.
 	transferTimeout = time.Minute

@@ -80,6 +80,8 @@ func (s *Server) completePublication(ctx context.Context, id string) {
 
 // countDelivered returns the number of the first orders that are in the peer's log.
 func (s *Server) countDelivered(ctx context.Context, files []*record.File) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
 	for index, file := range files {
 		if _, err := s.peer.GetOrder(ctx, file.ID().String()); client.HasCode(err, client.CodeNotFound) {
 			return index, nil

@@ -19,8 +19,6 @@ import (
 const (
 	// maxTextSize is the length to which OrderSummary.Text is cut.
 	maxTextSize = 256
-	// maxPatternCount is the number of subjects above which all heads are read, since the peer matches each against each.
-	maxPatternCount = 16
 	// maxReplacedRecordSize bounds the signed records of one answer, in bytes.
 	maxReplacedRecordSize = 16 << 20
 )
@@ -29,12 +27,8 @@ const (
 func (s *Server) readHeads(ctx context.Context, subjects map[string]bool) (map[string][]*inforce.Order, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	var patterns []string
-	if len(subjects) <= maxPatternCount {
-		patterns = slices.Collect(maps.Keys(subjects))
-	}
 	var heads []*inforce.Order
-	for order, err := range s.peer.ReadHeads(ctx, patterns...) {
+	for order, err := range s.peer.ReadHeads(ctx, slices.Collect(maps.Keys(subjects))...) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", client.NewError(client.CodeUnavailable, "read the orders in force"), err)
 		} else if subjects[order.Subject] {

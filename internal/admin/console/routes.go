@@ -58,7 +58,7 @@ func (s *Server) addRoutes() {
 		Summary: "Draft an order, a sheet or a cancellation, without storing it",
 	}, s.createDraft)
 	HandleJSON(s, Route{
-		Pattern: "POST /v1/known-orders", Role: RoleViewer, MaxBodySize: maxRecordBodySize,
+		Pattern: "POST /v1/known-orders", Role: RoleViewer, MaxBodySize: maxScopeBodySize,
 		Summary: "Get the signed orders that drafts must outrank",
 	}, s.getKnownOrders)
 	HandleJSON(s, Route{

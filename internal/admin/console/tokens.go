@@ -9,13 +9,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/osutil/ownership"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // Each token has a file whose name is its hash. The console reads it for every request, so a revocation applies at once.
@@ -26,8 +28,6 @@ const (
 	stateDirectoryMode = 0o700
 	stateFileMode      = 0o600
 )
-
-var tokenNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN_.@-]{0,63}$`)
 
 // Token describes an operator's or a viewer's credential.
 type Token struct {
@@ -49,8 +49,8 @@ func readToken(path string) (Token, error) {
 
 // CreateToken returns the secret of a new token with RoleViewer or RoleOperator. Only its hash is saved.
 func CreateToken(stateDirectory, name string, role Role) (secret string, err error) {
-	if !tokenNamePattern.MatchString(name) {
-		return "", fmt.Errorf("the token's name is %q, expected 1 to 64 letters, digits or characters of _.@-", name)
+	if name == "" || len(name) > record.MaxNameSize || display.Escape(name) != name || strings.Contains(name, " ") {
+		return "", fmt.Errorf("the token's name is %q, expected 1 to %d bytes of visible characters without spaces", name, record.MaxNameSize)
 	}
 	tokens, err := ListTokens(stateDirectory)
 	if err != nil {
@@ -64,7 +64,11 @@ func CreateToken(stateDirectory, name string, role Role) (secret string, err err
 		return "", err
 	}
 	content, _ := json.Marshal(Token{Caller: Caller{name, role}, CreatedAt: getTimestamp()}) // Strings and a time always encode.
-	return secret, safefile.Create(path, content, stateFileMode)
+	err = safefile.Create(path, content, stateFileMode)
+	for _, created := range []string{stateDirectory, filepath.Dir(path), path} {
+		ownership.InheritFromParent(created)
+	}
+	return secret, err
 }
 
 // ListTokens returns the tokens by name.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -86,8 +87,12 @@ func findEffect(now time.Duration, core *peer.Peer, id record.OrderID) (effect c
 // The entries have only the fields of a header.
 func (d *Daemon) ListHeads(subjectPatterns []string) (entries []store.Entry) {
 	var heads []peer.KnownOrder
+	scope := orderset.AllTargets
+	if !strings.Contains(strings.Join(subjectPatterns, ""), "*") { // Listing all heads of a large fleet blocks the core for 0.4 s.
+		scope.Subjects = subjectPatterns
+	}
 	if !slices.Equal(subjectPatterns, []string{""}) { // A client probes the endpoint with this pattern, which matches no order.
-		d.Call(func(_ time.Duration, core *peer.Peer) { heads = core.ListHeads(orderset.AllTargets) })
+		d.Call(func(_ time.Duration, core *peer.Peer) { heads = core.ListHeads(scope) })
 	}
 	for index := range heads {
 		if head := &heads[index]; actuator.MatchesSubject(subjectPatterns, head.Subject.String()) {

@@ -37,6 +37,8 @@ type Scope struct {
 	IsAll   bool
 	// OmitsUniversal makes ListHeads omit the orders that address every device.
 	OmitsUniversal bool
+	// Subjects, with IsAll, limits ListHeads to these subjects, at a cost that is linear in their orders.
+	Subjects []string
 }
 
 // AllTargets is the scope of a witness and of an operator's peer.
@@ -114,6 +116,9 @@ func (s *headSearch) finish() []*Entry {
 // ListHeads returns by ascending rank the heads among the orders in scope that were issued before issuedBefore: for each subject
 // and target, the highest order and the highest setpoint or tombstone. The result is valid until x changes.
 func (x *Index) ListHeads(scope Scope, issuedBefore int64, getValidity ValidityTest) []*Entry {
+	if len(scope.Subjects) > 0 {
+		return x.listSubjectHeads(scope.Subjects, issuedBefore, getValidity)
+	}
 	view := x.newSeriesView(func(entry *Entry) bool { return entry.IssuedAt < issuedBefore && scope.Includes(entry) })
 	// A table of a few early orders costs less than passing over all later ones.
 	if earlyCount := x.base.searchKey(Key{IssuedAt: issuedBefore}); earlyCount < len(x.base.entries)/earlyTableDivisor {
@@ -134,6 +139,29 @@ func (x *Index) ListHeads(scope Scope, issuedBefore int64, getValidity ValidityT
 		for subject, narrowed := range view.iterateSubjects(target) {
 			search.view, universal.entries = *narrowed, universal.entries[:0]
 			search.searchTarget(subject, target, universal.searchTarget(subject, universalTarget, searchFloors{}))
+		}
+	}
+	return search.finish()
+}
+
+func (x *Index) listSubjectHeads(names []string, issuedBefore int64, getValidity ValidityTest) []*Entry {
+	subjects := map[Subject]bool{}
+	for _, name := range names {
+		subjects[NewSubject(name)] = true
+	}
+	view := x.newSeriesView(func(entry *Entry) bool { return subjects[entry.Subject] })
+	search := headSearch{view: view, getValidity: getValidity, issuedBefore: issuedBefore, ceiling: record.MaxRank}
+	for subject := range subjects {
+		floors, isSearched := search.searchTarget(subject, universalTarget, searchFloors{}), map[string]bool{}
+		for _, isCommand := range []bool{false, true} {
+			for entry := range view.iterateSeries(anyTarget, seriesKey{subject, isCommand}, record.MaxRank) {
+				for _, target := range entry.Targets.List() {
+					if !isSearched[target] {
+						isSearched[target] = true
+						search.searchTarget(subject, target, floors)
+					}
+				}
+			}
 		}
 	}
 	return search.finish()

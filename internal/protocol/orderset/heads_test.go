@@ -74,6 +74,13 @@ func checkHeads(t *testing.T, random *rand.Rand, index *Index, entries []Entry) 
 	if actual := listIDs(index.ListHeads(scope, issuedBefore, getTestValidity)); !slices.Equal(actual, expected) {
 		t.Fatalf("scope %+v before %d: heads %v, expected %v", scope, issuedBefore, actual, expected)
 	}
+	if scope.IsAll {
+		selected := slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return entry.Subject == testSubjects[1] })
+		actual := index.ListHeads(Scope{IsAll: true, Subjects: []string{"valve", "pump", "none"}}, issuedBefore, getTestValidity)
+		if expected := selectByDefinition(selected, testTargets, issuedBefore, false); !slices.Equal(listIDs(actual), expected) {
+			t.Fatalf("two subjects before %d: heads %v, expected %v", issuedBefore, listIDs(actual), expected)
+		}
+	}
 	for _, entry := range entries {
 		isHead := index.IsHead(&entry, scope, issuedBefore, getTestValidity)
 		if getTestValidity(&entry) != Invalid && isHead != slices.Contains(expected, entry.ID) {
@@ -157,7 +164,7 @@ func BenchmarkHeads(b *testing.B) {
 			index.ListCurrent(NewSubject("valve"), targets, record.Rank{}, nil)
 		}
 	})
-	for name, scope := range map[string]Scope{"station": {Targets: targets}, "fleet": AllTargets} {
+	for name, scope := range map[string]Scope{"station": {Targets: targets}, "fleet": AllTargets, "fleet-subject": {IsAll: true, Subjects: []string{"pump/7"}}} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				index.ListHeads(scope, AnyTime, nil)

@@ -17,6 +17,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/admin/console"
 	"marrowbasin.example/quorumcast/internal/admin/keyfile"
+	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/cli/localcluster"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
@@ -24,7 +25,7 @@ import (
 )
 
 // startConsoleCluster returns three synchronized peers without packet loss. The first two are operators' peers.
-func startConsoleCluster(t *testing.T) *cluster {
+func startConsoleCluster(t testing.TB) *cluster {
 	t.Helper()
 	c := enrollProgram(t, localcluster.Options{Executable: executable, PeerCount: 3})
 	template := *c.Peers[1].Certificate
@@ -52,10 +53,14 @@ type consoleProcess struct {
 }
 
 func (c *cluster) startConsole(peerIndex int, flags ...string) *consoleProcess {
+	fleet, err := c.BuildRoster()
+	requireSuccess(c.t, err)
+	return c.startConsoleWithRoster(peerIndex, fleet, flags...)
+}
+
+func (c *cluster) startConsoleWithRoster(peerIndex int, fleet *roster.Roster, flags ...string) *consoleProcess {
 	t, peer := c.t, c.Peers[peerIndex]
 	t.Helper()
-	fleet, err := c.BuildRoster()
-	requireSuccess(t, err)
 	host, _, _ := net.SplitHostPort(peer.Address)
 	p := &consoleProcess{cluster: c, peer: peer, address: host + ":0"}
 	p.arguments = append([]string{"console", "--data", peer.Directory, "--roster", writeConsoleFile(t, "roster.csv", fleet.Encode())}, flags...)

@@ -26,21 +26,42 @@ for name in control-room intake-14 intake-15; do
 done
 `
 
-func TestFloodNightProcedureWorks(t *testing.T) {
+// runFloodNight runs the script that buildSteps makes of the procedure's commands, and checks what the stations applied.
+func runFloodNight(t *testing.T, buildSteps func(withConsole, withFiles []string) string) {
 	t.Parallel()
 	page, err := os.ReadFile("../../docs/procedures.md")
 	requireSuccess(t, err)
 	_, section, _ := strings.Cut(string(page), "## Flood night")
 	section, _, _ = strings.Cut(section, "\n## ")
-	steps := listCodeBlocks(section, "sh")
-	output := runManualScript(t, floodNightSetup+"cat > flood.csv <<'END'\n"+listCodeBlocks(section, "csv")[0]+"END\n"+steps[0]+
-		"for name in ana raj wen; do cp flood.txt flood-$name.txt; done\n"+
-		"quorumcast() { command quorumcast \"$@\" <<< y; }\n"+
-		strings.Join(steps[1:], "")+
+	withConsole, withFiles, _ := strings.Cut(section, "### Without a console")
+	output := runManualScript(t, floodNightSetup+"cat > flood.csv <<'END'\n"+listCodeBlocks(section, "csv")[0]+"END\n"+
+		buildSteps(listCodeBlocks(withConsole, "sh"), listCodeBlocks(withFiles, "sh"))+
 		"for serial in 14 15; do echo \"intake-$serial: $(sort applied-$serial | paste -s -d ,)\"; done\n")
 	if expected := "intake-14: close,sound\nintake-15: open 25%,sound\n"; !strings.Contains(output, expected) {
 		t.Errorf("output lacks %q:\n%s", expected, output)
 	}
+}
+
+func TestFloodNightProcedureWorks(t *testing.T) {
+	runFloodNight(t, func(steps, _ []string) string {
+		replacer := strings.NewReplacer("https://console.example:8470", "$url", "--key ana", "--key $name", "\n", "")
+		return `quorumcast console --data control-room --roster roster.csv --listen 127.0.0.1:0 > console.log &
+quorumcast console token create --data control-room olga > olga.token
+until url=$(grep -o 'http://[^ ]*' console.log); do sleep 0.05; done
+for name in ana raj wen; do
+	{ until grep -qs 'PROPOSAL 1' $name.log; do sleep 0.05; done; echo 'sign 1'; } | ` + replacer.Replace(steps[0]) + ` > $name.log &
+done
+` + replacer.Replace(steps[1]) + `
+until [ "$(cat applied-14 applied-15 2> /dev/null | wc -l)" = 4 ]; do sleep 0.05; done
+`
+	})
+}
+
+func TestFloodNightProcedureWorksWithoutAConsole(t *testing.T) {
+	runFloodNight(t, func(_, steps []string) string {
+		return steps[0] + "for name in ana raj wen; do cp flood.txt flood-$name.txt; done\n" +
+			"quorumcast() { command quorumcast \"$@\" <<< y; }\n" + strings.Join(steps[1:], "")
+	})
 }
 
 func listCodeBlocks(page, language string) (blocks []string) {

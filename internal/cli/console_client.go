@@ -10,6 +10,7 @@ import (
 	"iter"
 	"net/http"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
@@ -185,10 +186,13 @@ func (o *consoleOptions) fetchKnownOrders(command *cobra.Command, chain *record.
 	return orders, nil
 }
 
+// rowPattern matches up to 60 characters, and ends at a space if it can.
+var rowPattern = regexp.MustCompile(`.{1,60}( |$)|.{60}`)
+
 // printConsoleText marks every row of text, so that it cannot pass for the program's own output.
 func printConsoleText(output io.Writer, label, text string) {
-	for row := range display.WrapEscaped(text[:min(len(text), 2*console.MaxReasonSize)], payloadLineWidth-12) {
-		printField(output, label, "> %s", row)
+	for _, row := range rowPattern.FindAllString(display.Escape(text[:min(len(text), 2*console.MaxReasonSize)]), -1) {
+		printField(output, label, "> %s", strings.TrimRight(row, " "))
 		label = ""
 	}
 }

@@ -110,12 +110,6 @@ func (o *cancelOptions) readOrders(chain *record.Chain, arguments []string) (ord
 		}
 	}
 	known, err = o.readKnownOrders(chain, subjects)
-	for _, order := range orders {
-		group := known[order.Subject]
-		if index := slices.IndexFunc(group, func(other *inforce.Order) bool { return other.Rank == order.Rank }); index >= 0 {
-			order.DeliveredAt = group[index].DeliveredAt
-		}
-	}
 	return orders, known, err
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -155,12 +154,6 @@ func (d *drafter) draftCancellation(idPrefix string, forcesTombstone bool) (*rec
 	canceller := drafting.Canceller{
 		Chain: chain, Fleet: d.options.GetRoster(), Known: inforce.GroupBySubject(log.ListOrders(subjects)), ForcesTombstone: forcesTombstone, Now: now,
 	}
-	for _, order := range orders {
-		group := canceller.Known[order.Subject]
-		if index := slices.IndexFunc(group, func(other *inforce.Order) bool { return other.Rank == order.Rank }); index >= 0 {
-			order.DeliveredAt = group[index].DeliveredAt
-		}
-	}
 	cancellations, err := canceller.CancelOrders(orders)
 	if err != nil {
 		return nil, err
@@ -176,7 +169,7 @@ func (d *drafter) draftCancellation(idPrefix string, forcesTombstone bool) (*rec
 
 // findOrdersToCancel returns the orders of a proposal, or one order of log.
 func (d *drafter) findOrdersToCancel(log *inforce.Log, idPrefix string) (orders []*inforce.Order, err error) {
-	_, document, err := d.loadProposal(idPrefix)
+	proposal, document, err := d.loadProposal(idPrefix)
 	published := log.FindOrders(idPrefix)
 	switch {
 	case err != nil && !client.HasCode(err, client.CodeNotFound):
@@ -187,6 +180,8 @@ func (d *drafter) findOrdersToCancel(log *inforce.Log, idPrefix string) (orders 
 		return published, published[0].Verify(d.chain.Load())
 	case err != nil:
 		return nil, client.NewError(client.CodeNotFound, "neither a proposal nor a published order has the ID %s", idPrefix)
+	case proposal.State == StateOpen:
+		d.warnings = append(d.warnings, fmt.Sprintf("proposal %.12s can still be signed before its cancellation; withdraw it now", proposal.ID))
 	}
 	for _, file := range document.Files() {
 		orders = append(orders, inforce.NewOrder(record.OrderID(file.ID()), file.Header(), file.Payload(), d.getTime().UnixMilli()))

@@ -73,8 +73,11 @@ func (c *Canceller) CancelOrders(orders []*inforce.Order) (cancellations []Cance
 func (c *Canceller) cancelSubjectOrders(orders []*inforce.Order) ([]Cancellation, error) {
 	isCancelled, firstIssuedAt := map[record.OrderID]bool{}, int64(math.MaxInt64)
 	for _, order := range orders {
-		if isCancelled[order.Rank.ID] = true; order.DeliveredAt != 0 {
-			firstIssuedAt = min(firstIssuedAt, order.IssuedAt)
+		isCancelled[order.Rank.ID] = true
+	}
+	for _, known := range c.Known[orders[0].Subject] {
+		if isCancelled[known.Rank.ID] && known.DeliveredAt != 0 {
+			firstIssuedAt = min(firstIssuedAt, known.IssuedAt)
 		}
 	}
 	others := slices.DeleteFunc(slices.Clone(c.Known[orders[0].Subject]), func(other *inforce.Order) bool { return isCancelled[other.Rank.ID] })

@@ -23,7 +23,7 @@ Where two histories look alike to the station, the outcome names both, and the t
 | T72, U73 | Gone with shared topics | `TestSecondWriterOfTheSameTopicsIsNamed`, `TestExampleSubscriberAppliesNoMessageOfAnotherStation` |
 | V72, V73 | Fixed | `TestRefusedSubjectsBackOffAndDoNotRepeatAPermittedSetpoint`, `TestCommandDoesNotExpireBehindRefusedSubjects` |
 | A73, A75, V71 | Fixed: the migration hands out nothing that was passed, and reads no reason | `TestCursorIsTheHighestOrderThatWasHandedOutOrPassed` |
-| Q11 | Fixed for a name's first return. **Open as R103, and outside the table:** two names that alternate further equal two periodic consumers, and both run a command | `TestConsumerThatIsRenamedAndRenamedBackRepeatsNoCommand`, `TestSecondReturnToAnEarlierNameRepeatsNoCommand`, `TestPeriodicConsumersEachGetEveryCommandAfterOneFence` |
+| Q11 | Fixed, also for [names that alternate](floors-and-alternating-names.md) | `TestConsumerThatIsRenamedAndRenamedBackRepeatsNoCommand`, `TestNamesThatAlternateRunEachCommandOnce` |
 | U4 | Fixed | `TestEnrollmentOverAStoreThatNamesNoOwnerInheritsNothing` |
 | C15 | Fixed | `TestConsumerWithStartAtEndGetsItsSetpointsLongAfterALostDisk` |
 | Q8 | Fixed, for payloads too. A real note directly after a payload looks like its end, so that is refused as well | `TestIgnoredColumnTakesNoTargetOfTwoWordsWithoutRoster`, `TestSheetThatWouldLoseTextIsRefused` |

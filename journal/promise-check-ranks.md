@@ -93,4 +93,4 @@ The first checker also flagged what the manual allows: a command that stops wait
 The MQTT bridge, observers, options other than the defaults, hostile peers, pins, revocations, disk caps, mixed releases, and links below 200 kbit/s.
 At stations whose groups changed, only handouts, `applied` receipts and the final state were checked, and their deliveries are not counted.
 A wipe between a rotation that omits an order and its supplement lets the lower setpoint run, since no witness supplies the omitted one. These runs did not hit that.
-It is the known issue R101, which `TestWipeBeforeASupplementUndoesNoOmittedOrder` reproduces in virtual time.
+That was R101, which [floors](floors-and-alternating-names.md) have fixed.

@@ -211,6 +211,7 @@ func (s *Set) updateSubject(a *actuator, subject string, selected scope) {
 		e.ReviewAt = min(e.ReviewAt, s.startedAt+presenceTimeout)
 	}
 	s.updateFloor(a, &e)
+	s.updateGroupCommand(a, &e)
 	s.recordSkips(a, &e)
 	s.updateWatch(a, &e)
 	a.revision++

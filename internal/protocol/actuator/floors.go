@@ -34,6 +34,11 @@ func hashSubject(subject string) subjectHash {
 	return subjectHash(binary.BigEndian.Uint64(hash[:]))
 }
 
+func truncateRank(rank record.Rank) record.Rank {
+	clear(rank.ID[floorIDSize:])
+	return rank
+}
+
 func appendFloor(encoded []byte, hash subjectHash, floor record.Rank) []byte {
 	encoded = appendIntegers(binary.BigEndian.AppendUint64(encoded, uint64(hash)), uint64(floor.Generation), uint64(floor.Version))
 	return append(encoded, floor.ID[:floorIDSize]...)
@@ -54,7 +59,7 @@ func (s *Set) getFloor(subject string) record.Rank {
 
 // raiseFloor reports whether floor is above the stored one.
 func (s *Set) raiseFloor(hash subjectHash, floor record.Rank) bool {
-	if clear(floor.ID[floorIDSize:]); !floor.IsAbove(s.floors[hash]) {
+	if floor = truncateRank(floor); !floor.IsAbove(s.floors[hash]) {
 		return false
 	}
 	setElement(&s.floors, hash, floor)
@@ -100,16 +105,55 @@ func (s *Set) HandleUnsealedHead(now time.Duration, subject string, rank record.
 	}
 }
 
+// updateGroupCommand prepares for a new disk with other groups, before which no start of this one records a floor.
+func (s *Set) updateGroupCommand(a *actuator, e *evaluation) {
+	if len(a.groupCommands) > 0 {
+		delete(a.groupCommands, hashSubject(e.subject))
+	}
+	cursor := &e.Decision.Cursor
+	if !cursor.IsCommand || !a.Options.movesEquipment() {
+		return
+	}
+	for _, order := range slices.Backward(e.Orders) {
+		if order.Kind == decision.KindCommand {
+			continue
+		} else if order.Kind == decision.KindTombstone || order.Rank.IsAbove(cursor.Rank) {
+			return
+		}
+		command, _ := s.config.Device.FindOrder(cursor.Rank.ID)
+		setpoint, _ := s.config.Device.FindOrder(order.Rank.ID)
+		names := slices.DeleteFunc(slices.Clone(s.config.Targets), func(target string) bool { return !record.IsDeviceTarget(target) })
+		if !command.Targets.Matches(names) && command.Targets != setpoint.Targets {
+			setElement(&a.groupCommands, hashSubject(e.subject), cursor.Rank)
+		}
+		return
+	}
+}
+
+func sortByDescendingRank(ranks map[subjectHash]record.Rank) []subjectHash {
+	return slices.SortedFunc(maps.Keys(ranks), func(a, b subjectHash) int { return cmp.Or(ranks[b].Compare(ranks[a]), cmp.Compare(a, b)) })
+}
+
 // EncodeFloors returns what the device's token must carry, which is usually nothing. It has no side effects.
+// The commands of groups only fill the remaining room, since merging them would withhold setpoints after every lost disk.
 func (s *Set) EncodeFloors() (encoded []byte) {
-	hashes := slices.SortedFunc(maps.Keys(s.floors), func(a, b subjectHash) int {
-		return cmp.Or(s.floors[b].Compare(s.floors[a]), cmp.Compare(a, b))
-	})
+	hashes := sortByDescendingRank(s.floors)
 	for index, hash := range hashes {
-		if index == maxEncodedFloorCount-1 && len(hashes) > maxEncodedFloorCount || hash == allSubjects {
+		if index == maxEncodedFloorCount-1 && len(hashes) > maxEncodedFloorCount {
 			return appendFloor(encoded, allSubjects, s.floors[hash])
 		}
 		encoded = appendFloor(encoded, hash, s.floors[hash])
+	}
+	commands := map[subjectHash]record.Rank{}
+	for _, a := range s.actuators {
+		for hash, rank := range a.groupCommands {
+			if truncateRank(rank).IsAbove(s.floors[hash]) && rank.IsAbove(commands[hash]) {
+				commands[hash] = rank
+			}
+		}
+	}
+	for _, hash := range sortByDescendingRank(commands)[:min(len(commands), maxEncodedFloorCount-len(hashes))] {
+		encoded = appendFloor(encoded, hash, commands[hash])
 	}
 	return encoded
 }

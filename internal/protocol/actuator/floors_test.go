@@ -5,17 +5,24 @@ import (
 	"maps"
 	"testing"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
-// newDeviceAfterAFormerCommand returns a device that has run, for each of subjectCount subjects, a setpoint and then a command
-// of a group that it has left.
-func newDeviceAfterAFormerCommand(t *testing.T, subjectCount int) *testDevice {
+// newDeviceAfterGroupCommands returns a device that has run, for each of subjectCount subjects, a setpoint for all devices
+// and then a command for its group.
+func newDeviceAfterGroupCommands(t *testing.T, subjectCount int) *testDevice {
 	d := newOpenDevice(t, Options{})
 	for index := range subjectCount {
 		d.publish(fmt.Sprint("gate/", index), "open")
 		d.publish(fmt.Sprint("gate/", index), "close", asCommand, withTargets("north"))
 		d.requireActions("a", "open", "close")
 	}
+	return d
+}
+
+func newDeviceAfterAFormerCommand(t *testing.T, subjectCount int) *testDevice {
+	d := newDeviceAfterGroupCommands(t, subjectCount)
 	d.setGroups()
 	return d
 }
@@ -90,6 +97,32 @@ func TestFloorsBeyondTheSizeOfATokenWithholdEveryLowerSetpoint(t *testing.T) {
 			t.Fatalf("note of %d bytes, expected at most %d", len(d.tokenNote), maxNoteSize)
 		}
 		d.requireActions("a", "later#2")
+	}
+}
+
+func TestNewDiskWithOtherGroupsUndoesNoCommand(t *testing.T) {
+	for _, subjectCount := range []int{maxEncodedFloorCount, maxEncodedFloorCount + 1} {
+		d := newDeviceAfterGroupCommands(t, subjectCount)
+		d.targets = d.targets[1:]
+		d.replaceDisk()
+		var violation error
+		if handout := d.takeNext("a"); handout != nil {
+			violation = fmt.Errorf("%q of %s undoes a command, with %d subjects", d.describeHandout(handout), handout.Subject, subjectCount)
+		}
+		if subjectCount > maxEncodedFloorCount {
+			knownbug.ExpectFailure(t, "G47", violation)
+		} else if violation != nil {
+			t.Fatal(violation)
+		}
+	}
+}
+
+func TestCommandsOfPresentGroupsWithholdNoOtherSubjectAfterALostDisk(t *testing.T) {
+	d := newDeviceAfterGroupCommands(t, 3*maxEncodedFloorCount)
+	d.publish("valve", "unrelated", withAge(reportPeriod))
+	d.replaceDisk()
+	if d.requireActions("a", "unrelated#2"); len(d.floors) > 0 {
+		t.Fatalf("floors %v, expected none while the heads have the commands", d.floors)
 	}
 }
 

@@ -151,11 +151,12 @@ func (d *testDevice) restart() {
 	d.t.Helper()
 	d.now += time.Second
 	d.batches, d.evidence.StartedAt, d.evidence.StartWaitEndedAt = nil, d.getWallTime()+1, d.now
+	register := func(time.Duration) { d.tokenNote = d.EncodeFloors() }
 	var err error
 	if d.Set, err = New(d.now, Config{
 		Device: d, Targets: d.targets, Journal: d.disk, LogEpoch: d.logEpoch, IsInHistory: d.isInHistory,
-		OnChanged: func() { d.wakeCount++ }, OnCommandHandedOut: func(time.Duration) {}, OnWitnessesAwaited: func(time.Duration) {},
-		OnFloorRaised: func(time.Duration) { d.tokenNote = d.EncodeFloors() },
+		OnChanged: func() { d.wakeCount++ }, OnWitnessesAwaited: func(time.Duration) {},
+		OnFloorRaised: register, OnCommandHandedOut: register,
 		OnBodyAwaited: func(id record.OrderID) { d.awaitedID = id },
 		WriteJournal: func(onSynced func(time.Duration, error), writes ...wire.JournalWrite) {
 			d.batches, d.written = append(d.batches, testBatch{writes, onSynced}), append(d.written, writes...)

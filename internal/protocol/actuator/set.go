@@ -106,6 +106,8 @@ type actuator struct {
 	// watches has the subjects whose decision can change without a new order.
 	watches map[string]*watch
 	ready   queue
+	// groupCommands has the cursors that would be floors if the device left their groups.
+	groupCommands map[subjectHash]record.Rank
 	// attempts has the subjects with an attempt in progress.
 	attempts orderedSet[string]
 	// undatedHandouts has the monotonic time of each cursor that was set while the time was unknown.

@@ -24,6 +24,10 @@ The decision's own rule for unsealed orders became a floor too, which leaves one
 The price: a wiped station that never got the omitted order withholds the sealed setpoint as well, and reports it. `TestUnsealedSuccessorSupersedesOnlyOnceItIsAdopted` had asserted
 that it runs. Beyond 20 floors, the lowest in the token applies to all subjects, which can withhold unrelated older setpoints after a wipe. That is reported too.
 
+A new disk with other groups, such as a spare's, has no earlier start that could record a floor. So the token also carries the commands that leaving a group would make floors, as far as it has room.
+Merging those would withhold setpoints after every ordinary wipe. G47 therefore remains for a station with over 20 of them that changes its disk and its groups at once.
+The complete fix is to ask the witnesses for the heads of the groups in the later token's certificate, which changes the request for heads and its digest.
+
 The exhaustive check has floors: 4.1 million states with groups and renames, and a mutant for each half of the rule.
 
 ## Names that alternate: R103

@@ -12,7 +12,7 @@ Where two histories look alike to the station, the outcome names both, and the t
 | G21 | Fixed: tokens are kept by serial number | `TestSpareThatWasTestedRepeatsNoCommandOfItsPredecessor` |
 | E2 | Fixed | `TestCorrectionOfTheClockBetweenTwoBootsRepeatsNoCommand` |
 | B23 | After `recovery close`, a missing command is absent or late (table). It is reported when it arrives | `TestCommandThatArrivesAfterAClosedFenceIsReported` |
-| G47 | **Open, and a wrong action outside the table.** The wiped station was in the command's group, or never was | `TestCommandOfAFormerGroupIsUndoneOnlyAfterTheLossOfItsRecord` |
+| G47 | Fixed by [floors](floors-and-alternating-names.md). **Open** for a change of disk and groups at once, with over 20 such commands | `TestFloorOutlastsNamesAndDisks`, `TestNewDiskWithOtherGroupsUndoesNoCommand` |
 | H71, H73, E47 | Fixed: witnesses have no cap, and keep all heads | `TestWipedGatewaySuppliesTheOldHeadsOfItsStations`, `TestFenceGetsTheCommandThatANewOneHasDisplaced` |
 | U12 | Fixed: nothing below the cursor runs | `TestLateOrderIsReportedAndFollowsNoHigherOne`, `TestOrdersOfAnOutageRunByRank` |
 | K12 | A crash before the header's sync equals a lost packet. A neighbor supplies the header again before an order runs | `TestHeaderThatACrashHasLostSupersedesBeforeAnOrderRuns` |

@@ -131,7 +131,9 @@ func (s *Set) updateGroupCommand(a *actuator, e *evaluation) {
 }
 
 func sortByDescendingRank(ranks map[subjectHash]record.Rank) []subjectHash {
-	return slices.SortedFunc(maps.Keys(ranks), func(a, b subjectHash) int { return cmp.Or(ranks[b].Compare(ranks[a]), cmp.Compare(a, b)) })
+	return slices.SortedFunc(maps.Keys(ranks), func(a, b subjectHash) int {
+		return cmp.Or(ranks[b].Compare(ranks[a]), cmp.Compare(a, b))
+	})
 }
 
 // EncodeFloors returns what the device's token must carry, which is usually nothing. It has no side effects.

@@ -107,7 +107,7 @@ func TestNewDiskWithOtherGroupsUndoesNoCommand(t *testing.T) {
 		d.replaceDisk()
 		var violation error
 		if handout := d.takeNext("a"); handout != nil {
-			violation = fmt.Errorf("%q of %s undoes a command, with %d subjects", d.describeHandout(handout), handout.Subject, subjectCount)
+			violation = fmt.Errorf("%q of %s undoes a command", d.describeHandout(handout), handout.Subject)
 		}
 		if subjectCount > maxEncodedFloorCount {
 			knownbug.ExpectFailure(t, "G47", violation)

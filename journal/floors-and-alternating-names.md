@@ -28,7 +28,8 @@ A new disk with other groups, such as a spare's, has no earlier start that could
 Merging those would withhold setpoints after every ordinary wipe. G47 therefore remains for a station with over 20 of them that changes its disk and its groups at once.
 The complete fix is to ask the witnesses for the heads of the groups in the later token's certificate, which changes the request for heads and its digest.
 
-The exhaustive check has floors: 4.1 million states with groups and renames, and a mutant for each half of the rule.
+The exhaustive check has floors: 4.1 million states with groups and renames, 17.5 million with groups and wipes (`-full`), and a mutant for each half of the rule.
+The second found one history, which it now excuses as an order that no witness supplies: a station leaves a group during its fence and rejoins it, and a new, lower command precedes that group's setpoint.
 
 ## Names that alternate: R103
 

@@ -396,6 +396,9 @@ func (h *history) listDecisionTransitions(s state, emit emitFunc) {
 		isNew := h.getIssuedAt(next.outstandingRank) > int64(s.deviceStartedAt)
 		next.hasNewHandout = isNew && s.isTimeKnown
 		next.isHandoutExcused = s.disk.lacksWork && (!s.disk.needsFence || isNew && !contains(s.disk.knownMask, s.lastEffect))
+		// A witness supplies no head of a group that the station had left during its fence.
+		isUnsupplied := h.hasGroups && s.toggleCount == 2 && s.lastEffect == h.markedRank && !contains(s.disk.knownMask, s.lastEffect)
+		next.isHandoutExcused = next.isHandoutExcused || isUnsupplied
 		emit("hand out "+string('0'+next.outstandingRank), next, h.checkHandout(&s, result.HandoutCursor))
 	}
 }

@@ -97,9 +97,9 @@ func NewCollector(plan *scenario.Plan) *Collector {
 	return &Collector{plan: plan, pairs: map[rowKey][]checker.Pair{}}
 }
 
-// AddPair is a checker.Checker.OnPair. It keeps the live pairs that were delivered.
+// AddPair is a checker.Checker.OnPair. It keeps the live pairs.
 func (c *Collector) AddPair(pair checker.Pair) {
-	if pair.Class == checker.ClassCatchUp || !pair.IsDelivered {
+	if pair.Class == checker.ClassCatchUp {
 		return
 	}
 	key := rowKey{groupIndex: c.plan.Peers[pair.PeerIndex].GroupIndex, isOwn: pair.IsOwn}
@@ -187,7 +187,9 @@ func completeTrace(pair checker.Pair, trace *Trace) [len(PhaseNames)]time.Durati
 	if !pair.IsSettled {
 		trace.Traits = append(trace.Traits, "restarted")
 	}
-	if pair.IsOwn && pair.SelectedAt == scenario.Forever {
+	if !pair.IsDelivered {
+		trace.Traits = append(trace.Traits, "undelivered")
+	} else if pair.IsOwn && pair.SelectedAt == scenario.Forever {
 		trace.Traits = append(trace.Traits, "skipped")
 	}
 	return [...]time.Duration{trace.HeardAt, trace.VerifiedAt, trace.CompleteAt, loggedAt, arrivedAt}

@@ -176,12 +176,20 @@ type signerProcess struct {
 
 func startSigner(t testing.TB, chain *record.Chain, key credentials.Key, flags ...string) *signerProcess {
 	t.Helper()
+	return startSignerCommand(t, newSignerCommand(t, t.TempDir(), chain, key, flags...))
+}
+
+func newSignerCommand(t testing.TB, home string, chain *record.Chain, key credentials.Key, flags ...string) *exec.Cmd {
 	encrypted, err := keyfile.EncodePrivateKey(key.Private, key.Name, []byte("passphrase"))
 	requireSuccess(t, err)
-	home := filepath.Dir(writeConsoleFile(t, "key", encrypted))
+	requireSuccess(t, os.WriteFile(filepath.Join(home, "key"), encrypted, 0o600))
 	requireSuccess(t, os.WriteFile(filepath.Join(home, "chain"), chain.Armor(), 0o600))
 	command := exec.Command(executable, append([]string{"sign", "--chain", "chain", "--key", "key"}, flags...)...)
 	command.Dir, command.Env = home, append(os.Environ(), "HOME="+home, "XDG_CONFIG_HOME="+home, "XDG_STATE_HOME="+home, "SSH_AUTH_SOCK=")
+	return command
+}
+
+func startSignerCommand(t testing.TB, command *exec.Cmd) *signerProcess {
 	input, err := command.StdinPipe()
 	requireSuccess(t, err)
 	signer := &signerProcess{startProcess(t, command), input}

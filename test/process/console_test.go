@@ -18,6 +18,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/console"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -244,6 +245,32 @@ func TestConsoleAcceptsSignaturesWhileItsPeerIsDown(t *testing.T) {
 	p.start()
 	p.waitForState(id, console.StatePublished)
 	waitForPayloads(t, c.Peers[2], "close")
+}
+
+func TestStreamHasEachOrderSinceTheFirstStartDespiteAnOutageAndAWipe(t *testing.T) {
+	t.Parallel()
+	c := startConsoleCluster(t)
+	publishOrder := func(subject string) {
+		c.publishOrder(c.Peers[2], c.Network.NewOrder(subject, time.Now().UnixMilli(), nil))
+	}
+	countEvents := func(p *consoleProcess, lastSubject string) int {
+		return len(p.readEvents("", "order.delivered", func(event console.Event) bool { return strings.HasSuffix(event.Summary, lastSubject) }))
+	}
+	early := c.startConsole(0)
+	early.kill()
+	publishOrder("first")
+	c.waitForConvergence(liveDeadline)
+	early.start()
+	late := c.startConsole(1)
+	publishOrder("second")
+	if earlyCount, lateCount := countEvents(early, "second"), countEvents(late, "second"); earlyCount != 2 || lateCount != 1 {
+		t.Errorf("the consoles have %d and %d orders, expected 2 and 1", earlyCount, lateCount)
+	}
+	late.peer.Kill()
+	requireSuccess(t, os.RemoveAll(datadir.Directory(late.peer.Directory).StorePath()))
+	requireSuccess(t, late.peer.Start(t.Context()))
+	publishOrder("third")
+	countEvents(late, "third")
 }
 
 func TestKilledConsoleLosesNothingAndPublishesNothingTwice(t *testing.T) {

@@ -13,11 +13,23 @@ import (
 
 const (
 	orderJob = "follow the peer's log"
-	// orderCursorKey has the peer's cursor of the last order.delivered event.
+	// orderCursorKey has the peer's cursor of the last order.delivered event. It is empty, but not nil, at the start of the log.
 	orderCursorKey = "order_cursor"
 	// maxDeliveryBatchCount is the number of orders that can share a transaction.
 	maxDeliveryBatchCount = 128
 )
+
+// prepareOrderCursor makes a new console start at the end of the peer's log, which may hold years of orders.
+func (s *Server) prepareOrderCursor(ctx context.Context) error {
+	if s.LoadState(orderCursorKey) != nil {
+		return nil
+	}
+	status, err := s.peer.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	return s.EmitWithState(orderCursorKey, []byte(status.Cursor))
+}
 
 // followOrders emits an event for each order of the peer's log, once. After a wipe of the peer, it starts again.
 func (s *Server) followOrders(ctx context.Context) error {
@@ -52,7 +64,7 @@ func (s *Server) followOrders(ctx context.Context) error {
 	if err := group.Wait(); !client.HasCode(err, client.CodeCursorMismatch) {
 		return err
 	}
-	return s.EmitWithState(orderCursorKey, nil)
+	return s.EmitWithState(orderCursorKey, []byte{})
 }
 
 func (s *Server) emitDeliveries(ctx context.Context, orders []client.Order) (err error) {

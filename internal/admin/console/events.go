@@ -69,7 +69,7 @@ func openEventLog(directory string) (*eventLog, error) {
 	if errors.Is(err, bolterrors.ErrTimeout) {
 		return nil, fmt.Errorf("another console uses %s; give each console a peer of its own", path)
 	} else if err != nil {
-		return nil, fmt.Errorf("open %s: %w", path, err)
+		return nil, fmt.Errorf("open %s: %w; if it is damaged, move it away, which loses the proposals and events but no published order", path, err)
 	}
 	ownership.InheritFromParent(directory)
 	ownership.InheritFromParent(path)

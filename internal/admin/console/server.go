@@ -83,7 +83,7 @@ func Open(ctx context.Context, options Options) (_ *Server, err error) {
 	if s.eventLog, err = openEventLog(options.StateDirectory); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(s.loadProposals(), s.prepareWebhook(), s.listen()); err != nil {
+	if err := cmp.Or(s.loadProposals(), s.prepareOrderCursor(ctx), s.prepareWebhook(), s.listen()); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.addRoutes()

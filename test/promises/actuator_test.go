@@ -31,9 +31,14 @@ func (c *checker) checkActuation(observed event, peer *peerHistory, disk *diskHi
 	if order.Tombstone {
 		c.reportViolation(ruleConsumer, observed, "received the tombstone %.8s", order.ID)
 	}
-	c.reportEarlierActuation(ruleReverted, observed, func(earlier entry) bool { return isHigherOfSubject(earlier, order) })
-	c.reportEarlierActuation(ruleRepeated, observed, func(earlier entry) bool { return order.OneShot && earlier.ID == order.ID })
+	c.checkEarlierActuations(observed, peer.actuations)
 	peer.actuations = append(peer.actuations, actuation{order, observed.Disk})
+}
+
+func (c *checker) checkEarlierActuations(observed event, actuations []actuation) {
+	order := c.orders[observed.Entry.ID]
+	c.reportEarlierActuation(ruleReverted, observed, actuations, func(earlier entry) bool { return isHigherOfSubject(earlier, order) })
+	c.reportEarlierActuation(ruleRepeated, observed, actuations, func(earlier entry) bool { return order.OneShot && earlier.ID == order.ID })
 }
 
 // mayBeOmitted reports whether a seal omits an order, which then supersedes nothing, and the peer need not know of its adoption
@@ -106,15 +111,15 @@ func (c *checker) checkNeighborSuccessor(observed event) {
 
 // reportEarlierActuation reports a violation of rule if the device has acted on an order for which isConflict is true.
 // The case is outside the assumption of recovery only if each such order is.
-func (c *checker) reportEarlierActuation(rule string, observed event, isConflict func(entry) bool) {
-	peer, disk := c.getHistories(observed)
+func (c *checker) reportEarlierActuation(rule string, observed event, actuations []actuation, isConflict func(entry) bool) {
+	_, disk := c.getHistories(observed)
 	var outside []violation
-	for _, previous := range peer.actuations {
+	for _, previous := range actuations {
 		if !isConflict(previous.order) {
 			continue
 		}
-		found := newViolation(rule, observed, "received order %.8s as attempt %d, after order %.8s on disk %d",
-			observed.Entry.ID, observed.Entry.Attempt, previous.order.ID, previous.disk)
+		found := newViolation(rule, observed, "%s order %.8s as attempt %d, after order %.8s on disk %d",
+			observed.Kind, observed.Entry.ID, observed.Entry.Attempt, previous.order.ID, previous.disk)
 		// No witness supplies an order that a seal omits.
 		isUnsupplied := rule == ruleReverted && !disk.holdsOrder(previous.order.ID, observed.RequestedAt) &&
 			previous.disk < disk.disk && c.mayBeOmitted(previous.order.ID, observed, disk)

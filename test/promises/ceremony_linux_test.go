@@ -55,10 +55,7 @@ func (r *run) createNetwork() {
 		if link != nil {
 			isBehindNAT = link.isCellular
 		}
-		port, err := r.relay.addPort(index, isBehindNAT, link)
-		r.requireSuccess(err)
-		directory := filepath.Join(r.directory, getDeviceName(index))
-		r.devices = append(r.devices, &peer{run: r, index: index, directory: directory, port: port, client: newSocketClient(directory), isRecorded: index <= r.peerCount})
+		r.addDevice(isBehindNAT, link)
 	}
 	r.peers, r.stolenDevice = r.devices[:r.peerCount], r.devices[r.peerCount]
 	r.attacker, r.forger = r.devices[r.peerCount+1], r.devices[r.peerCount+2]
@@ -66,7 +63,7 @@ func (r *run) createNetwork() {
 		arguments := []string{
 			"device", "enroll", "--chain", genesis.chainPath, "--enrollment-key", "enroll", "--roster", "roster.csv", "--data", device.directory,
 			"--name", getDeviceName(index), "--serial", strconv.Itoa(index), "--group", getDeviceGroup(index),
-			fmt.Sprintf("--nat=%t", device.port.isBehindNAT), fmt.Sprintf("--operator=%t", index == controlRoomIndex),
+			fmt.Sprintf("--nat=%t", device.port.isBehindNAT), fmt.Sprintf("--operator=%t", index == controlRoomIndex || r.deployment != nil && index == secondDeskIndex),
 		}
 		if link := device.port.link; link != nil {
 			arguments = append(arguments, link.getEnrollmentFlags()...)
@@ -79,12 +76,31 @@ func (r *run) createNetwork() {
 			arguments = append(arguments, "--uplink-kbit", "2000")
 		}
 		for _, seed := range r.peers[:witnessCount] {
+			address := seed.port.socket.LocalAddr().String()
+			if r.deployment != nil && index >= witnessCount && index%4 < 2 { // The others learn their witnesses' keys at the first contact.
+				address = getDeviceName(seed.index) + "@" + address
+			}
 			if seed != device {
-				arguments = append(arguments, "--bootstrap", seed.port.socket.LocalAddr().String())
+				arguments = append(arguments, "--bootstrap", address)
 			}
 		}
 		r.runCommand(arguments...)
 	}
+}
+
+func (r *run) addDevice(isBehindNAT bool, link *slowLink) *peer {
+	index := len(r.devices)
+	port, err := r.relay.addPort(index, isBehindNAT, link)
+	r.requireSuccess(err)
+	device := &peer{run: r, index: index, executable: r.executable, port: port, isRecorded: index <= r.peerCount}
+	r.devices = append(r.devices, device)
+	parentPath := r.directory
+	if r.deployment != nil && *hasPowerLoss && index < r.peerCount && index != controlRoomIndex && index != secondDeskIndex {
+		parentPath = device.createVolume()
+	}
+	device.directory = filepath.Join(parentPath, getDeviceName(index))
+	device.client = newSocketClient(device.directory)
+	return device
 }
 
 func getDeviceName(index int) string { return fmt.Sprintf("peer-%d", index) }

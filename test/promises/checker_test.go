@@ -36,6 +36,8 @@ const (
 	ruleReported     = "reported"
 	ruleCoverage     = "coverage"
 	ruleRunning      = "running"
+	ruleInForce      = "in_force"
+	ruleUpgrade      = "upgrade"
 )
 
 type violation struct {
@@ -53,6 +55,8 @@ type verdict struct {
 	// whose deadline at the consumer was postponed for the witnesses, and skipCounts the skipped ones by reason.
 	targetedCount, heldCount int
 	skipCounts               map[string]int
+	// actionCounts counts the actions of handlers and subscribers by the kind of bridge.
+	actionCounts map[string]int
 }
 
 // diskHistory is what clients observed between two replacements of one peer's disk.
@@ -75,6 +79,10 @@ type diskHistory struct {
 	starts []time.Duration
 	// awaitingTimes has the time of each status that names missing evidence.
 	awaitingTimes []time.Duration
+	// confirmedAt is the time of the first status that is not recovering and names no missing evidence, or never.
+	confirmedAt time.Duration
+	// isReportedApplied has the orders for which the peer has stored the result applied.
+	isReportedApplied map[string]bool
 	// datingStart is the last start before a status showed the time as known, which hasKnownTime records.
 	datingStart  time.Duration
 	hasKnownTime bool
@@ -122,13 +130,16 @@ type copyKey struct {
 type consumerHistory struct {
 	attempts     map[string]int
 	acknowledged map[string]bool
+	isReturned   map[string]bool // since the last handout
 }
 
 type peerHistory struct {
 	followed []entry
 	// followedDisk is the disk that last accepted the follower's cursor.
-	followedDisk          int
-	actuations            []actuation
+	followedDisk int
+	// actuations are the handouts to the default consumer, and actions what its bridge has then done.
+	actuations, actions   []actuation
+	bridgeKind            string
 	isRevoked, hasDiskCap bool
 	revokedAt             time.Duration
 	downlinkKbit          float64 // 0 unless the link is slow
@@ -158,7 +169,7 @@ type checker struct {
 // checkHistory checks events, in which no fault follows a peer's last kindOnline, against every rule.
 func checkHistory(events []event) verdict {
 	c := &checker{
-		verdict:  verdict{times: map[float64]deliveryTimes{}, skipCounts: map[string]int{}},
+		verdict:  verdict{times: map[float64]deliveryTimes{}, skipCounts: map[string]int{}, actionCounts: map[string]int{}},
 		issuedAt: map[string]time.Duration{},
 		orders:   map[string]entry{}, signedAt: map[string]time.Duration{}, adoptedAt: map[string]time.Duration{},
 		expiresAt: map[string]time.Duration{}, copies: map[copyKey]*copyHistory{}, isOffered: map[copyKey]bool{}, isUnsealed: map[string]bool{},
@@ -210,10 +221,10 @@ func (c *checker) getHistories(observed event) (*peerHistory, *diskHistory) {
 			peer: observed.Peer, disk: observed.Disk, seenAt: map[string]time.Duration{}, consumers: map[string]*consumerHistory{},
 			startedAt: never, resumedAt: never, recoveredAt: never, replacedAt: never, actuatedAt: map[string]time.Duration{},
 			imageCreatedAt: never, interruptedAt: map[string]time.Duration{}, decidedAfter: map[string]time.Duration{},
-			dishonestSeenAt: map[string]time.Duration{},
+			dishonestSeenAt: map[string]time.Duration{}, confirmedAt: never, isReportedApplied: map[string]bool{},
 		}
 		for _, name := range []string{archiveConsumer, actuatorConsumer} {
-			c.disks[key].consumers[name] = &consumerHistory{map[string]int{}, map[string]bool{}}
+			c.disks[key].consumers[name] = &consumerHistory{map[string]int{}, map[string]bool{}, map[string]bool{}}
 		}
 	}
 	return c.peers[observed.Peer], c.disks[key]
@@ -232,6 +243,10 @@ func (c *checker) isInUse(disk *diskHistory, start, end time.Duration) bool {
 func (c *checker) checkEvent(observed event) {
 	peer, disk := c.getHistories(observed)
 	id := observed.Entry.ID
+	if observed.Kind == kindInForce { // Its entries are not those of a log.
+		c.checkOrdersInForce(observed, disk)
+		return
+	}
 	for _, delivered := range observed.Log {
 		c.recordCopy(observed, delivered)
 		if _, isSeen := disk.dishonestSeenAt[delivered.ID]; !isSeen && observed.Kind == kindDishonestLog {
@@ -302,6 +317,19 @@ func (c *checker) checkEvent(observed event) {
 		c.checkHandedOrder(observed, peer, disk)
 	case kindAcknowledged:
 		disk.consumers[observed.Detail].acknowledged[id] = true
+		disk.isReportedApplied[id] = disk.isReportedApplied[id] || observed.Reason == resultApplied
+	case kindResultStored:
+		disk.isReportedApplied[id] = true
+	case kindBridged:
+		peer.bridgeKind = observed.Detail
+	case kindReturned:
+		c.recordReturn(observed, peer, disk)
+	case kindActed:
+		c.checkAction(observed, peer, disk)
+	case kindOverlapped:
+		c.reportViolation(ruleConsumer, observed, "the handler of order %.8s overlapped another of its subject", id)
+	case kindOldLog:
+		c.checkOldLog(observed)
 	case kindRequestLost:
 		disk.lostRequests = append(disk.lostRequests, observed)
 	case kindSurveying:
@@ -315,14 +343,16 @@ func (c *checker) checkEvent(observed event) {
 		c.recordInterruption(observed, disk)
 		c.checkCoverage(observed, disk)
 	case kindLog:
-		c.checkLog(observed, peer, disk)
+		if c.checkLog(observed, peer, disk); peer.isRevoked {
+			c.checkSkips(observed, disk)
+		}
 	case kindFinalLog:
 		c.checkLog(observed, peer, disk)
 		c.checkFinalLog(observed, peer, disk)
 	}
 }
 
-// checkVersion requires that an informed desk outranks what the control room held, and that any other signs its issue time.
+// checkVersion requires that an informed desk outranks what its peer held, and that any other signs its issue time.
 func (c *checker) checkVersion(observed event) {
 	order := observed.Entry
 	if order.Tombstone { // It outranks only the cancelled order, which issueTombstone checks.
@@ -333,10 +363,10 @@ func (c *checker) checkVersion(observed event) {
 		}
 		return
 	}
-	_, reference := c.getHistories(event{Peer: controlRoomIndex})
+	_, reference := c.getHistories(observed)
 	for id, seenAt := range reference.seenAt {
 		if seenAt < observed.RequestedAt && !c.isUnsealed[id] && isHigherOfSubject(c.orders[id], order) {
-			c.reportViolation(ruleRank, observed, "order %.8s was drafted below order %.8s, which the control room held", order.ID, id)
+			c.reportViolation(ruleRank, observed, "order %.8s was drafted below order %.8s, which its desk held", order.ID, id)
 		}
 	}
 }
@@ -354,6 +384,7 @@ func (c *checker) checkResponse(observed event, disk *diskHistory) {
 	case observed.Disk == unknownDisk:
 	case isConfirmed:
 		disk.confirmed = append(disk.confirmed, id)
+		c.checkPublishedStatus(observed, disk)
 		if observed.Kind == kindReplayed && !observed.Duplicate {
 			c.reportViolation(ruleOnce, observed, "the replay of order %.8s is not reported as a duplicate", id)
 		}
@@ -374,7 +405,9 @@ func (c *checker) checkStatus(observed event, disk *diskHistory) {
 		disk.awaitingTimes = append(disk.awaitingTimes, observed.Time)
 	}
 	if !observed.Status.Recovering {
-		disk.recoveredAt = min(disk.recoveredAt, observed.Time)
+		if disk.recoveredAt = min(disk.recoveredAt, observed.Time); len(observed.Status.Evidence.Awaited) == 0 {
+			disk.confirmedAt = min(disk.confirmedAt, observed.Time)
+		}
 	}
 	if status := observed.Status; status.Recovering && status.Synchronized || status.SnapshotOpen && status.Healthy {
 		c.reportViolation(ruleSynchronized, observed, "the status %+v claims more than a recovering peer knows", status)
@@ -453,12 +486,12 @@ func isSuperseded(order entry, others []entry, peerIndex int) bool {
 func (c *checker) checkHandedOrder(observed event, peer *peerHistory, disk *diskHistory) {
 	order, name, consumer := observed.Entry, observed.Detail, disk.consumers[observed.Detail]
 	c.checkAuthentic(observed, order)
-	if consumer.acknowledged[order.ID] || order.Attempt <= consumer.attempts[order.ID] || order.Unavailable != "" || order.Held != "" ||
+	if consumer.acknowledged[order.ID] || order.Attempt <= consumer.attempts[order.ID] && !consumer.isReturned[order.ID] || order.Unavailable != "" || order.Held != "" ||
 		!isTargeted(order, observed.Peer) {
 		c.reportViolation(ruleConsumer, observed, "%s received %+v after attempt %d, acknowledged %t",
 			name, order, consumer.attempts[order.ID], consumer.acknowledged[order.ID])
 	}
-	consumer.attempts[order.ID] = order.Attempt
+	consumer.attempts[order.ID], consumer.isReturned[order.ID] = order.Attempt, false
 	if _, isSigned := c.orders[order.ID]; isSigned && name == actuatorConsumer {
 		c.checkActuation(observed, peer, disk)
 	}
@@ -524,8 +557,19 @@ func (c *checker) checkFinalLog(observed event, peer *peerHistory, disk *diskHis
 			c.reportViolation(ruleConsumer, observed, "%s never received order %.8s", archiveConsumer, order.ID)
 		}
 	}
-	if !peer.isRevoked {
-		c.checkSkips(observed, disk)
+	c.checkSkips(observed, disk)
+}
+
+// isReadableByOldRelease is false for a tombstone, and for an order outside the retention window.
+func isReadableByOldRelease(order entry, now time.Time) bool {
+	return !order.Tombstone && now.Sub(order.IssuedAt) < 30*24*time.Hour
+}
+
+func (c *checker) checkOldLog(observed event) {
+	for _, confirmation := range c.confirmations {
+		if order := c.orders[confirmation.Entry.ID]; isReadableByOldRelease(order, observed.WallTime) && !slices.Contains(observed.OrderIDs, order.ID) {
+			c.reportViolation(ruleUpgrade, observed, "the old release lacks the confirmed order %.8s of generation %d", order.ID, order.Generation)
+		}
 	}
 }
 

@@ -65,6 +65,7 @@ func (r *run) runCoverage(ids []string, devices []*peer) (report coverageReport,
 func (r *run) surveyWithoutConsumers() {
 	r.waitForPeers("every consumer is deleted", func(p *peer) bool {
 		p.areConsumersDeleted.Store(true)
+		p.stopBridge()
 		for _, name := range []string{actuatorConsumer, archiveConsumer} {
 			p.sendRequest(r.ctx, http.MethodDelete, "consumers/"+name, nil)
 		}

@@ -17,6 +17,8 @@ type fault struct {
 	isShared bool
 	// includesWitnesses also applies it to each witness that no other fault affects, except the control room.
 	includesWitnesses bool
+	// isApplicable, if set, selects the peers that can have the fault.
+	isApplicable func(*peer) bool
 }
 
 var faults = []fault{
@@ -83,7 +85,10 @@ var faults = []fault{
 
 func (p *peer) restartProcess(signal syscall.Signal, downtime time.Duration, changeDisk func()) {
 	p.stopProcess(signal)
-	changeDisk()
+	disk := p.disk.Load()
+	if changeDisk(); p.disk.Load() != disk {
+		p.syncVolume()
+	}
 	sleepFor(p.run.ctx, downtime)
 	p.startProcess()
 	// The next fault may use the files, and replays use the follower's view.
@@ -128,20 +133,26 @@ func (r *run) injectFaults(random *rand.Rand) {
 	defer active.Wait()
 	slots := make(chan struct{}, r.peerCount/2)
 	var permutation []int
+	faults := r.listFaults()
 	end := time.Now().Add(r.duration)
 	for count := 0; (count < len(faults) || time.Now().Before(end)) && sleepFor(r.ctx, r.faultInterval); count++ {
 		if count%len(faults) == 0 {
 			permutation = random.Perm(len(faults))
 		}
 		chosen, victimCount := faults[permutation[count%len(faults)]], 1
-		if chosen.isShared {
+		if chosen.isShared && !r.isOrdinary() {
 			victimCount += random.IntN(r.peerCount / 4)
 		}
 		// Most faults are short, and a few outlast the link timeouts and a ceremony.
-		duration := time.Duration(float64(r.duration/3) * random.Float64() * random.Float64())
+		maxDuration := r.duration / 3
+		if r.isOrdinary() {
+			maxDuration = min(maxDuration, maxOrdinaryFaultDuration)
+		}
+		duration := time.Duration(float64(maxDuration) * random.Float64() * random.Float64())
 		tryFault := func(faultyPeer *peer) bool {
 			slots <- struct{}{}
-			if faultyPeer.index == controlRoomIndex || faultyPeer.port.link != nil && !*failSlowPeers || !faultyPeer.busyMutex.TryLock() {
+			isSpared := r.isOrdinary() && faultyPeer.index == secondDeskIndex || chosen.isApplicable != nil && !chosen.isApplicable(faultyPeer)
+			if isSpared || faultyPeer.index == controlRoomIndex || faultyPeer.port.link != nil && !*failSlowPeers || !faultyPeer.busyMutex.TryLock() {
 				<-slots
 				return false
 			}
@@ -154,7 +165,7 @@ func (r *run) injectFaults(random *rand.Rand) {
 			})
 			return true
 		}
-		for victimCount > 0 {
+		for victimCount > 0 && r.ctx.Err() == nil {
 			if tryFault(r.choosePeer(random)) {
 				victimCount--
 			}

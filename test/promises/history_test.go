@@ -45,6 +45,14 @@ const (
 	kindSurveyed      eventKind = "surveyed"       // the coverage report for Entry has the state in Detail, and Reason
 	kindAborted       eventKind = "aborted"        // the run ended early, so later deadlines are not judged
 	kindRevoking      eventKind = "revoking"       // this peer's revocation is about to be published
+	kindDraftRefused  eventKind = "draft_refused"  // drafting with the second desk's directory failed with Detail
+	kindBridged       eventKind = "bridged"        // the bridge of the kind in Detail is this peer's default consumer
+	kindReturned      eventKind = "returned"       // the bridge or its subscriber reports that the handout of Entry had no effect
+	kindResultStored  eventKind = "result_stored"  // the peer confirmed a subscriber's result for Entry, which is in Reason
+	kindActed         eventKind = "acted"          // the bridge's handler or subscriber acted on Entry
+	kindOverlapped    eventKind = "overlapped"     // the handler of Entry began while another of its subject ran
+	kindInForce       eventKind = "in_force"       // the command in Detail lists Log as the orders in force at this peer
+	kindOldLog        eventKind = "old_log"        // a device of the old release has OrderIDs at the end
 	kindRevoked       eventKind = "revoked"        // every other peer reports this peer's revocation
 )
 
@@ -87,8 +95,9 @@ type entry struct {
 	Held          string    `json:"held,omitzero"`
 	Recovered     bool      `json:"recovered,omitzero"`
 	Unavailable   string    `json:"unavailable,omitzero"`
-	// IsInformed is set only for kindSigned: the desk has drafted the order with the control room's data directory.
+	// IsInformed is set only for kindSigned: the desk has drafted the order with the data directory of peer DeskIndex.
 	IsInformed bool `json:"informed,omitzero"`
+	DeskIndex  int  `json:"desk_index,omitzero"`
 	Attempt    int  `json:"attempt,omitzero"`
 }
 
@@ -150,7 +159,8 @@ type event struct {
 }
 
 const (
-	unknownDisk = -1
+	unknownDisk   = -1
+	resultApplied = "applied"
 	// unavailablePruned is a value of entry.Unavailable.
 	unavailablePruned = "pruned"
 	// These are values of the Detail of kindOffline, or their first words.

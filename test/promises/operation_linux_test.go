@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -23,12 +24,13 @@ const day = 24 * time.Hour
 
 // changeSetting replaces the line of key, which may be a comment, in the settings of a stopped peer.
 func (p *peer) changeSetting(key, value string) {
-	path, pattern := getDeviceName(p.index)+"/quorumcast.toml", regexp.MustCompile(`(?m)^(# )?`+key+` = .*$`)
-	content := p.run.readFile(path)
+	path, pattern := filepath.Join(p.directory, "quorumcast.toml"), regexp.MustCompile(`(?m)^(# )?`+key+` = .*$`)
+	content, err := os.ReadFile(path)
+	p.run.requireSuccess(err)
 	if !pattern.Match(content) {
 		p.run.requireSuccess(fmt.Errorf("%s has no line for key %s", path, key))
 	}
-	p.run.writeFile(path, pattern.ReplaceAllLiteral(content, []byte(key+" = "+value)))
+	p.run.requireSuccess(os.WriteFile(path, pattern.ReplaceAllLiteral(content, []byte(key+" = "+value)), 0o600))
 }
 
 func (p *peer) pinNeighbor(neighbor *peer) {

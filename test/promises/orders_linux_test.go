@@ -33,6 +33,8 @@ type order struct {
 	payload   []byte
 	unsigned  []byte
 	draftedAt time.Duration
+	// deskDisk is the disk of the desk's peer during the drafting.
+	deskDisk int
 }
 
 // makeNewSetpoint and makeNewCommand override the random choices of draftOrder, so that every station must act.
@@ -58,7 +60,7 @@ func (r *run) draftOrder(random *rand.Rand, authority generation, overrides ...f
 	now := time.Now().UTC().Truncate(time.Millisecond)
 	offsets := []time.Duration{0, 0, 0, 0, 0, -time.Minute, -time.Duration(random.IntN(29*24)) * time.Hour, fastClockOffset}
 	drafted.entry = entry{
-		Subject: fmt.Sprintf("intake/%d", random.IntN(subjectCount)), Generation: authority.number, OneShot: random.IntN(4) == 0,
+		Subject: r.chooseSubject(random), Generation: authority.number, OneShot: random.IntN(4) == 0,
 		IssuedAt: now.Add(offsets[random.IntN(len(offsets))]), PayloadSize: sizes[random.IntN(len(sizes))], IsInformed: random.IntN(2) == 0,
 	}
 	if random.IntN(4) == 0 {
@@ -67,12 +69,18 @@ func (r *run) draftOrder(random *rand.Rand, authority generation, overrides ...f
 	if random.IntN(6) == 0 && !drafted.IssuedAt.After(now) {
 		drafted.ExpiresAt = now.Add([]time.Duration{10 * time.Second, time.Minute}[random.IntN(2)])
 	}
+	if r.deployment != nil {
+		r.deployment.adaptOrder(random, &drafted.entry, now)
+	}
 	for _, override := range overrides {
 		override(&drafted.entry)
 	}
 	drafted.payload = make([]byte, drafted.PayloadSize)
 	for index := range drafted.payload {
 		drafted.payload[index] = byte(random.Uint32())
+	}
+	if r.deployment != nil {
+		encodeAsPercentage(drafted.payload)
 	}
 	drafted.PayloadHash = hashPayload(drafted.payload)
 	r.writeFile(drafted.path+".payload", drafted.payload)
@@ -89,7 +97,7 @@ func (r *run) draftOrder(random *rand.Rand, authority generation, overrides ...f
 		arguments = append(arguments, "--no-expiry")
 	}
 	if drafted.IsInformed {
-		_, drafted.IsInformed = r.createRecord(&drafted, append(arguments, "--data", r.peers[controlRoomIndex].directory)...)
+		_, drafted.IsInformed = r.createRecord(&drafted, append(arguments, "--data", r.peers[drafted.DeskIndex].directory)...)
 	}
 	if !drafted.IsInformed {
 		r.createRecord(&drafted, arguments...)
@@ -98,10 +106,19 @@ func (r *run) draftOrder(random *rand.Rand, authority generation, overrides ...f
 }
 
 // createRecord runs the command that writes drafted.path, and completes drafted with what that command has chosen.
-// It returns false if the command rightly refuses a chain file that lacks the control room's latest rotation.
+// It returns false if the command rightly refuses a chain file that lacks the peer's latest rotation, or a fault makes it fail.
 func (r *run) createRecord(drafted *order, arguments ...string) (issuedAt time.Time, isCreated bool) {
 	drafted.draftedAt = time.Since(r.history.origin)
+	desk := r.peers[drafted.DeskIndex]
+	drafted.deskDisk = int(desk.disk.Load())
 	_, err := r.tryCommand(arguments...)
+	if drafted.deskDisk != int(desk.disk.Load()) {
+		drafted.deskDisk = unknownDisk
+	}
+	if err != nil && drafted.IsInformed && drafted.DeskIndex != controlRoomIndex && !r.isOrdinary() {
+		r.history.append(event{Kind: kindDraftRefused, Peer: desk.index, Disk: drafted.deskDisk, Detail: err.Error()})
+		return time.Time{}, false
+	}
 	if err != nil && strings.Contains(err.Error(), fmt.Sprintf("the peer has generation %d, and the chain file %d", drafted.Generation+1, drafted.Generation)) {
 		return time.Time{}, false
 	}
@@ -114,10 +131,16 @@ func (r *run) createRecord(drafted *order, arguments ...string) (issuedAt time.T
 
 // publishRivalOrders has both desks draft an order of one subject, and publishes them at the same time.
 func (r *run) publishRivalOrders(random *rand.Rand) {
-	subject := fmt.Sprintf("intake/%d", random.IntN(subjectCount))
+	subject := r.chooseSubject(random)
 	var rivals []order
-	for _, isInformed := range []bool{true, false} {
-		rivals = append(rivals, r.issueOrder(random, func(drafted *entry) { drafted.Subject, drafted.IsInformed = subject, isInformed }))
+	for _, isFirst := range []bool{true, false} {
+		rivals = append(rivals, r.issueOrder(random, func(drafted *entry) {
+			if drafted.Subject = subject; r.deployment == nil {
+				drafted.IsInformed = isFirst
+			} else if drafted.DeskIndex = controlRoomIndex; !isFirst {
+				drafted.DeskIndex = secondDeskIndex
+			}
+		}))
 	}
 	var publishers sync.WaitGroup
 	for _, rival := range rivals {
@@ -166,7 +189,7 @@ func (r *run) issueTombstone(cancelled order) (tombstone order, isIssued bool) {
 }
 
 func (r *run) registerOrder(issued order, replayPath string) {
-	r.history.append(event{Kind: kindSigned, Entry: issued.entry, RequestedAt: issued.draftedAt})
+	r.history.append(event{Kind: kindSigned, Peer: issued.DeskIndex, Disk: issued.deskDisk, Entry: issued.entry, RequestedAt: issued.draftedAt})
 	r.orders.Store(issued.ID, issued)
 	r.replayPaths.Store(issued.ID, replayPath)
 }
@@ -222,7 +245,11 @@ func (r *run) offerOrder(target *peer, issued order) bool {
 }
 
 // publishOrder offers the same file to random peers until one confirms it, as docs/api.md instructs.
+// A deployment tries the desk's own peer first.
 func (r *run) publishOrder(random *rand.Rand, issued order) {
+	if r.deployment != nil && r.offerOrder(r.peers[issued.DeskIndex], issued) {
+		return
+	}
 	for !r.offerOrder(r.choosePeer(random), issued) {
 		if !sleepFor(r.ctx, publishRetryDelay) {
 			return

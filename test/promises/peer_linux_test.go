@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -34,11 +35,15 @@ const (
 
 // peer is a data directory, its daemon process, and the clients on that device.
 type peer struct {
-	run       *run
-	index     int
-	directory string
-	port      *relayPort
-	client    *http.Client
+	run        *run
+	index      int
+	directory  string
+	executable string
+	// bridge is nil if the test is the default consumer, and volumePath is empty if the peer has no file system of its own.
+	bridge     *bridge
+	volumePath string
+	port       *relayPort
+	client     *http.Client
 	// isRecorded is false for the dishonest devices.
 	isRecorded bool
 	disk       atomic.Int64
@@ -72,6 +77,11 @@ func (p *peer) recordEvent(observed event) {
 	}
 }
 
+// getArtifactPath returns a path for the peer that no fault of its disk affects.
+func (p *peer) getArtifactPath(suffix string) string {
+	return filepath.Join(p.run.directory, getDeviceName(p.index)+suffix)
+}
+
 func newSocketClient(directory string) *http.Client {
 	return &http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(directory, "api.sock"))
@@ -79,9 +89,9 @@ func newSocketClient(directory string) *http.Client {
 }
 
 func (p *peer) startProcess() {
-	logFile, err := os.OpenFile(p.directory+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	logFile, err := os.OpenFile(p.getArtifactPath(".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	p.run.requireSuccess(err)
-	command := exec.Command(p.run.executable, "run", "--data", p.directory, "--listen", p.port.listenAddress.String())
+	command := exec.Command(p.executable, "run", "--data", p.directory, "--listen", p.port.listenAddress.String())
 	// The wrapper makes standard error a pipe, to which the file size limit of a full disk does not apply.
 	command.Stderr = struct{ io.Writer }{logFile}
 	// Without Setsid, the kernel sends SIGHUP to the test's process group if its shell exits while a daemon is paused.
@@ -107,7 +117,13 @@ func (p *peer) startProcess() {
 		func() {
 			p.consumeOrders(ctx, archiveConsumer, `{"include_superseded":true,"include_expired":true,"include_recovered":true,"one_shot_retry":"always"}`, "")
 		},
-		func() { p.consumeOrders(ctx, actuatorConsumer, `{}`, "applied") },
+		func() {
+			if p.bridge == nil {
+				p.consumeOrders(ctx, actuatorConsumer, `{}`, resultApplied)
+			} else if p.hasResumed.Load() {
+				p.serveProxy(ctx)
+			}
+		},
 		func() {
 			requestedAt := time.Since(p.run.history.origin)
 			p.recordUnresolvedOrders(ctx, unresolvedIDs)
@@ -266,10 +282,14 @@ func (p *peer) acknowledgeOrder(ctx context.Context, consumerName, id, result st
 }
 
 // readLog uses the log command, which also works while the daemon is stopped.
-func (p *peer) readLog() (entries []entry) {
-	for line := range bytes.Lines(p.run.runCommand("log", "--json", "--data", p.directory)) {
+func (p *peer) readLog() []entry {
+	return p.run.parseEntries(p.run.runCommand("log", "--json", "--data", p.directory))
+}
+
+func (r *run) parseEntries(output []byte) (entries []entry) {
+	for line := range bytes.Lines(output) {
 		parsed, err := parseEntry(line)
-		p.run.requireSuccess(err)
+		r.requireSuccess(err)
 		entries = append(entries, parsed)
 	}
 	return entries
@@ -281,15 +301,19 @@ func (p *peer) offerRecord(kind eventKind, disk int64, id, description string, f
 	ctx, cancel := context.WithTimeout(p.run.ctx, publishTimeout)
 	defer cancel()
 	status, _ := p.getStatus(ctx)
+	requestedAt := time.Since(p.run.history.origin)
 	code, body := p.sendRequest(ctx, http.MethodPost, "records", file)
 	var response struct {
-		Duplicate bool   `json:"duplicate"`
-		Error     string `json:"error"`
+		Duplicate    bool   `json:"duplicate"`
+		Error        string `json:"error"`
+		Status       string `json:"status"`
+		SupersededBy string `json:"superseded_by"`
 	}
 	if code != 0 {
 		p.run.requireSuccess(json.Unmarshal(body, &response))
 	}
 	observed := event{Kind: kind, Entry: entry{ID: id}, Status: status, HTTPStatus: code, Duplicate: response.Duplicate, Detail: description + ": " + response.Error}
+	observed.RequestedAt, observed.Reason, observed.OrderIDs = requestedAt, response.Status, strings.Fields(response.SupersededBy)
 	// The mutex orders this event with a replacement of the disk.
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -44,6 +45,7 @@ const (
 	cancellationIntervalFactor = 10
 	// maxReportedViolations bounds the messages of one rule in one run.
 	maxReportedViolations = 5
+	repositoryPath        = "../.."
 )
 
 // TestMain raises the default of -parallel on small machines, because the timelines mostly wait.
@@ -66,12 +68,28 @@ var (
 	buildDirectory  string
 	buildExecutable = sync.OnceValues(func() (string, error) {
 		executable := filepath.Join(buildDirectory, "quorumcast")
-		if output, err := exec.Command("go", "build", "-o", executable, "../../cmd/quorumcast").CombinedOutput(); err != nil {
+		if output, err := exec.Command("go", "build", "-o", executable, repositoryPath+"/cmd/quorumcast").CombinedOutput(); err != nil {
 			return "", fmt.Errorf("build quorumcast: %w: %s", err, output)
 		}
-		return executable, nil
+		return executable, statSources()
 	})
 )
+
+// statSources makes the cached result of go test depend on the product's sources, which only a child process has read.
+func statSources() error {
+	for _, name := range []string{"go.mod", "go.sum", "client", "cmd", "examples", "internal", "record"} {
+		err := filepath.WalkDir(filepath.Join(repositoryPath, name), func(path string, _ fs.DirEntry, err error) error {
+			if err == nil {
+				_, err = os.Stat(path)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // run is one seeded execution. The seed fixes the random choices; the timing of real processes still varies.
 type run struct {
@@ -80,13 +98,14 @@ type run struct {
 	executable, directory    string
 	peerCount, slowPeerCount int
 	duration, faultInterval  time.Duration
+	deployment               *deployment // nil for a uniform fleet
 	// filterVerdict, if set, removes the violations of a known bug from the verdict.
 	filterVerdict func(*verdict)
 	history       history
 	relay         relay
 	actors        sync.WaitGroup
-	// devices holds peers, stolenDevice, attacker and forger.
-	devices, peers []*peer
+	// devices holds peers, stolenDevice, attacker, forger and oldDevices.
+	devices, peers, oldDevices []*peer
 	// attacker offers orders of removed keys, and forger an order with an invalid signature.
 	stolenDevice, attacker, forger *peer
 
@@ -105,8 +124,12 @@ func (r *run) requireSuccess(err error) {
 }
 
 func (r *run) tryCommand(arguments ...string) ([]byte, error) {
+	return r.tryProgram(r.executable, arguments...)
+}
+
+func (r *run) tryProgram(executable string, arguments ...string) ([]byte, error) {
 	var standardError bytes.Buffer
-	command := exec.CommandContext(r.ctx, r.executable, arguments...)
+	command := exec.CommandContext(r.ctx, executable, arguments...)
 	// With this environment, no command reaches the user's ssh-agent or configuration.
 	command.Dir, command.Env, command.Stderr = r.directory, []string{"HOME=" + r.directory}, &standardError
 	output, err := command.Output()
@@ -163,7 +186,11 @@ func (r *run) repeatAction(random *rand.Rand, interval time.Duration, action fun
 
 func (r *run) startNetwork() {
 	r.createNetwork()
-	for _, device := range r.devices[:r.forger.index] {
+	r.startDevices()
+}
+
+func (r *run) startDevices() {
+	for _, device := range slices.Concat(r.devices[:r.forger.index], r.oldDevices) {
 		device.startProcess()
 		device.recordEvent(event{Kind: kindOnline})
 	}
@@ -173,12 +200,8 @@ func (r *run) startNetwork() {
 	})
 }
 
-func (r *run) executeTimeline(random *rand.Rand) {
-	r.startNetwork()
-	r.offerForgeryOverNetwork(random)
-	for _, actor := range []func(*rand.Rand){
-		r.injectFaults,
-		r.runCeremonies,
+func (r *run) listOrderActors() []func(*rand.Rand) {
+	return []func(*rand.Rand){
 		func(random *rand.Rand) {
 			r.repeatAction(random, *orderInterval, func(random *rand.Rand) { r.publishOrder(random, r.issueOrder(random)) })
 		},
@@ -188,17 +211,27 @@ func (r *run) executeTimeline(random *rand.Rand) {
 		func(random *rand.Rand) {
 			r.repeatAction(random, cancellationIntervalFactor**orderInterval, r.cancelOrder)
 		},
-		func(random *rand.Rand) { r.repeatAction(random, forgeryInterval, r.offerForgeries) },
-		func(random *rand.Rand) { r.repeatAction(random, replayInterval, r.replayOrder) },
-	} {
+	}
+}
+
+func (r *run) runActors(random *rand.Rand, actors []func(*rand.Rand)) {
+	for _, actor := range actors {
 		actorRandom := forkRandom(random)
 		r.actors.Go(func() { actor(actorRandom) })
 	}
-	if r.slowPeerCount > 0 {
-		actorRandom := forkRandom(random)
-		r.actors.Go(func() { r.repeatAction(actorRandom, neighborFaultInterval, r.failBusiestNeighbor) })
-	}
 	r.actors.Wait()
+}
+
+func (r *run) executeTimeline(random *rand.Rand) {
+	r.startNetwork()
+	r.offerForgeryOverNetwork(random)
+	actors := append(slices.Concat([]func(*rand.Rand){r.injectFaults, r.runCeremonies}, r.listOrderActors()),
+		func(random *rand.Rand) { r.repeatAction(random, forgeryInterval, r.offerForgeries) },
+		func(random *rand.Rand) { r.repeatAction(random, replayInterval, r.replayOrder) })
+	if r.slowPeerCount > 0 {
+		actors = append(actors, func(random *rand.Rand) { r.repeatAction(random, neighborFaultInterval, r.failBusiestNeighbor) })
+	}
+	r.runActors(random, actors)
 	r.finishTimeline(random)
 }
 
@@ -243,6 +276,10 @@ func (r *run) recordFinalState() {
 			break
 		}
 	}
+	if r.deployment != nil {
+		r.recordOrdersInForce()
+		r.recordOldLogs()
+	}
 	r.surveyWithoutConsumers()
 	// The final logs are read from the files, after a kill.
 	for _, p := range r.peers {
@@ -284,7 +321,12 @@ func checkRun(t *testing.T, r *run, seed uint64, executeTimeline func(*run, *ran
 	}
 	r.abort(nil)
 	for _, device := range r.devices {
-		device.stopProcess(syscall.SIGKILL)
+		device.stopBridge()
+		if device.stopProcess(syscall.SIGKILL); device.volumePath != "" {
+			if err := syscall.Unmount(device.volumePath, syscall.MNT_DETACH); err != nil {
+				t.Errorf("unmount %s: %v", device.volumePath, err)
+			}
+		}
 	}
 	r.relay.closePorts()
 
@@ -311,7 +353,7 @@ func (r *run) saveStatuses(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		_, status := device.sendRequest(ctx, http.MethodGet, "status", nil)
 		cancel()
-		if err := os.WriteFile(device.directory+".status.json", status, 0o600); err != nil {
+		if err := os.WriteFile(device.getArtifactPath(".status.json"), status, 0o600); err != nil {
 			t.Error(err)
 		}
 	}
@@ -327,14 +369,25 @@ func reportVerdict(t *testing.T, events []event, result verdict) {
 	for _, found := range result.outsideAssumption {
 		t.Logf("outside the assumption of recovery: %s: %s", found.rule, found.message)
 	}
+	faultCounts, receiptCounts := map[string]int{}, map[string]int{}
 	for _, observed := range events {
-		eventCounts[observed.Kind]++
+		switch eventCounts[observed.Kind]++; observed.Kind {
+		case kindOffline:
+			faultCounts[observed.Detail]++
+		case kindSurveyed:
+			if receiptCounts[observed.Detail]++; observed.Detail == "skipped" {
+				receiptCounts["skipped/"+observed.Reason]++
+			}
+		}
 	}
+	t.Logf("faults %v", faultCounts)
+	t.Logf("states in receipts %v; actions behind bridges %v", receiptCounts, result.actionCounts)
 	t.Logf("%d orders (%d adopted), %d faults, %d forgeries, %d replays, %d handed to consumers, %d outside the assumption; violations %v",
 		eventCounts[kindSigned], eventCounts[kindAdopted], eventCounts[kindOffline], eventCounts[kindForged], eventCounts[kindReplayed],
 		eventCounts[kindHanded], len(result.outsideAssumption), violationCounts)
-	t.Logf("%d targeted deliveries: %d held for witnesses, %d overtaken, %d fenced, %d interrupted", result.targetedCount, result.heldCount,
-		result.skipCounts[skipOvertaken], result.skipCounts[skipFenced], result.skipCounts[skipInterrupted])
+	t.Logf("%d targeted deliveries: %d held for witnesses, %d overtaken (%.1f in 1,000), %d fenced, %d interrupted", result.targetedCount, result.heldCount,
+		result.skipCounts[skipOvertaken], 1000*float64(result.skipCounts[skipOvertaken])/float64(max(result.targetedCount, 1)),
+		result.skipCounts[skipFenced], result.skipCounts[skipInterrupted])
 	for _, downlinkKbit := range slices.Sorted(maps.Keys(result.times)) {
 		linkName, times := "fast links", result.times[downlinkKbit]
 		if downlinkKbit > 0 {

@@ -134,11 +134,21 @@ func (c *checker) listArrivals(disk *diskHistory) map[string]time.Duration {
 // checkSkips requires an excuse for each order of a final log that the default consumer never got.
 func (c *checker) checkSkips(observed event, disk *diskHistory) {
 	for _, order := range observed.Log {
+		if c.peers[disk.peer].isRevoked && c.mayWaitAtRevokedDevice(order.ID, disk, observed.Time) {
+			continue
+		}
 		if _, isActuated := disk.actuatedAt[order.ID]; !isActuated && c.findExcuse(order.ID, disk).at > observed.Time {
 			c.reportViolation(ruleSkipped, observed, "never received order %.8s, signed at %.3f s, one_shot %t",
 				order.ID, c.signedAt[order.ID].Seconds(), order.OneShot)
 		}
 	}
+}
+
+// mayWaitAtRevokedDevice reports whether an order needs the witnesses or a supplement, which a revoked device cannot reach,
+// or may still have been waiting for its issue time or a lower order when the test stopped the device at stoppedAt.
+func (c *checker) mayWaitAtRevokedDevice(id string, disk *diskHistory, stoppedAt time.Duration) bool {
+	return c.isUnsealed[id] || c.mayAwaitWitnesses(id, disk, stoppedAt) ||
+		max(disk.seenAt[id], c.issuedAt[id])+lowerOrderTimeout+overtakingMargin > stoppedAt
 }
 
 // countOutcomes counts the targeted deliveries on every disk, and those that were skipped for each reason but skipObsolete.
@@ -179,6 +189,8 @@ func (c *checker) checkCoverage(observed event, disk *diskHistory) {
 		if expected = []string{"cancelled"}; isSuperseded(c.orders[id], c.listHeldOrders(disk), observed.Peer) {
 			expected = []string{"skipped"}
 		}
+	case c.peers[observed.Peer].bridgeKind != "" && c.hasReceived(disk, actuatorConsumer, id):
+		expected = c.listBridgedStates(id, disk)
 	case disk.consumers[actuatorConsumer].acknowledged[id]:
 		expected = []string{"applied"}
 	case disk.findInterruption(id) != never:

@@ -9,7 +9,7 @@ const problemDiskWriteFailed = "disk_write_failed"
 
 // isTransient reports whether a problem must end by itself once all faults have. The others need an operator.
 func (p problem) isTransient() bool {
-	return !slices.Contains([]string{"order_fenced", "order_overtaken", "order_failed", "command_skipped", "unsealed_orders", "successor_overdue"}, p.Code)
+	return !slices.Contains([]string{"order_fenced", "order_overtaken", "order_failed", "command_skipped", "unsealed_orders", "successor_overdue", "result_missing"}, p.Code)
 }
 
 // countDueOrders counts the orders that source had liveDeadline before a status was requested, and that no seal omits.

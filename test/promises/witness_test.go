@@ -60,13 +60,26 @@ func (c *checker) isImageUndetectable(observed event, disk *diskHistory, heldDis
 	if disk.imageCreatedAt == never || heldDisk >= disk.disk {
 		return false
 	}
-	wipedCount, totalCount := c.countWitnesses(disk.peer, func(witness *diskHistory) bool {
-		return witness.disk > 0 && witness.startedAt > disk.imageCreatedAt && witness.startedAt < observed.Time
-	})
 	// A station that has had its witnesses for catchUpDeadline has read its token, so a later fault excuses nothing.
 	end := min(observed.Time-catchUpDeadline, disk.resumedAt) + catchUpDeadline
 	isCutOff := !disk.isOnline(disk.resumedAt+overtakingMargin, end) || !c.hasServingMajority(disk.peer, disk.startedAt, end)
-	return 2*wipedCount >= totalCount || isCutOff && !observed.Entry.OneShot
+	return c.haveWitnessesLostTokens(disk.peer, disk.imageCreatedAt, min(disk.confirmedAt, observed.Time)) || isCutOff && !observed.Entry.OneShot
+}
+
+// haveWitnessesLostTokens reports whether a witness lost its disk between start and end, and most witnesses of a peer then had
+// lost theirs without having recovered. A witness that recovers copies the tokens of the others.
+func (c *checker) haveWitnessesLostTokens(askingIndex int, start, end time.Duration) bool {
+	for _, lost := range c.disks {
+		if lostAt := lost.replacedAt; isWitness(lost.peer, askingIndex) && start < lostAt && lostAt < end {
+			lostCount, totalCount := c.countWitnesses(askingIndex, func(witness *diskHistory) bool {
+				return witness.disk > 0 && c.isInUse(witness, lostAt, lostAt) && lostAt < witness.confirmedAt
+			})
+			if 2*lostCount > totalCount {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // mayAwaitWitnesses reports whether an order is postdated or from before a replaced disk, or a command from before the start

@@ -1,0 +1,263 @@
+package promises
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+var (
+	loadNames         = flag.String("loads", "harsh", "comma-separated loads of TestDeployment: ordinary, harsh")
+	oldExecutablePath = flag.String("old-executable", "", "absolute path of an earlier release, which TestDeployment adds to the fleet")
+	hasPowerLoss      = flag.Bool("power-loss", false, "give the peers of TestDeployment loop devices that lose unsynced writes; needs root")
+)
+
+const (
+	// secondDeskIndex is the operator's peer at which half of the orders of a deployment are drafted.
+	secondDeskIndex        = witnessCount
+	deploymentSubjectCount = 60
+	// Of the stations, every cappedStride-th has a disk cap, and there is a device of the old release for every oldDeviceStride peers.
+	cappedStride, oldDeviceStride = 5, 4
+	ordinaryFaultIntervalFactor   = 3
+	maxOrdinaryFaultDuration      = 30 * time.Second
+)
+
+// deployment turns a run into a fleet with bridges, disk caps, named witnesses, two desks, uneven traffic and an aged history.
+type deployment struct {
+	// With isHarsh, every fault can hit the second desk too, drafting clocks are wrong, and keys are rotated.
+	// Otherwise the clocks are right, faults are rarer, shorter and affect one peer, and both desks publish at their own peers.
+	isHarsh     bool
+	bridgeKinds []bridgeKind
+}
+
+func TestDeploymentKeepsThePromises(t *testing.T) {
+	t.Parallel()
+	executable := prepareExecutable(t)
+	kinds := slices.DeleteFunc(slices.Clone(bridgeKinds), func(kind bridgeKind) bool {
+		return slices.ContainsFunc(kind.programs, func(program string) bool {
+			_, err := exec.LookPath(program)
+			if err != nil {
+				t.Logf("no station has the %s bridge: %v", kind.name, err)
+			}
+			return err != nil
+		})
+	})
+	for loadName := range strings.SplitSeq(*loadNames, ",") {
+		if loadName != "ordinary" && loadName != "harsh" {
+			t.Fatalf("-loads has %q, expected ordinary or harsh", loadName)
+		}
+		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+			t.Run(fmt.Sprintf("%s/seed=%d", loadName, seed), func(t *testing.T) {
+				t.Parallel()
+				r := &run{executable: executable, peerCount: *peerCount, duration: *duration, faultInterval: *faultInterval,
+					deployment: &deployment{isHarsh: loadName == "harsh", bridgeKinds: kinds}}
+				if r.isOrdinary() {
+					r.faultInterval *= ordinaryFaultIntervalFactor
+				}
+				checkRun(t, r, seed, (*run).executeDeployment)
+			})
+		}
+	}
+}
+
+func (r *run) isOrdinary() bool { return r.deployment != nil && !r.deployment.isHarsh }
+
+func (r *run) executeDeployment(random *rand.Rand) {
+	r.createNetwork()
+	r.equipStations()
+	r.enrollOldDevices()
+	for _, p := range r.peers {
+		p.syncVolume()
+	}
+	r.startDevices()
+	for index, age := range []time.Duration{100 * day, 37 * day} {
+		r.actuateOrder(random, func(drafted *entry) {
+			backdateOrder(makeNewSetpoint, age)(drafted)
+			drafted.Subject = fmt.Sprintf("aged/%d", index)
+		})
+		r.waitForEqualLogs()
+	}
+	actors := append(r.listOrderActors(), r.injectFaults, func(random *rand.Rand) {
+		r.repeatAction(random, r.faultInterval*oldDeviceStride, r.restartOldDevice)
+	})
+	if r.deployment.isHarsh {
+		actors = append(actors, r.runCeremonies)
+	}
+	r.runActors(random, actors)
+	if r.deployment.isHarsh {
+		r.finishTimeline(random)
+	} else {
+		r.recordFinalState()
+	}
+}
+
+func (r *run) equipStations() {
+	for _, station := range r.peers[secondDeskIndex+1:] {
+		if kindIndex := station.index % (len(r.deployment.bridgeKinds) + 1); kindIndex > 0 {
+			station.startBridge(r.deployment.bridgeKinds[kindIndex-1])
+		}
+		if station.index%cappedStride == 0 {
+			station.changeSetting("max_mib", "1")
+			station.recordEvent(event{Kind: kindDiskCap})
+		}
+	}
+}
+
+// enrollOldDevices adds relays of the old release, and pins a station to each. Only their logs are checked.
+func (r *run) enrollOldDevices() {
+	for count := 0; *oldExecutablePath != "" && count < r.peerCount/oldDeviceStride; count++ {
+		device := r.addDevice(false, nil)
+		device.executable = *oldExecutablePath
+		arguments := []string{"device", "enroll", "--chain", r.authority.chainPath, "--enrollment-key", "enroll", "--roster", "old-roster.csv",
+			"--data", device.directory, "--name", getDeviceName(device.index), "--serial", strconv.Itoa(device.index)}
+		for _, witness := range r.peers[:witnessCount] {
+			arguments = append(arguments, "--bootstrap", witness.port.socket.LocalAddr().String())
+		}
+		_, err := r.tryProgram(device.executable, arguments...)
+		r.requireSuccess(err)
+		r.peers[r.peerCount-1-count].pinNeighbor(device)
+		r.oldDevices = append(r.oldDevices, device)
+	}
+}
+
+func (r *run) restartOldDevice(random *rand.Rand) {
+	if len(r.oldDevices) == 0 {
+		return
+	}
+	if device := r.oldDevices[random.IntN(len(r.oldDevices))]; device.busyMutex.TryLock() {
+		defer device.busyMutex.Unlock()
+		device.restartProcess(syscall.SIGKILL, time.Duration(random.Int64N(int64(r.faultInterval))), func() {})
+	}
+}
+
+// recordOldLogs gives the devices of the old release catchUpDeadline to get the orders that they can read.
+func (r *run) recordOldLogs() {
+	expected := slices.DeleteFunc(r.peers[controlRoomIndex].readLog(), func(held entry) bool { return !isReadableByOldRelease(held, time.Now()) })
+	deadline := time.Now().Add(catchUpDeadline)
+	for _, device := range r.oldDevices {
+		isMissing := func(held entry) bool { return !slices.Contains(device.getFollowedIDs(), held.ID) }
+		for slices.ContainsFunc(expected, isMissing) && time.Now().Before(deadline) && sleepFor(r.ctx, pollInterval) {
+			continue
+		}
+		r.history.append(event{Kind: kindOldLog, Peer: device.index, OrderIDs: device.getFollowedIDs()})
+	}
+}
+
+// recordOrdersInForce records what current says at each peer, and what state says about it at one of the desks.
+func (r *run) recordOrdersInForce() {
+	for _, p := range r.peers {
+		desk := r.peers[[]int{controlRoomIndex, secondDeskIndex}[p.index/2%2]]
+		for _, arguments := range [][]string{
+			{"current", "--json", "--data", p.directory},
+			{"state", "--json", "--all", "--data", desk.directory, "--roster", "roster.csv", "--device", getDeviceName(p.index)},
+		} {
+			p.recordEvent(event{Kind: kindInForce, Detail: arguments[0], Log: r.parseEntries(r.runCommand(arguments...))})
+		}
+	}
+}
+
+// chooseSubject gives two subjects of a deployment a third of the orders.
+func (r *run) chooseSubject(random *rand.Rand) string {
+	count := subjectCount
+	if r.deployment != nil {
+		count = []int{2, deploymentSubjectCount, deploymentSubjectCount}[random.IntN(3)]
+	}
+	return fmt.Sprintf("intake/%d", random.IntN(count))
+}
+
+// adaptOrder changes the random choices of draftOrder to those of a deployment.
+func (d *deployment) adaptOrder(random *rand.Rand, drafted *entry, now time.Time) {
+	drafted.OneShot, drafted.TargetGroups = random.IntN(100) < 35, nil
+	if random.IntN(100) < 45 {
+		drafted.TargetGroups = []string{getDeviceGroup(random.IntN(2))}
+	}
+	drafted.DeskIndex = []int{controlRoomIndex, secondDeskIndex}[random.IntN(2)]
+	if !d.isHarsh {
+		drafted.IssuedAt, drafted.IsInformed = now, true
+	}
+}
+
+// encodeAsPercentage makes payload a number that the example subscriber accepts, followed by random white space.
+func encodeAsPercentage(payload []byte) {
+	for index, value := range payload {
+		payload[index] = " \t\n\r"[value%4]
+	}
+	copy(payload, "40")
+}
+
+// createVolume gives a peer a file system on a loop device, and returns the directory at which it is mounted.
+func (p *peer) createVolume() string {
+	p.volumePath = p.getArtifactPath(".volume")
+	p.run.requireSuccess(os.Mkdir(p.volumePath, 0o700))
+	p.run.runTool("mkfs.ext4", "-q", p.volumePath+".img", "512M")
+	p.run.runTool("mount", "-o", "loop", p.volumePath+".img", p.volumePath)
+	return p.volumePath
+}
+
+// syncVolume keeps a power loss from undoing what the test has written.
+func (p *peer) syncVolume() {
+	if p.volumePath != "" {
+		p.run.runTool("sync", "--file-system", p.volumePath)
+	}
+}
+
+// cutPower discards the writes that the peer has not synced, and restarts it.
+func (p *peer) cutPower(downtime time.Duration) {
+	// EXT4_IOC_SHUTDOWN with EXT4_GOING_FLAGS_NOLOGFLUSH stops the file system without writing its journal or data.
+	const shutdownRequest, withoutFlush = 0x8004587d, 2
+	volume, err := os.Open(p.volumePath)
+	p.run.requireSuccess(err)
+	p.run.requireSuccess(p.process.Signal(syscall.SIGSTOP))
+	p.run.requireSuccess(errors.Join(unix.IoctlSetPointerInt(int(volume.Fd()), shutdownRequest, withoutFlush), volume.Close()))
+	p.restartProcess(syscall.SIGKILL, downtime, func() {
+		p.run.runTool("umount", p.volumePath)
+		p.run.runTool("mount", "-o", "loop", p.volumePath+".img", p.volumePath)
+	})
+}
+
+func (r *run) runTool(name string, arguments ...string) {
+	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
+		r.requireSuccess(fmt.Errorf("%s %q: %w: %s", name, arguments, err, bytes.TrimSpace(output)))
+	}
+}
+
+// listFaults returns the faults of a run. Those of a deployment include the kinds that need a bridge or a volume.
+func (r *run) listFaults() []fault {
+	if r.deployment == nil {
+		return faults
+	}
+	listed := slices.Clone(faults)
+	if r.isOrdinary() {
+		listed = slices.DeleteFunc(listed, func(f fault) bool {
+			return !slices.Contains([]string{"kill", "stop", faultPause, "partition", "empty disk", "old disk", "disk image"}, f.name)
+		})
+	}
+	serviceFault := fault{name: "restart of a bridge or broker", isShared: true, inject: (*peer).restartService,
+		isApplicable: func(p *peer) bool { return p.bridge != nil }}
+	powerFault := fault{name: "power loss", isShared: true, isApplicable: func(p *peer) bool { return p.volumePath != "" },
+		inject: func(p *peer, random *rand.Rand, duration time.Duration) {
+			// An order is being stored and handed out at about the time of the loss.
+			issued, publisherRandom := r.issueOrder(random), forkRandom(random)
+			r.actors.Go(func() { r.publishOrder(publisherRandom, issued) })
+			sleepFor(r.ctx, time.Duration(random.Int64N(int64(300*time.Millisecond))))
+			p.cutPower(duration)
+		}}
+	for _, extra := range []fault{serviceFault, powerFault} {
+		if slices.ContainsFunc(r.peers, extra.isApplicable) {
+			listed = append(listed, extra, extra)
+		}
+	}
+	return listed
+}

@@ -138,11 +138,11 @@ type peerHistory struct {
 	// followedDisk is the disk that last accepted the follower's cursor.
 	followedDisk int
 	// actuations are the handouts to the default consumer, and actions what its bridge has then done.
-	actuations, actions   []actuation
-	bridgeKind            string
-	isRevoked, hasDiskCap bool
-	revokedAt             time.Duration
-	downlinkKbit          float64 // 0 unless the link is slow
+	actuations, actions                    []actuation
+	bridgeKind                             string
+	isRevoked, hasDiskCap, isCapBelowHeads bool
+	revokedAt                              time.Duration
+	downlinkKbit                           float64 // 0 unless the link is slow
 }
 
 type checker struct {
@@ -277,7 +277,7 @@ func (c *checker) checkEvent(observed event) {
 	case kindStopped:
 		disk.downtimes = append(disk.downtimes, downtime{observed.Time, never})
 	case kindDiskCap:
-		peer.hasDiskCap = true
+		peer.hasDiskCap, peer.isCapBelowHeads = true, observed.Detail == capBelowHeads
 	case kindDiskReplaced:
 		c.findPreviousDisk(disk).replacedAt = observed.Time
 		disk.isEmpty, disk.mayBeIntact = observed.Detail == diskEmpty, observed.Detail == diskTruncated

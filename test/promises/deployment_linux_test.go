@@ -108,9 +108,9 @@ func (r *run) equipStations() {
 		if kindIndex := station.index % (len(r.deployment.bridgeKinds) + 1); kindIndex > 0 {
 			station.startBridge(r.deployment.bridgeKinds[kindIndex-1])
 		}
-		if station.index%cappedStride == 0 {
+		if station.isCapBelowHeads = station.index%cappedStride == 0; station.isCapBelowHeads {
 			station.changeSetting("max_mib", "1")
-			station.recordEvent(event{Kind: kindDiskCap})
+			station.recordEvent(event{Kind: kindDiskCap, Detail: capBelowHeads})
 		}
 	}
 }

@@ -66,7 +66,8 @@ func (c *checker) checkOrdersInForce(observed event, disk *diskHistory) {
 		}
 	}
 	for _, listed := range observed.Log {
-		if _, isAllowed := isRequired[listed.ID]; !isAllowed || listed.PayloadHash != c.orders[listed.ID].PayloadHash {
+		isPruned := listed.Unavailable == unavailablePruned && !isState && c.peers[disk.peer].isCapBelowHeads
+		if _, isAllowed := isRequired[listed.ID]; !isAllowed || !isPruned && listed.PayloadHash != c.orders[listed.ID].PayloadHash {
 			c.reportViolation(ruleInForce, observed, "%s lists %+v, which is not in force with that payload", observed.Detail, listed)
 		}
 		delete(isRequired, listed.ID)

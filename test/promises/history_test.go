@@ -22,7 +22,7 @@ const (
 	kindReplayed      eventKind = "replayed"       // the response to an order that the peer had delivered
 	kindForged        eventKind = "forged"         // the response to an unauthorized order
 	kindSlowLink      eventKind = "slow_link"      // the peer's downlink is limited to DownlinkKbit
-	kindDiskCap       eventKind = "disk_cap"       // the peer has storage.max_mib from now on
+	kindDiskCap       eventKind = "disk_cap"       // the peer has storage.max_mib from now on; Detail may be capBelowHeads
 	kindOnline        eventKind = "online"         // the peer runs, with a working disk, in the main partition
 	kindOffline       eventKind = "offline"        // the fault in Detail begins
 	kindStarted       eventKind = "started"        // the daemon is about to start
@@ -161,6 +161,8 @@ type event struct {
 const (
 	unknownDisk   = -1
 	resultApplied = "applied"
+	// capBelowHeads marks a disk cap that the orders in force can exceed.
+	capBelowHeads = "below the heads"
 	// unavailablePruned is a value of entry.Unavailable.
 	unavailablePruned = "pruned"
 	// These are values of the Detail of kindOffline, or their first words.

@@ -40,10 +40,11 @@ type peer struct {
 	directory  string
 	executable string
 	// bridge is nil if the test is the default consumer, and volumePath is empty if the peer has no file system of its own.
-	bridge     *bridge
-	volumePath string
-	port       *relayPort
-	client     *http.Client
+	bridge          *bridge
+	volumePath      string
+	port            *relayPort
+	client          *http.Client
+	isCapBelowHeads bool
 	// isRecorded is false for the dishonest devices.
 	isRecorded bool
 	disk       atomic.Int64

@@ -264,7 +264,9 @@ func (r *run) recordFinalState() {
 	})
 	r.waitForPeers("no problem outlasts its fault", func(p *peer) bool {
 		status, ok := p.getStatus(r.ctx)
-		return ok && !slices.ContainsFunc(status.Problems, problem.isTransient)
+		return ok && !slices.ContainsFunc(status.Problems, func(reported problem) bool {
+			return reported.isTransient() && (reported.Code != problemDiskCapExceeded || !p.isCapBelowHeads)
+		})
 	})
 	for ids := range slices.Chunk(r.peers[controlRoomIndex].getFollowedIDs(), maxSurveyOrderCount) {
 		r.surveyOrders(ids, r.peers)

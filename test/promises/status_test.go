@@ -5,7 +5,10 @@ import (
 	"slices"
 )
 
-const problemDiskWriteFailed = "disk_write_failed"
+const (
+	problemDiskWriteFailed = "disk_write_failed"
+	problemDiskCapExceeded = "disk_cap_exceeded"
+)
 
 // isTransient reports whether a problem must end by itself once all faults have. The others need an operator.
 func (p problem) isTransient() bool {
@@ -48,6 +51,7 @@ func (c *checker) checkHealth(observed event, disk *diskHistory) {
 		}
 		start := observed.RequestedAt - timeout
 		isExplained := c.peers[disk.peer].isRevoked || (status.Recovering || len(status.Evidence.Awaited) > 0) && !c.canReachWitnesses(disk.peer, start, observed.Time)
+		isExplained = isExplained || reported.Code == problemDiskCapExceeded && c.peers[disk.peer].isCapBelowHeads
 		// checkNotCurrent judges the problem that also follows the faults of the witnesses.
 		if reported.isTransient() && reported.Code != problemNotCurrent && disk.isOnline(start, observed.Time) && !isExplained {
 			c.reportViolation(ruleHealthy, observed, "reports %s after %s without a fault", reported.Code, timeout)

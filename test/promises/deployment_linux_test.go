@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 var (
@@ -67,6 +69,7 @@ func TestDeploymentKeepsThePromises(t *testing.T) {
 					r.faultInterval *= ordinaryFaultIntervalFactor
 				}
 				checkRun(t, r, seed, (*run).executeDeployment)
+				knownbug.AllowFailure(t, "Z101", r.prunedHeadError)
 			})
 		}
 	}

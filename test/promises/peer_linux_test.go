@@ -145,14 +145,17 @@ func (p *peer) startProcess() {
 
 // recordUnresolvedOrders records those of the default consumer that are not in recordedIDs, and adds them.
 func (p *peer) recordUnresolvedOrders(ctx context.Context, recordedIDs map[string]bool) {
-	var status struct {
+	var consumers []struct {
+		Name       string
 		Unresolved []struct{ ID, Outcome, Reason string }
 	}
-	p.getJSON(ctx, "consumers/"+actuatorConsumer, &status)
-	for _, order := range status.Unresolved {
-		if !recordedIDs[order.ID] {
-			recordedIDs[order.ID] = true
-			p.recordEvent(event{Kind: kindUnresolved, Entry: entry{ID: order.ID}, Detail: order.Outcome, Reason: order.Reason})
+	p.getJSON(ctx, "consumers", &consumers)
+	for _, consumer := range consumers {
+		for _, order := range consumer.Unresolved {
+			if consumer.Name == actuatorConsumer && !recordedIDs[order.ID] {
+				recordedIDs[order.ID] = true
+				p.recordEvent(event{Kind: kindUnresolved, Entry: entry{ID: order.ID}, Detail: order.Outcome, Reason: order.Reason})
+			}
 		}
 	}
 }

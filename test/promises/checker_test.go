@@ -155,6 +155,7 @@ type checker struct {
 	isUnsealed map[string]bool
 	// generation is the newest one that may have been published.
 	generation int
+	rotatedAt  map[int]time.Duration // by new generation
 	abortedAt  time.Duration
 	expiresAt  map[string]time.Duration
 	copies     map[copyKey]*copyHistory
@@ -173,7 +174,7 @@ func checkHistory(events []event) verdict {
 		issuedAt: map[string]time.Duration{},
 		orders:   map[string]entry{}, signedAt: map[string]time.Duration{}, adoptedAt: map[string]time.Duration{},
 		expiresAt: map[string]time.Duration{}, copies: map[copyKey]*copyHistory{}, isOffered: map[copyKey]bool{}, isUnsealed: map[string]bool{},
-		generation: 1, abortedAt: never, peers: map[int]*peerHistory{}, disks: map[[2]int]*diskHistory{},
+		generation: 1, rotatedAt: map[int]time.Duration{}, abortedAt: never, peers: map[int]*peerHistory{}, disks: map[[2]int]*diskHistory{},
 	}
 	for _, observed := range events {
 		if observed.Kind == kindUnsealed {
@@ -268,7 +269,7 @@ func (c *checker) checkEvent(observed event) {
 	case kindAdopted:
 		c.adoptedAt[id] = observed.Time
 	case kindRotating:
-		c.generation = observed.Status.Generation
+		c.generation, c.rotatedAt[observed.Status.Generation] = observed.Status.Generation, observed.Time
 	case kindStarted:
 		disk.startedAt, disk.starts = min(disk.startedAt, observed.Time), append(disk.starts, observed.Time)
 		for index := range disk.downtimes {
@@ -553,7 +554,9 @@ func (c *checker) checkFinalLog(observed event, peer *peerHistory, disk *diskHis
 		}
 		// An observer does not go back in the log when its device joins a group.
 		isBeforeGroup := len(order.TargetGroups) > 0 && disk.seenAt[order.ID] < disk.joinedGroupAt
-		if targeted && !isBeforeGroup && !c.hasReceived(disk, archiveConsumer, order.ID) {
+		// A cap keeps no order for an observer. One that was pruned is whole again if it was fetched as a head.
+		isPruned := peer.isCapBelowHeads && (order.Unavailable == unavailablePruned || !superseded)
+		if targeted && !isBeforeGroup && !isPruned && !c.hasReceived(disk, archiveConsumer, order.ID) {
 			c.reportViolation(ruleConsumer, observed, "%s never received order %.8s", archiveConsumer, order.ID)
 		}
 	}

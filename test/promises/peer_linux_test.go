@@ -325,7 +325,8 @@ func (p *peer) offerRecord(kind eventKind, disk int64, id, description string, f
 		observed.Disk = unknownDisk
 	}
 	p.recordEvent(observed)
-	return code == http.StatusOK
+	// With this status, as when a rotation has overtaken the order, the publisher must offer it again.
+	return code == http.StatusOK && response.Status != "unavailable"
 }
 
 // sleepFor returns false if ctx ends first.

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -145,10 +146,10 @@ func (c *checker) checkSkips(observed event, disk *diskHistory) {
 }
 
 // mayWaitAtRevokedDevice reports whether an order needs the witnesses or a supplement, which a revoked device cannot reach,
-// or may still have been waiting for its issue time or a lower order when the test stopped the device at stoppedAt.
+// or may still have been waiting for its issue time or a lower order at stoppedAt or at the next rotation, whose seal it cannot fetch.
 func (c *checker) mayWaitAtRevokedDevice(id string, disk *diskHistory, stoppedAt time.Duration) bool {
-	return c.isUnsealed[id] || c.mayAwaitWitnesses(id, disk, stoppedAt) ||
-		max(disk.seenAt[id], c.issuedAt[id])+lowerOrderTimeout+overtakingMargin > stoppedAt
+	waitEnd := max(disk.seenAt[id], c.issuedAt[id]) + lowerOrderTimeout + overtakingMargin
+	return c.isUnsealed[id] || c.mayAwaitWitnesses(id, disk, stoppedAt) || waitEnd > cmp.Or(c.rotatedAt[c.orders[id].Generation+1], stoppedAt)
 }
 
 // countOutcomes counts the targeted deliveries on every disk, and those that were skipped for each reason but skipObsolete.

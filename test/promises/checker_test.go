@@ -317,7 +317,9 @@ func (c *checker) checkEvent(observed event) {
 	case kindHanded:
 		c.checkHandedOrder(observed, peer, disk)
 	case kindAcknowledged:
-		disk.consumers[observed.Detail].acknowledged[id] = true
+		// A handler can outlive the disk of its handout. The fence then rightly repeats its setpoint.
+		consumer := disk.consumers[observed.Detail]
+		consumer.acknowledged[id] = peer.bridgeKind == "" || consumer.attempts[id] > 0
 		disk.isReportedApplied[id] = disk.isReportedApplied[id] || observed.Reason == resultApplied
 	case kindResultStored:
 		disk.isReportedApplied[id] = true

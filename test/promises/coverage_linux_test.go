@@ -78,12 +78,8 @@ func (r *run) surveyWithoutConsumers() {
 		for _, p := range r.peers {
 			for _, id := range ids {
 				if issued, isSigned := r.orders.Load(id); isSigned && isTargeted(issued.(order).entry, p.index) {
-					state, reason := report.findState(p.index, id)
-					err := fmt.Errorf("%s has no consumer, and reports order %.8s as %q (%s), expected one of %q", getDeviceName(p.index), id, state, reason, expected)
-					if p.isCapBelowHeads && reason == "awaits_body" && len(issued.(order).TargetGroups) > 0 {
-						r.prunedHeadError = err
-					} else if !slices.Contains(expected, state) {
-						r.requireSuccess(err)
+					if state, reason := report.findState(p.index, id); !slices.Contains(expected, state) {
+						r.requireSuccess(fmt.Errorf("%s has no consumer, and reports order %.8s as %q (%s), expected one of %q", getDeviceName(p.index), id, state, reason, expected))
 					}
 				}
 			}

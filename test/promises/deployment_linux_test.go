@@ -16,8 +16,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 var (
@@ -69,7 +67,6 @@ func TestDeploymentKeepsThePromises(t *testing.T) {
 					r.faultInterval *= ordinaryFaultIntervalFactor
 				}
 				checkRun(t, r, seed, (*run).executeDeployment)
-				knownbug.AllowFailure(t, "Z101", r.prunedHeadError)
 			})
 		}
 	}

@@ -40,7 +40,7 @@ func (c *checker) recordReturn(observed event, peer *peerHistory, disk *diskHist
 func (c *checker) listBridgedStates(id string, disk *diskHistory) []string {
 	peer := c.peers[disk.peer]
 	hasActed := slices.ContainsFunc(peer.actions, func(action actuation) bool { return action.order.ID == id })
-	if hasActed && disk.isReportedApplied[id] {
+	if _, isActuated := disk.actuatedAt[id]; isActuated && hasActed && disk.isReportedApplied[id] {
 		return []string{resultApplied}
 	}
 	states := []string{"failed", "skipped"}

@@ -99,8 +99,6 @@ type run struct {
 	peerCount, slowPeerCount int
 	duration, faultInterval  time.Duration
 	deployment               *deployment // nil for a uniform fleet
-	// prunedHeadError is the last receipt that calls a pruned order held, at a device without a consumer.
-	prunedHeadError error
 	// filterVerdict, if set, removes the violations of a known bug from the verdict.
 	filterVerdict func(*verdict)
 	history       history

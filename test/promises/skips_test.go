@@ -190,7 +190,7 @@ func (c *checker) checkCoverage(observed event, disk *diskHistory) {
 		if expected = []string{"cancelled"}; isSuperseded(c.orders[id], c.listHeldOrders(disk), observed.Peer) {
 			expected = []string{"skipped"}
 		}
-	case c.peers[observed.Peer].bridgeKind != "" && c.hasReceived(disk, actuatorConsumer, id):
+	case c.peers[observed.Peer].bridgeKind != "" && (c.hasReceived(disk, actuatorConsumer, id) || disk.isReportedApplied[id]):
 		expected = c.listBridgedStates(id, disk)
 	case disk.consumers[actuatorConsumer].acknowledged[id]:
 		expected = []string{"applied"}

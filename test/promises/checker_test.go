@@ -368,7 +368,9 @@ func (c *checker) checkVersion(observed event) {
 	}
 	_, reference := c.getHistories(observed)
 	for id, seenAt := range reference.seenAt {
-		if seenAt < observed.RequestedAt && !c.isUnsealed[id] && isHigherOfSubject(c.orders[id], order) {
+		held := c.copies[copyKey{id, observed.Peer}] // Drafting cannot verify a damaged entry of the second desk.
+		isDamaged := observed.Peer != controlRoomIndex && held != nil && (held.isUnavailable || reference.isRecovering(observed.Time))
+		if seenAt < observed.RequestedAt && !c.isUnsealed[id] && !isDamaged && isHigherOfSubject(c.orders[id], order) {
 			c.reportViolation(ruleRank, observed, "order %.8s was drafted below order %.8s, which its desk held", order.ID, id)
 		}
 	}

@@ -1,12 +1,10 @@
 package simulator
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 func TestIdleMeteredPeersStayWithinTheirBudgets(t *testing.T) {
@@ -48,34 +46,14 @@ func TestIdleMeteredPeersStayWithinTheirBudgets(t *testing.T) {
 // Regression: the jitter of NB-IoT outlasted the timeout of a request for a lost tick, and each further round cost more.
 func TestIdleNarrowbandPeersStayWithinTheirBudget(t *testing.T) {
 	t.Parallel()
-	if monthlyBytes := measureNarrowbandBytes(t, 0); monthlyBytes > 40e6 {
-		t.Errorf("nb_iot uses %d bytes a month, limit 40 MB", monthlyBytes)
-	}
-}
-
-// The mean use is within 2% of the budget, which is about the spread between seeds.
-func TestIdleNarrowbandPeersStayWithinTheirBudgetOnOtherSeeds(t *testing.T) {
-	t.Parallel()
-	if testing.Short() {
-		t.Skip("simulates 4 hours")
-	}
-	checkNarrowbandBudget(t, 1, 2, 3, 4)
-}
-
-// checkNarrowbandBudget reports any excess as N25, and fails the test if the mean over seeds is more than 2% above the budget.
-func checkNarrowbandBudget(t *testing.T, seeds ...int64) {
-	var violation error
-	var meanBytes int64
-	for _, seed := range seeds {
-		monthlyBytes := measureNarrowbandBytes(t, seed)
-		if meanBytes += monthlyBytes / int64(len(seeds)); monthlyBytes > 40e6 {
-			violation = errors.Join(violation, fmt.Errorf("seed %d: nb_iot uses %d bytes a month, limit 40 MB", seed, monthlyBytes))
+	for seed := range int64(5) {
+		if monthlyBytes := measureNarrowbandBytes(t, seed); monthlyBytes > 40e6 {
+			t.Errorf("seed %d: nb_iot uses %d bytes a month, limit 40 MB", seed, monthlyBytes)
+		}
+		if testing.Short() {
+			break
 		}
 	}
-	if meanBytes > 40.8e6 {
-		t.Errorf("seeds %v: nb_iot uses a mean of %d bytes a month, over 2%% above the limit of 40 MB", seeds, meanBytes)
-	}
-	knownbug.AllowFailure(t, "N25", violation)
 }
 
 func measureNarrowbandBytes(t *testing.T, seed int64) int64 {

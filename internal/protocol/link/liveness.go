@@ -63,6 +63,8 @@ func (l *Link) getKeepAliveInterval(now time.Duration) time.Duration {
 	a := &l.endpoint.access
 	timeout, linkCount, silence := a.nat.timeout, time.Duration(len(l.endpoint.bySerial)), now-l.liveness.usedAt
 	switch {
+	case l.liveness.isDormant && a.estimate.IsSlow(): // Its standby links name each order.
+		return 2 * maxKeepAliveInterval
 	case l.liveness.isDormant && timeout < maxKeepAliveInterval*3/4: // Above that, an open mapping costs little more.
 		return maxKeepAliveInterval
 	case a.estimate.IsMetered && silence < activeSilence:

@@ -55,8 +55,8 @@ func (s *Service) HandleVerified(now time.Duration, order *record.VerifiedOrder)
 func (s *Service) handleAccepted(now time.Duration, write orderset.Write) {
 	a := s.recordArrival(now, write.Order)
 	a.isAccepted, a.acceptedAt = true, now
-	// A new order comes by catch-up too, if the neighbors have withheld it.
-	a.isNew = write.Origin != orderset.OriginCatchUp ||
+	// A new order comes by catch-up too, if the neighbors have withheld it. Few peers would fetch a head from before the window.
+	a.isNew = write.Origin != orderset.OriginCatchUp || a.key.IssuedAt >= s.config.OrderSet.WindowStart() &&
 		s.GetStatus(now).IsCurrent && s.config.Transfer.CountListed() < MaxPrefixCount
 	if a.isNew {
 		s.escapeState.probationOrderCount = max(s.escapeState.probationOrderCount-1, 0)

@@ -149,3 +149,22 @@ func TestCatchUpWithManyRepeatedRequestsFitsTheQuota(t *testing.T) {
 		t.Errorf("the station has %d of %d orders 2 minutes after the losses ended", station.orderSet.Count(), len(orders))
 	}
 }
+
+// The neighbor's log, and with it the quota, stays at the size of one batch.
+func TestNewOrdersOfACappedNeighborFitTheQuota(t *testing.T) {
+	t.Parallel()
+	f, class := newTestFleet(t, 1), meteredClass
+	f.hasUniqueSubjects, class.NAT = true, false
+	neighbor := f.addPeer(class)
+	station := f.addPeer(wiredClass, neighbor)
+	station.filterOutgoing = dropData // The neighbor would fetch the pruned orders again.
+	for range 5 {
+		setOffline(true, station)
+		orders := f.publishOrders(12, record.MaxPayloadSize, neighbor)
+		f.Run(2 * time.Minute)
+		setOffline(false, station)
+		f.restart(station, neighbor)
+		f.requireDeliveries(orders, 2*time.Minute, station)
+		neighbor.pruneOrders(orders...)
+	}
+}

@@ -54,6 +54,8 @@ type attacker struct {
 	dialer   dialer
 	// observeMessage, if set, sees each incoming message, also before the attack.
 	observeMessage func(now time.Duration, l *link.Link, kind wire.Kind, body []byte)
+	// answerPoll, if set, returns the ID prefix that the attacker names as that of its latest order.
+	answerPoll func(now time.Duration) uint64
 	// ownReceiptEntry is the encoded survey.Entry of this peer in the latest survey.
 	ownReceiptEntry []byte
 
@@ -121,6 +123,10 @@ func (a *attacker) FilterOutgoing(now time.Duration, l *link.Link, message *link
 }
 
 func (a *attacker) FilterSignal(now time.Duration, from netip.AddrPort, payload []byte) bool {
+	if nonce, isPoll := parsePoll(payload); isPoll && a.answerPoll != nil && a.hasStarted(now) {
+		a.core.Endpoint().SendSignal(from, buildPollAnswer(nonce, a.answerPoll(now)))
+		return false
+	}
 	return !a.handleRecruitedPong(now, from, payload)
 }
 

@@ -44,12 +44,24 @@ type lie struct {
 
 func newLie(a *attacker) *lie {
 	e := &lie{attacker: a, proofs: proofReplayer{attacker: a}, echoesDigests: a.index%2 == 0}
+	a.answerPoll = e.answerPoll
 	if !a.isWitness() {
 		a.observeMessage = e.proofs.handleMessage
 	} else {
 		a.observeMessage = e.recordStandby
 	}
 	return e
+}
+
+// answerPoll draws a handshake from each peer that searches. The liars that echo digests wait until a real order is at stake.
+func (e *lie) answerPoll(now time.Duration) uint64 {
+	if !e.echoesDigests {
+		return e.random.Uint64()
+	}
+	if order := e.findPublishedOrder(now); order != nil {
+		return order.ID.Prefix()
+	}
+	return 0
 }
 
 func (e *lie) handleLinkUp(now time.Duration, state *linkState) {

@@ -16,6 +16,7 @@ const (
 	signalPing    = 1
 	signalPong    = 2
 	pingIsUrgent  = 1
+	pollSize      = 15
 	stratumHub    = 0
 	stratumPublic = 1
 	minHubKbit    = 5000
@@ -41,6 +42,18 @@ func parseRecruitedPong(payload []byte) (isRecruited, hasSlot bool) {
 	reader := wire.NewReader(payload)
 	isRecruited = reader.Byte() == signalPong && reader.Uint32() == recruitNonce
 	return isRecruited, reader.Byte() != 0
+}
+
+// parsePoll reports whether payload is a ping with the padding that asks for the receiver's latest order.
+func parsePoll(payload []byte) (nonce uint32, isPoll bool) {
+	reader := wire.NewReader(payload)
+	isPoll = reader.Byte() == signalPing && len(payload) >= pollSize
+	return reader.Uint32(), isPoll
+}
+
+// buildPollAnswer claims a free slot and the order with the given ID prefix.
+func buildPollAnswer(nonce uint32, prefix uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(binary.BigEndian.AppendUint32([]byte{signalPong}, nonce), 1, 1), prefix)
 }
 
 // buildWelcome accepts a neighbor link, and names no rendezvous peers.

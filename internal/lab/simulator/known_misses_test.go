@@ -61,17 +61,6 @@ func TestFewHubsServeEveryStationInTime(t *testing.T) {
 	knownbug.ExpectFailure(t, "K47", findMiss(t, description, 4))
 }
 
-func TestHostileHubsDelayNoOrderWhileAllWitnessesAreDown(t *testing.T) {
-	t.Parallel()
-	description := buildFleet(3, 70, scenario.NewEvent(0, scenario.EventStop, "wired"),
-		scenario.NewPublishEvent(30, "cellular", 50, scenario.NewStream(20, 128)))
-	description.Groups = append(description.Groups, scenario.NewGroup("router", 3, description.Groups[1].Link))
-	addHostileHubs(description, 18, scenario.BehaviorEclipse)
-	description.WarmupSeconds, description.Groups[0].SeedCount, description.Groups[1].NATSymmetric = 120, 3, true
-	description.Groups[1].Metered = true
-	knownbug.AllowFailure(t, "K48", findMiss(t, description, 4))
-}
-
 func TestSlowStationMeetsDeadlinesJustAfterARestart(t *testing.T) {
 	t.Parallel()
 	events := append(newRestart(0, 40, scenario.StopKill, scenario.DiskKept), newBurst(20, 40, 128, 128, 512, 4096))

@@ -316,7 +316,7 @@ func (s *Service) handleRelayed(now time.Duration, l *link.Link, n *neighbor, ki
 	if now >= issuedAt+s.getOverdueAge(now) {
 		return nil
 	}
-	if s.config.Overlay.HandleProofRelayed(now); l != f.link {
+	if s.config.Overlay.HandleProofRelayed(now, l); l != f.link {
 		s.subscribe(now, l)
 		s.config.Overlay.EndTrial(now, l)
 	}

@@ -50,6 +50,7 @@ type attempt struct {
 	roundCount  uint8
 	hasPong     bool
 	isDialing   bool
+	isHinted    bool // see linkState.isHinted
 	// isDialExtended says that the dial lasts minFirstDialTimeout. A pong after dialTimeout still counts as late.
 	isDialExtended bool
 	// wasContacted says that the candidate's NAT may have a mapping for this peer, even if the candidate has restarted since.
@@ -59,13 +60,17 @@ type attempt struct {
 func (a *attempt) isOverdue() bool { return !a.hasPong && a.roundCount > overdueRoundCount }
 
 func (o *Overlay) startAttempt(now time.Duration, c *candidate, linkRole role) {
+	o.runRound(now, o.addAttempt(now, c, linkRole))
+}
+
+func (o *Overlay) addAttempt(now time.Duration, c *candidate, linkRole role) *attempt {
 	a := &attempt{candidate: c, address: c.address, startedAt: now, pingedAt: now, nonce: o.config.Random.Uint32(), role: linkRole, applicant: o.describeSelf(c, linkRole)}
 	a.wasContacted = linkRole != roleBootstrap && (c.isFormer || c.heardAt != 0 || o.reachability.isContacted(c.address))
 	if c.inUse = true; c.isContested {
 		c.isContested, o.clones.contestedAt = false, now
 	}
 	o.attempts = append(o.attempts, a)
-	o.runRound(now, a)
+	return a
 }
 
 func (o *Overlay) advanceAttempts(now time.Duration) {
@@ -86,6 +91,8 @@ func (o *Overlay) runRound(now time.Duration, a *attempt) {
 	isEssential := a.role == rolePinned || a.role == roleBootstrap && !o.discovery.hasJoined
 	if isEssential && c.failureCount < maxJoinFailureCount {
 		roundLimit = configuredRoundCount
+	} else if a.role == rolePoll && !o.isVerified(now) { // Another candidate is more likely to answer.
+		roundLimit = 1
 	}
 	if a.roundCount++; a.roundCount > roundLimit {
 		if a.nextRoundAt = wire.Never; !a.isDialing {
@@ -97,13 +104,13 @@ func (o *Overlay) runRound(now time.Duration, a *attempt) {
 	if c.stratum == stratumLeaf {
 		interval = max(interval, minLeafPingInterval)
 	}
-	if len(c.rendezvous) > 0 {
+	if len(c.rendezvous) > 0 || a.role == rolePoll {
 		interval = interval * 3 / 2
 	}
 	a.nextRoundAt = now + interval
 	o.wakeAt(a.nextRoundAt)
 	// A flood can exhaust a relay's budget for pongs, so a silent public address is sometimes dialed anyway.
-	if len(c.rendezvous) == 0 && c.stratum != stratumLeaf && !a.isDialing && c.failureCount%8 == 0 && !c.isOnTrial && o.isUrgent() {
+	if len(c.rendezvous) == 0 && c.stratum != stratumLeaf && !a.isDialing && c.failureCount%8 == 0 && !c.isOnTrial && a.role != rolePoll && o.isUrgent() {
 		expectsSlot := a.role != roleChosen || c.isFormer
 		if (expectsSlot || a.roundCount == pingRoundCount) && o.hasDialRoom(now, a) {
 			o.dialCandidate(now, a)
@@ -120,7 +127,11 @@ func (o *Overlay) runRound(now time.Duration, a *attempt) {
 
 func (o *Overlay) sendPings(a *attempt) {
 	request := ping{a.nonce, a.applicant}
-	o.sendSignal(a.address, append(request.appendTo([]byte{signalPing}), encodeBool(a.wasContacted)))
+	encoded := append(request.appendTo([]byte{signalPing}), encodeBool(a.wasContacted))
+	if a.role == rolePoll {
+		encoded = append(encoded, make([]byte, pollPaddingSize)...)
+	}
+	o.sendSignal(a.address, encoded)
 	rendezvous := a.candidate.rendezvous
 	if len(rendezvous) == 0 {
 		return
@@ -246,9 +257,14 @@ func (o *Overlay) removeAttempt(now time.Duration, a *attempt) {
 }
 
 func (o *Overlay) failAttempt(now time.Duration, a *attempt) {
-	o.removeAttempt(now, a)
+	if o.removeAttempt(now, a); a.role == rolePoll { // One lost packet is no failure.
+		return
+	}
+	c := a.candidate
 	o.rememberAttempt(now, a)
-	a.candidate.recordFailure(now)
+	if c.recordFailure(now); c.isFormer && !o.isVerified(now) { // The outage may not have ended.
+		c.failureCount = min(c.failureCount, maxFailureCount-1)
+	}
 }
 
 func (o *Overlay) handlePong(now time.Duration, from netip.AddrPort, a *attempt, hasSlot bool) {
@@ -343,7 +359,7 @@ func (o *Overlay) completeAttempt(now time.Duration, l *link.Link) {
 	}
 	c.inUse = true
 	state := o.addLink(now, l, a.role, c)
-	state.isOnTrial = isOnTrial
+	state.isOnTrial, state.isHinted = isOnTrial, a.isHinted
 	if !a.role.isNeighbor() {
 		o.startVisit(now, state)
 	}

@@ -40,9 +40,11 @@ type candidate struct {
 	// retakenCount counts the links that were taken back from a clone, whose last report came at cloneReportedAt.
 	retakenCount    uint8
 	cloneReportedAt time.Duration
-	isOnTrial       bool // its attempt opens a link on trial
-	inUse           bool // has an attempt or a link that this peer dialed
-	isOwn           bool // a configured address whose latest handshake reached this peer itself
+	isOnTrial       bool          // its attempt opens a link on trial
+	inUse           bool          // has an attempt or a link that this peer dialed
+	isOwn           bool          // a configured address whose latest handshake reached this peer itself
+	pollAt          time.Duration // earliest time of the next poll
+	falseHintCount  uint8
 }
 
 // setIdentity records the device that has answered at a configured address.
@@ -75,7 +77,8 @@ func (c *candidate) getRetryOrder() time.Duration {
 	return c.failedAt + min((c.failedAt-c.heardAt)/4, urgentRetryDelay)
 }
 
-// addressBook is a bounded sample of the fleet. No ordinary peer can displace an entry that has not failed.
+// addressBook is a bounded sample of the fleet. No ordinary peer can displace an entry that has not failed,
+// nor more than a third of the public relays that bootstrap peers have sampled.
 type addressBook struct {
 	candidates []*candidate
 	limits     stratumCounts
@@ -110,22 +113,25 @@ func (b *addressBook) addDescriptor(d descriptor, source uint32, isTrusted bool,
 		return b.updateCandidate(known, d, source, isTrusted)
 	}
 	entry := candidate{descriptor: d, rank: b.computeRank(d.serial), source: source, isTrusted: isTrusted}
-	var size, sourceCount, formerCount int
+	var size, sourceCount, formerCount, gossipCount int
 	for _, c := range b.candidates {
 		if c.stratum == d.stratum {
 			size++
 			sourceCount += int(encodeBool(c.source == source))
 			formerCount += int(encodeBool(c.isFormer))
+			gossipCount += int(encodeBool(!c.isTrusted))
 		}
 	}
 	if size < b.limits[d.stratum] && sourceCount < quota {
 		b.candidates = append(b.candidates, new(entry))
 		return b.candidates[len(b.candidates)-1]
 	}
+	// In an outage every honest entry fails, and attackers supply the gossip.
+	keepsTrusted := !isTrusted && d.stratum <= stratumPublic && gossipCount >= size/3
 	var victim *candidate
 	for _, c := range b.candidates {
 		if c.stratum != d.stratum || c.inUse || sourceCount >= quota && c.source != source ||
-			c.isFormer && formerCount <= size/4 {
+			c.isFormer && formerCount <= size/4 || c.isTrusted && keepsTrusted {
 			continue
 		}
 		if (c.failureCount > 0 || isTrusted) && isWorse(c, &entry) && (victim == nil || isWorse(c, victim)) {

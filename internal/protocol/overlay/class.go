@@ -110,7 +110,7 @@ func getLinkQuotas(class link.AccessEstimate, canPunch bool) stratumCounts {
 type pace struct {
 	// The mean intervals between connection attempts, once their bursts are spent.
 	urgentAttempt, deficitAttempt, optionalAttempt time.Duration
-	// visit is the interval between digest checks with fresh peers.
+	// visit is the interval between polls while checkpoints arrive.
 	visit time.Duration
 	// refresh is the interval between queries to a bootstrap peer, and between replacements of a random link.
 	refresh time.Duration

@@ -39,7 +39,7 @@ const (
 // discovery holds the state of the search for descriptors.
 type discovery struct {
 	bootstrap []*candidate
-	visits    []*linkState // the links with roleVisit and roleBootstrap
+	visits    []*linkState // the links with roleWitness and roleBootstrap
 	// contacts holds the bootstrap peers that have been queried in the current or the last round.
 	contacts []*contact
 	// missingAnswerCount is the number of answers from bootstrap peers that the current round still needs.
@@ -52,7 +52,6 @@ type discovery struct {
 	population                int // the largest that a bootstrap peer has reported
 	requeryAt, requeryDelay   time.Duration
 	refreshAt                 time.Duration
-	visitAt                   time.Duration
 	registerAt, registerDelay time.Duration // see scheduleRegistration
 
 	searchAt, searchDelay time.Duration
@@ -84,7 +83,8 @@ func (o *Overlay) startDiscovery(now time.Duration) {
 	if d.hasJoined && o.access.IsSlow() { // Its former neighbors may be dead, and these visits become its standby links.
 		o.startRound(joinAnswerCount)
 	}
-	d.refreshAt, d.visitAt = now+o.addJitter(o.pace.refresh), now+o.addJitter(o.pace.visit)
+	d.refreshAt = now + o.addJitter(o.pace.refresh)
+	o.restartPollTimer(now)
 	d.searchAt = wire.Never
 	o.restartSearch(now)
 }
@@ -129,11 +129,6 @@ func (o *Overlay) discoverPeers(now time.Duration) {
 		d.refreshAt = now + o.addJitter(o.pace.refresh)
 		o.wakeAt(d.refreshAt)
 		o.startRound(1)
-	}
-	if o.isDue(now, d.visitAt) {
-		d.visitAt = now + o.addJitter(o.pace.visit)
-		o.wakeAt(d.visitAt)
-		o.visitFreshPeer(now)
 	}
 	o.renewRegistrations(now)
 	o.queryBootstrap(now)
@@ -219,23 +214,6 @@ func (o *Overlay) selectGossipSource() (best *linkState) {
 	return best
 }
 
-// visitFreshPeer opens a short link to a random public candidate. Reconciliation compares digests on it,
-// so it repairs an eclipse or a partition that the neighbors cannot see.
-func (o *Overlay) visitFreshPeer(now time.Duration) {
-	var selected *candidate
-	eligibleCount := 0
-	for _, c := range o.book.candidates {
-		if !c.inUse && len(c.rendezvous) == 0 && (c.stratum != stratumLeaf || !o.access.IsRelay) && o.config.Endpoint.FindLink(c.serial) == nil {
-			if eligibleCount++; o.config.Random.IntN(eligibleCount) == 0 {
-				selected = c
-			}
-		}
-	}
-	if selected != nil {
-		o.startAttempt(now, selected, roleVisit)
-	}
-}
-
 // queryBootstrap contacts bootstrap peers until the round has its answers. A peer with neighbors
 // tries each address once in a round. A peer without neighbors does not stop, and one that has not joined
 // tries for minutes, since attackers may be its only neighbors.
@@ -311,13 +289,10 @@ func (o *Overlay) findContact(c *candidate) *contact {
 
 func (o *Overlay) startVisit(now time.Duration, state *linkState) {
 	o.discovery.visits = append(o.discovery.visits, state)
-	switch state.role {
-	case roleBootstrap:
+	if state.role == roleBootstrap {
 		o.queryContact(now, state.candidate, state)
-	case roleWitness:
+	} else {
 		state.candidate.failureCount = 0
-	default:
-		o.sendQuery(state, querySample)
 	}
 }
 
@@ -385,7 +360,7 @@ func (o *Overlay) endVisits(now time.Duration) {
 		c := o.findContact(state.candidate)
 		isNeeded := age < o.getVisitTimeout() && (state.pendingQueryCount > 0 || c != nil && o.needsRegistration(now, c) || state.link.IsMeasuring())
 		// A peer with neighbors catches up from them, so that a mass return does not load the bootstrap peers.
-		mayCatchUp := age < maxVisitDuration && (state.role == roleVisit || o.neighborCount < minLinkCount/2)
+		mayCatchUp := age < maxVisitDuration && o.neighborCount < minLinkCount/2
 		if !isNeeded && !mayCatchUp && !o.isFeeding(now, state.link) {
 			o.endFeed(now, state)
 		}

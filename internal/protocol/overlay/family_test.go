@@ -21,7 +21,7 @@ func TestSavedRegistryAnswersInTheFamiliesOfTheQuery(t *testing.T) {
 		}
 		original.getRegistry().register(0, descriptor{address: netip.MustParseAddrPort(address), serial: uint32(serial)}, alternate, class)
 	}
-	if err := restored.restoreState(0, original.encodeState()); err != nil {
+	if err := restored.restoreState(0, original.encodeState(0)); err != nil {
 		t.Fatal(err)
 	}
 	for families, expected := range map[addressFamilies][]string{

@@ -189,8 +189,10 @@ func (n *node) start() {
 		Bootstrap: netmodel.ListBootstrapAddresses(f.plan), Logger: slog.New(slog.DiscardHandler),
 		OnNeighbor: func(time.Duration, *link.Link) { f.neighborEventCount++ }, IsBusy: func(*link.Link) bool { return false },
 		OnFeedEnded: func(time.Duration, *link.Link) {}, HasEnoughSources: func(time.Duration) bool { return false },
-		IsSubscribed: func(*link.Link) bool { return false },
-		SaveState:    func(encoded []byte) { n.savedState = encoded },
+		IsSubscribed:   func(*link.Link) bool { return false },
+		GetLatestOrder: func() uint64 { return 0 }, KnowsOrder: func(uint64) bool { return true },
+		HasListedOrder: func(*link.Link) bool { return false },
+		SaveState:      func(encoded []byte) { n.savedState = encoded },
 	}
 	if f.configure != nil {
 		f.configure(n.index, &config)

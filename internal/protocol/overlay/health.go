@@ -44,6 +44,7 @@ type health struct {
 	suspectBefore time.Duration
 	orderAt       time.Duration // of the last order, or 0
 	proofAt       time.Duration // of the last recent checkpoint from a neighbor, or 0
+	proofLink     *link.Link    // that brought it, or nil
 	// alertUntil and meteredBudget limit the tests of a metered peer.
 	alertUntil    time.Duration
 	meteredBudget wire.Budget
@@ -66,7 +67,9 @@ func (o *Overlay) extendAlert(now time.Duration) {
 
 // HandleProofRelayed notes that a neighbor has brought a recent checkpoint. While that goes on, a witness vouches
 // for this peer's orders, and no silence needs a test.
-func (o *Overlay) HandleProofRelayed(now time.Duration) { o.health.proofAt = now }
+func (o *Overlay) HandleProofRelayed(now time.Duration, l *link.Link) {
+	o.health.proofAt, o.health.proofLink, o.search.speedUpAt = now, l, now+maxProofAge
+}
 
 // getSilenceLimit returns how long after lastHeard the links are tested. An order is probably part of a burst,
 // so a silence that starts with one is suspicious sooner. That costs at most one probe for each order.

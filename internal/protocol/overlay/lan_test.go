@@ -59,6 +59,7 @@ func (s *site) addNode(serial uint32, address netip.AddrPort) *siteNode {
 		Bootstrap: []netip.AddrPort{siteBootstrapAddress}, Logger: slog.New(slog.DiscardHandler),
 		OnNeighbor: func(time.Duration, *link.Link) {}, OnFeedEnded: func(time.Duration, *link.Link) {},
 		IsBusy: func(*link.Link) bool { return false }, IsSubscribed: func(*link.Link) bool { return false },
+		GetLatestOrder:   func() uint64 { return 0 },
 		HasEnoughSources: func(time.Duration) bool { return false }, SaveState: func([]byte) {},
 	})
 	return n
@@ -137,7 +138,7 @@ func TestStationThatGetsCheckpointsStopsSearchingItsLAN(t *testing.T) {
 	station := s.stations[0]
 	station.searchCount = 0
 	for range 20 {
-		station.HandleProofRelayed(s.Now())
+		station.HandleProofRelayed(s.Now(), nil)
 		s.Run(5 * time.Second)
 	}
 	if station.searchCount != 0 {

@@ -58,6 +58,8 @@ const (
 )
 
 const (
+	// pollPaddingSize bytes after a ping ask for the receiver's latest order, and keep the pong no larger than the ping.
+	pollPaddingSize    = 4
 	maxRendezvousCount = 3
 	// maxDescriptorCount limits one answer.
 	maxDescriptorCount = 64

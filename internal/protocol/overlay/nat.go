@@ -104,11 +104,11 @@ func (o *Overlay) HandleSignal(now time.Duration, from netip.AddrPort, payload [
 			if wasContacted := reader.Byte() != 0; !wasContacted {
 				o.noteSource(now, from)
 			}
-			o.sendPong(now, from, request)
+			o.sendPong(now, from, request, reader.Len() >= pollPaddingSize)
 		}
 	case signalPong:
 		if nonce, hasSlot, wasContacted := reader.Uint32(), reader.Byte() != 0, reader.Byte() != 0; reader.Err() == nil {
-			o.dispatchPong(now, from, nonce, hasSlot, wasContacted)
+			o.dispatchPong(now, from, nonce, hasSlot, wasContacted, reader.Uint64())
 			o.reachability.markContacted(from)
 		}
 	case signalIntroduce:
@@ -134,12 +134,14 @@ func (o *Overlay) HandleSignal(now time.Duration, from netip.AddrPort, payload [
 	}
 }
 
-func (o *Overlay) dispatchPong(now time.Duration, from netip.AddrPort, nonce uint32, hasSlot, wasContacted bool) {
+func (o *Overlay) dispatchPong(now time.Duration, from netip.AddrPort, nonce uint32, hasSlot, wasContacted bool, latestPrefix uint64) {
 	switch a := o.findAttempt(uint64(nonce)); {
 	case nonce == o.reachability.nonce && !wasContacted:
 		o.noteSource(now, from)
 	case a == nil:
 		o.handleLatePong(now, from, nonce, hasSlot)
+	case a.role == rolePoll:
+		o.handlePollAnswer(now, a, hasSlot, latestPrefix)
 	case !a.hasPong && a.isDialExtended && now-a.startedAt > a.dialTimeout:
 		o.rememberAttempt(now, a)
 		o.handleLatePong(now, from, nonce, hasSlot)
@@ -148,12 +150,16 @@ func (o *Overlay) dispatchPong(now time.Duration, from netip.AddrPort, nonce uin
 	}
 }
 
-func (o *Overlay) sendPong(now time.Duration, to netip.AddrPort, request ping) {
+func (o *Overlay) sendPong(now time.Duration, to netip.AddrPort, request ping, isPoll bool) {
 	if o.signalBudget.Take(now, 1) {
 		hasSlot, _ := o.findSlot(now, request.applicant)
 		hasSlot = hasSlot && !o.bans.origins.contains(now, origin{to, request.serial})
 		wasContacted := o.reachability.isContacted(to) || o.config.Endpoint.FindLink(request.serial) != nil
-		o.sendSignal(to, append(binary.BigEndian.AppendUint32([]byte{signalPong}, request.nonce), encodeBool(hasSlot), encodeBool(wasContacted)))
+		pong := append(binary.BigEndian.AppendUint32([]byte{signalPong}, request.nonce), encodeBool(hasSlot), encodeBool(wasContacted))
+		if isPoll {
+			pong = binary.BigEndian.AppendUint64(pong, o.config.GetLatestOrder())
+		}
+		o.sendSignal(to, pong)
 	}
 }
 
@@ -181,7 +187,7 @@ func (o *Overlay) handlePunch(now time.Duration, state *linkState, body []byte) 
 	reader := wire.NewReader(body)
 	request, address := readPing(reader), reader.AddrPort()
 	if reader.Err() == nil && state.role.isNeighbor() && isUsableAddress(address, state.link.Address()) && state.requestBudget.Take(now, 1) {
-		o.sendPong(now, address, request)
+		o.sendPong(now, address, request, false)
 	}
 	return reader.Err()
 }

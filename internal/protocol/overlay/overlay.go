@@ -41,6 +41,12 @@ type Config struct {
 	HasEnoughSources func(now time.Duration) bool
 	// IsSubscribed reports whether a link pushes new orders to this peer.
 	IsSubscribed func(*link.Link) bool
+	// GetLatestOrder returns the ID prefix of the order that a peer in an eclipse most likely lacks, or 0.
+	GetLatestOrder func() uint64
+	// KnowsOrder reports whether this peer has verified or refused the header of an order.
+	KnowsOrder func(prefix uint64) bool
+	// HasListedOrder reports whether a link has listed a missing order that proved real.
+	HasListedOrder func(*link.Link) bool
 	// SaveState persists the address book. It may retain its argument.
 	SaveState func(encoded []byte)
 }
@@ -58,7 +64,7 @@ const (
 	roleChosen       role = iota // neighbor that this peer selected from its address book
 	rolePinned                   // neighbor that the operator configured
 	roleInbound                  // neighbor that selected this peer
-	roleVisit                    // short link to a fresh peer
+	rolePoll                     // attempt that ends with its pong; see search
 	roleBootstrap                // short link to a bootstrap peer
 	roleWitness                  // short link to a bootstrap peer, without a query
 	roleInboundVisit             // short link that the remote peer opened
@@ -86,6 +92,8 @@ type linkState struct {
 	isInsideSite                 bool           // Overlay.isInsideSite when the link opened
 	isRetiring                   bool           // is closed as soon as a replacement is confirmed
 	isOnTrial                    bool           // see trials
+	isSubstitute                 bool           // opened while awaitsFormerNeighbors, and has delivered nothing since
+	isHinted                     bool           // its trial follows a hint
 	provenAt                     time.Duration  // of the latest EndTrial, or 0
 	isFeed                       bool           // a visit that carries broadcast; see purposeFeed
 	standby                      standbyKind
@@ -117,6 +125,7 @@ type Overlay struct {
 	quality      quality
 	health       health
 	trials       trials
+	search       search
 	nat          natDetector
 	reachability reachability
 	clones       cloneDetector
@@ -137,6 +146,7 @@ func New(now time.Duration, config Config) *Overlay {
 		config: config, maintainAt: now, startedAt: now, linksByAddress: map[netip.AddrPort]*linkState{},
 		admission: admission{sweepAt: wire.Never, shedAt: wire.Never, scanBudget: wire.NewBudget(500, 100)},
 		saver:     newSaver(), health: newHealth(now), reachability: reachability{testAt: now},
+		search: search{speedUpAt: now + maxProofAge},
 	}
 	o.applyAccess(now)
 	o.roundTrip = min(100*time.Millisecond+o.access.Uplink.ComputeTransmitTime(4000), maxInitialRoundTrip)
@@ -199,7 +209,7 @@ func (o *Overlay) IsNeighbor(l *link.Link) bool {
 
 // NextDeadline returns the time at which HandleTimer must be called.
 func (o *Overlay) NextDeadline() time.Duration {
-	return min(o.maintainAt, o.admission.sweepAt, o.health.checkAt)
+	return min(o.maintainAt, o.admission.sweepAt, o.health.checkAt, o.search.speedUpAt)
 }
 
 // HandleTimer runs the work that is due.
@@ -210,7 +220,7 @@ func (o *Overlay) HandleTimer(now time.Duration) {
 	if now >= o.health.checkAt {
 		o.checkHealth(now)
 	}
-	if now >= o.maintainAt {
+	if now >= min(o.maintainAt, o.search.speedUpAt) {
 		o.maintainLinks(now)
 	}
 }
@@ -227,6 +237,7 @@ func (o *Overlay) maintainLinks(now time.Duration) {
 	o.connectPinned(now)
 	o.fillSlots(now)
 	o.runTrials(now)
+	o.runSearch(now)
 	o.testReachability(now)
 	o.discoverPeers(now)
 	o.saveState(now)
@@ -301,6 +312,9 @@ func (o *Overlay) HandleLinkDown(now time.Duration, l *link.Link, reason link.Cl
 		return
 	}
 	o.links.Delete(l)
+	if o.health.proofLink == l {
+		o.health.proofLink = nil
+	}
 	if o.linksByAddress[state.openedAddress] == state {
 		delete(o.linksByAddress, state.openedAddress)
 	}

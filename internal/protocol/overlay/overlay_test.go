@@ -396,7 +396,7 @@ func TestRestartedPeerLearnsRelaysThatItsBookLacks(t *testing.T) {
 	f.runUntil(time.Minute)
 	leaf, late := f.nodes[0], f.listGroup("late")
 	leaf.book.candidates = slices.DeleteFunc(leaf.book.candidates, func(c *candidate) bool { return c.serial >= late[0].device.Certificate.Serial })
-	leaf.savedState = leaf.encodeState()
+	leaf.savedState = leaf.encodeState(f.getTime())
 	leaf.start()
 	f.runUntil(130 * time.Second)
 	f.requireConnected(append([]*node{leaf}, late...))

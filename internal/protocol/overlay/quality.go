@@ -69,7 +69,10 @@ func (o *Overlay) HandleOrderOffered(now time.Duration, l *link.Link, first bool
 		o.countOrder(now)
 	}
 	if state := o.links.Get(l); state != nil {
-		state.offeredAtOrder = max(o.quality.orderCount, 1)
+		state.offeredAtOrder, state.isSubstitute = max(o.quality.orderCount, 1), false
+		if first && state.isOnTrial && state.isHinted {
+			o.EndTrial(now, l)
+		}
 	}
 }
 

@@ -34,7 +34,7 @@ func (o *Overlay) applyAccess(now time.Duration) {
 	if pace := getPace(o.access); pace != o.pace {
 		o.pace = pace
 		o.selection.resetBudgets(pace)
-		o.discovery.visitAt = now + o.addJitter(pace.visit)
+		o.restartPollTimer(now)
 		o.quality.budget.SetLimits(now, newReplacementBudget(pace))
 		o.quality.starvationBudget.SetLimits(now, newReplacementBudget(pace))
 	}

@@ -19,6 +19,9 @@ const (
 	earlyFailureCount = 16
 	earlyAttemptCost  = 0.25
 
+	// optionalAttemptBurst retries for occupied slots are free. Further ones come at the pace of the search.
+	optionalAttemptBurst = 6
+
 	// maxAttemptCount limits concurrent connection attempts.
 	maxAttemptCount = 24
 	// minUrgentAttemptCount attempts may run at once at an urgent peer, whatever its uplink.
@@ -37,7 +40,7 @@ type selection struct {
 func (s *selection) resetBudgets(p pace) {
 	s.urgentBudget = wire.NewBudget(1/p.urgentAttempt.Seconds(), 32)
 	s.deficitBudget = wire.NewBudget(1/p.deficitAttempt.Seconds(), 48)
-	s.optionalBudget = wire.NewBudget(1/p.optionalAttempt.Seconds(), 6)
+	s.optionalBudget = wire.NewBudget(1/p.optionalAttempt.Seconds(), optionalAttemptBurst)
 }
 
 // isUrgent reports whether the peer has so few links that it may miss an order.
@@ -115,6 +118,10 @@ func (o *Overlay) fillSlots(now time.Duration) {
 			budget = &o.selection.urgentBudget
 		} else if counts.getTotal() < quotas.getTotal() || c.failureCount == 0 {
 			budget = &o.selection.deficitBudget
+		}
+		if budget == &o.selection.optionalBudget {
+			interval := o.getSearchInterval(now, o.pace.optionalAttempt/pingRoundCount) * pingRoundCount
+			budget.SetLimits(now, wire.NewBudget(1/interval.Seconds(), optionalAttemptBurst))
 		}
 		if !o.isDue(now, budget.ReadyAt(now, 1)) {
 			return
@@ -213,6 +220,7 @@ func (o *Overlay) handleWelcome(now time.Duration, state *linkState, body []byte
 	state.isWelcomed = true
 	o.noteObservation(state.link, observed)
 	c := state.candidate
+	state.isSubstitute = !c.isFormer && !o.quality.isUseful(state) && o.awaitsFormerNeighbors(now)
 	c.failureCount, c.isFormer = 0, false
 	if len(c.rendezvous) > 0 && len(rendezvous) > 0 && areUsableAddresses(rendezvous, c.address) {
 		c.rendezvous = rendezvous
@@ -226,7 +234,7 @@ func (o *Overlay) handleWelcome(now time.Duration, state *linkState, body []byte
 }
 
 // closeSurplus closes confirmed links above the quotas: retiring ones first, then the newest of the stratum
-// with the largest surplus. It keeps newcomer, which may be nil.
+// with the largest surplus, or a substitute. It keeps newcomer, which may be nil.
 func (o *Overlay) closeSurplus(now time.Duration, newcomer *linkState) {
 	for quotas := o.getQuotas(); ; {
 		var victim *linkState
@@ -236,11 +244,13 @@ func (o *Overlay) closeSurplus(now time.Duration, newcomer *linkState) {
 				continue
 			}
 			welcomedCount++
-			surplus := counts[state.candidate.stratum] - quotas[state.candidate.stratum]
+			surplus := 2*(counts[state.candidate.stratum]-quotas[state.candidate.stratum]) + int(encodeBool(state.isSubstitute))
 			if state.isRetiring {
 				surplus = maxInboundCount
+			} else if state.isSubstitute && newcomer != nil && !newcomer.isSubstitute {
+				surplus += maxInboundCount / 2
 			}
-			isNeeded := o.access.IsSlow() && (o.isWitnessing(now, state.link) || !state.isRetiring && o.config.IsSubscribed(state.link))
+			isNeeded := o.access.IsSlow() && (o.isWitnessing(now, state.link) || !state.isRetiring && !state.isSubstitute && o.config.IsSubscribed(state.link))
 			if state != newcomer && !isNeeded && (victim == nil || surplus >= largestSurplus) {
 				victim, largestSurplus = state, surplus
 			}
@@ -259,13 +269,16 @@ func (o *Overlay) handleChosenLoss(now time.Duration, state *linkState, reason l
 	switch reason.Cause() {
 	case link.ReasonTimeout, link.ReasonReset, link.ReasonShutdown, link.ReasonReplaced:
 		// A former neighbor gets its slot back when it returns, which also merges a healed partition.
-		c.isFormer = !state.isRetiring
+		c.isFormer = !state.isRetiring && !state.isSubstitute && !state.isOnTrial
 		c.recordFailure(now)
 		o.restartSearch(now)
 	case link.ReasonEvicted, link.ReasonFull, link.ReasonCloned:
 		o.recordRefusal(now, c)
 	default:
 		c.failedAt, c.failureCount = now, maxFailureCount
+	}
+	if state.isOnTrial && state.isHinted && reason.Cause() != link.ReasonFull {
+		c.recordFalseHint(now)
 	}
 	if state.isRetiring {
 		o.book.removeCandidate(c)

@@ -4,12 +4,16 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 const (
+	// StateName names the saved address book. The driver should keep it when it loses the log.
+	StateName = "addresses"
+
 	stateVersion = 1
 	// saveDelay lets the changes of a join share one write.
 	saveDelay = 2 * time.Second
@@ -50,18 +54,23 @@ func (o *Overlay) markLinkReplaced(now time.Duration) {
 
 func (o *Overlay) saveState(now time.Duration) {
 	if o.isDue(now, o.saver.saveAt) {
-		encoded := o.encodeState()
+		encoded := o.encodeState(now)
 		maxDelay := max(saveInterval, time.Duration(len(encoded)/maxSaveBytesPerSecond)*time.Second)
 		o.saver = saver{saveAt: wire.Never, delay: min(2*o.saver.delay, maxDelay)}
 		o.config.SaveState(encoded)
 	}
 }
 
-func (o *Overlay) encodeState() []byte {
+func (o *Overlay) encodeState(now time.Duration) []byte {
+	awaitsFormer := o.awaitsFormerNeighbors(now)
 	encoded := append([]byte{stateVersion, byte(o.nat.score)}, o.book.rankKey[:]...)
 	encoded = binary.AppendUvarint(encoded, uint64(len(o.book.candidates)))
 	for _, c := range o.book.candidates {
-		isNeighbor := c.isFormer && c.failureCount < maxFailureCount && o.isUrgent() || c.inUse && o.hasNeighbor(c.serial)
+		isSubstitute := func(state *linkState) bool {
+			return state.candidate == c && (state.isSubstitute && awaitsFormer || state.isOnTrial)
+		}
+		isNeighbor := c.isFormer && c.failureCount < maxFailureCount && (awaitsFormer || o.isUrgent()) ||
+			c.inUse && o.hasNeighbor(c.serial) && !slices.ContainsFunc(o.chosen, isSubstitute)
 		encoded = append(c.appendTo(encoded), encodeBool(c.isTrusted)*savedTrusted|encodeBool(isNeighbor)*savedNeighbor)
 		encoded = binary.BigEndian.AppendUint32(encoded, c.source)
 	}

@@ -47,7 +47,7 @@ func (o *Overlay) EndTrial(now time.Duration, l *link.Link) {
 	if state == nil {
 		return
 	}
-	if state.provenAt = now; !state.isOnTrial {
+	if state.provenAt, state.isSubstitute = now, false; !state.isOnTrial {
 		return
 	}
 	var victim *linkState
@@ -60,7 +60,7 @@ func (o *Overlay) EndTrial(now time.Duration, l *link.Link) {
 	if victim != nil && o.countChosen().getTotal() >= o.getQuotas().getTotal() {
 		victim.isRetiring = true
 	}
-	state.isOnTrial = false
+	state.isOnTrial, state.candidate.falseHintCount = false, 0
 	o.markLinkReplaced(now)
 	o.wakeAt(now)
 }
@@ -69,10 +69,17 @@ func (o *Overlay) EndTrial(now time.Duration, l *link.Link) {
 func (o *Overlay) runTrials(now time.Duration) {
 	t, activeCount := &o.trials, 0
 	for _, state := range slices.Backward(o.chosen) {
-		if state.isOnTrial && o.isDue(now, state.link.OpenedAt()+o.getTrialDuration()) {
-			o.closeLink(now, state, link.ReasonEvicted)
-		} else if state.isOnTrial {
+		switch {
+		case !state.isOnTrial:
+		case state.isHinted && o.config.HasListedOrder(state.link):
+			o.HandleOrderOffered(now, state.link, false)
+			o.EndTrial(now, state.link)
+		case !o.isDue(now, state.link.OpenedAt()+o.getTrialDuration()):
 			activeCount++
+		case state.isHinted && now < state.link.OpenedAt()+visitTimeout && o.config.IsBusy(state.link): // An old order comes by reconciliation.
+			o.wakeAt(now + visitCheckInterval)
+		default:
+			o.closeLink(now, state, link.ReasonEvicted)
 		}
 	}
 	if now >= t.until {

@@ -61,6 +61,7 @@ type Peer struct {
 	now          time.Duration
 	resumedUntil time.Duration
 	deadline     time.Duration // when the driver should next call HandleTimer
+	latestPrefix uint64        // see getLatestOrder
 
 	endpoint    *link.Endpoint
 	orderSet    *orderset.OrderSet
@@ -159,7 +160,9 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		OnNeighbor: p.handleNeighbor, OnFeedEnded: p.transfer.RemoveNeighbor,
 		HasEnoughSources: func(now time.Duration) bool { return p.checkpoints.HasEnoughSources(now) },
 		IsBusy:           p.isBusy, IsWitnessing: p.isWitnessing, IsSubscribed: p.transfer.IsSubscribed,
-		SaveState: func(encoded []byte) { p.saveState(addressBookName, encoded) },
+		GetLatestOrder: p.getLatestOrder, KnowsOrder: p.knowsOrder,
+		HasListedOrder: func(l *link.Link) bool { return p.transfer.CountProven(l) > 0 },
+		SaveState:      func(encoded []byte) { p.saveState(addressBookName, encoded) },
 	})
 	p.witnesses = p.newWitnessService(now, &config, random)
 	p.checkpoints = p.newCheckpointService(now, &config)
@@ -310,6 +313,7 @@ func (p *Peer) handleNeighbor(now time.Duration, l *link.Link) {
 func (p *Peer) handleAccepted(now time.Duration, write orderset.Write) {
 	p.counters.AcceptedOrders[write.Origin]++
 	p.chain.HandleOrderAccepted(now, write.Order.ID())
+	p.recordLatestOrder(write)
 	if write.Origin != orderset.OriginPublish {
 		p.overlay.HandleOrderAccepted(now, write.Origin == orderset.OriginLive)
 	}

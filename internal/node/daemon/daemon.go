@@ -188,7 +188,7 @@ func (d *Daemon) openStore() (states map[string][]byte, err error) {
 	}
 	d.rebuildAbandonedState(states)
 	d.migrateStates(states)
-	d.loadWitnesses(states)
+	d.loadKeptStates(states)
 	return states, nil
 }
 

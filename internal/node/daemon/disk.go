@@ -10,7 +10,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
-	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -154,9 +153,9 @@ func (d *Daemon) prepareLog() {
 // writeState performs write, and keeps it in failedWrites if it fails.
 func (d *Daemon) writeState(write peer.StateWrite, failedWrites map[string]peer.StateWrite) (err error) {
 	switch {
-	case write.Name == witness.DirectoryStateName:
-		if err = d.options.Directory.SaveWitnesses(write.Data); err != nil && failedWrites[write.Name].Name == "" {
-			d.options.Logger.Warn("cannot save the keys of the witnesses; the write will be repeated", "error", err)
+	case slices.Contains(keptStateNames, write.Name):
+		if err = d.options.Directory.SaveKeptState(write.Name, write.Data); err != nil && failedWrites[write.Name].Name == "" {
+			d.options.Logger.Warn("cannot save a file of the data directory; the write will be repeated", "name", write.Name, "error", err)
 		}
 	case len(write.Data) == 0:
 		err = d.store.RemoveState(write.Name)

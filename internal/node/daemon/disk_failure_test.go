@@ -107,7 +107,7 @@ func TestOrderBehindAHungWriteIsFailedAndDeliveredLater(t *testing.T) {
 	gate.Lock()
 	unlock := sync.OnceFunc(gate.Unlock)
 	defer unlock()
-	station.writer.queueWrites(nil, []peer.StateWrite{{Name: "addresses", Data: []byte{0}}})
+	station.writer.queueWrites(nil, []peer.StateWrite{{Name: "access", Data: []byte{0}}})
 	station.waitForStatus("the hung write", func(client.Status) bool { return isBlocked.Load() })
 	if _, err := station.Publish(t.Context(), newOrder("intake", 0, nil).File); err == nil || !strings.Contains(err.Error(), "a write has not returned") {
 		t.Errorf("error %v, expected that of the hung write", err)

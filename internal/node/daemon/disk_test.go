@@ -244,7 +244,7 @@ func TestDiskThatIsFullFromFirstStartShowsInStatus(t *testing.T) {
 	station.start().waitForStatus("the failed start of the log", func(status client.Status) bool {
 		return hasProblem(status, client.ProblemDiskWriteFailed) && strings.Contains(status.Problems[0].Message, "epoch of the log")
 	})
-	station.writer.queueWrites(nil, []peer.StateWrite{{Name: "addresses", Data: []byte{0}}, {Name: "successors", Data: []byte{0}}})
+	station.writer.queueWrites(nil, []peer.StateWrite{{Name: "access", Data: []byte{0}}, {Name: "successors", Data: []byte{0}}})
 	station.waitForStatus("the failed state writes", func(client.Status) bool {
 		station.writer.mutex.Lock()
 		defer station.writer.mutex.Unlock()

@@ -1,20 +1,28 @@
 package daemon
 
-import "marrowbasin.example/quorumcast/internal/protocol/witness"
+import (
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
+)
 
-// loadWitnesses adds the witnesses' certificates to states. It moves those that an earlier release kept in the store.
-func (d *Daemon) loadWitnesses(states map[string][]byte) {
-	directory, inStore := d.options.Directory, states[witness.DirectoryStateName]
-	saved, err := directory.LoadWitnesses()
-	if len(saved) > 0 {
-		states[witness.DirectoryStateName] = saved
-	} else if err == nil && inStore != nil {
-		err = directory.SaveWitnesses(inStore)
-	}
-	if err == nil && inStore != nil {
-		err = d.store.RemoveState(witness.DirectoryStateName)
-	}
-	if err != nil {
-		d.options.Logger.Warn("cannot read or move the saved keys of the witnesses", "path", directory.WitnessesPath(), "error", err)
+// keptStateNames are saved outside the store, since a wiped peer needs them to find and recognize others.
+var keptStateNames = []string{witness.DirectoryStateName, overlay.StateName}
+
+// loadKeptStates adds those to states. It moves the ones that an earlier release kept in the store.
+func (d *Daemon) loadKeptStates(states map[string][]byte) {
+	for _, name := range keptStateNames {
+		directory, inStore := d.options.Directory, states[name]
+		saved, err := directory.LoadKeptState(name)
+		if len(saved) > 0 {
+			states[name] = saved
+		} else if err == nil && inStore != nil {
+			err = directory.SaveKeptState(name, inStore)
+		}
+		if err == nil && inStore != nil {
+			err = d.store.RemoveState(name)
+		}
+		if err != nil {
+			d.options.Logger.Warn("cannot read or move a file of the data directory", "name", name, "error", err)
+		}
 	}
 }

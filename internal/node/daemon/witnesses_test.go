@@ -1,12 +1,14 @@
 package daemon
 
 import (
+	"bytes"
 	"net/netip"
 	"os"
 	"strings"
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 )
@@ -72,4 +74,22 @@ func TestWitnessesOfAnEarlierReleaseSurviveAWipeAfterTheUpgrade(t *testing.T) {
 	station.Config.Bootstrap = []string{genuine.listenAddress}
 	genuine.replaceWithStranger()
 	station.requireRefusedWitness()
+}
+
+func TestWipedStationCatchesUpFromAFormerNeighborWhileItsWitnessIsDown(t *testing.T) {
+	t.Parallel()
+	bootstrap := enrollPeer(t, 1).start()
+	relay, station := enrollPeer(t, 2, bootstrap).start(), enrollPeer(t, 3, bootstrap).start()
+	_, err := relay.Publish(t.Context(), newOrder("intake", 0, nil).File)
+	requireSuccess(t, err)
+	station.waitForOrderCount(1)
+	station.waitForStatus("the saved address of the relay", func(client.Status) bool {
+		saved, _ := station.Directory.LoadKeptState(overlay.StateName)
+		return bytes.Contains(saved, wire.AppendAddrPort(nil, netip.MustParseAddrPort(relay.listenAddress)))
+	})
+	station.stop()
+	bootstrap.stop()
+	requireSuccess(t, os.RemoveAll(station.Directory.StorePath()))
+	station.Config.Listen = "127.0.0.1:0" // The relay cannot dial it.
+	station.start().waitForStatus("the order", func(status client.Status) bool { return status.OrderCount == 1 })
 }

@@ -13,18 +13,18 @@ import (
 // StorePath so that it survives a wipe.
 func (d Directory) WitnessesPath() string { return d.join("witnesses") }
 
-// LoadWitnesses returns the content of WitnessesPath, which is empty if there is no such file.
-func (d Directory) LoadWitnesses() ([]byte, error) {
-	content, err := safefile.Read(d.WitnessesPath(), record.MaxFileSize)
+// LoadKeptState returns the content of a file beside StorePath, which is empty if there is no such file.
+func (d Directory) LoadKeptState(name string) ([]byte, error) {
+	content, err := safefile.Read(d.join(name), record.MaxFileSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	return content, err
 }
 
-// SaveWitnesses durably replaces the content of WitnessesPath.
-func (d Directory) SaveWitnesses(content []byte) error {
-	return safefile.Replace(d.WitnessesPath(), content, publicFileMode)
+// SaveKeptState durably replaces the content of such a file.
+func (d Directory) SaveKeptState(name string, content []byte) error {
+	return safefile.Replace(d.join(name), content, publicFileMode)
 }
 
 // InstallWitnesses durably makes enrolled the only witnesses at their addresses.
@@ -36,7 +36,7 @@ func (d Directory) writeWitnesses(enrolled []witness.Enrolled, write fileWriter)
 	if len(enrolled) == 0 {
 		return nil
 	}
-	saved, err := d.LoadWitnesses()
+	saved, err := d.LoadKeptState(witness.DirectoryStateName)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,66 @@
+# The promise check of a deployment
+
+The [previous independent check](promise-check-ranks.md) predated the last fixes, left out the MQTT bridge, observers, disk caps and mixed releases, and its scripts were lost.
+This one is part of `test/promises`, so that one command repeats it. A tester (a model) that wrote none of the product extended that checker, which imports no code of the product.
+All figures are measured on real processes, on one machine with a load average of 35 to 75 on 32 cores.
+
+```sh
+test/promises/check.sh PROGRAM SEED 5m -old-executable /PATH/OF/4abc533
+```
+
+[The manual](../docs/promises.md) lists the promises with their rules, and describes the loads. Each run has 20 checked peers and 5 relays of 4abc533, with 20% loss and about 300 orders.
+
+## Design
+
+- **A proxy, not a second checker.** A real bridge replaces the test's default consumer, and uses the API through a recording proxy. So every existing rule judges its handouts.
+  The handler and the example subscriber also report each action to a pipe, and those actions get the rules `authentic`, `reverted`, `repeated`, `expired`, `stale` and `coverage`. Another bridge is one element of `bridgeKinds`.
+- **Power loss** shuts down an ext4 file system on a loop device without flushing it. A build whose store never syncs fails in 15 s with 160 violations, so the fault does lose writes.
+- **J5** is a fixed timeline, which 4abc533 fails: its neighbors announce a rotation that they could not save. Another timeline puts an enrolled device at a witness's address, for a wiped station and one with named keys.
+
+## Counts
+
+A delivery is a pair of an order and a disk of a device that it targets, so a wipe adds its backlog again. `fenced` includes the commands that had run on the lost disk.
+Held deliveries are those whose deadline the witnesses' absence postponed.
+
+| Build | Load | Runs | Faults | Deliveries | `overtaken` in 1,000 (range of runs) | Held | `fenced` |
+|---|---|---|---|---|---|---|---|
+| 0a6a2e76 | ordinary | 5 | 170 | 30,376 | 1.7 (0.5 to 2.8) | 0 | 1,043 |
+| 0a6a2e76 | harsh | 5 | 547 | 49,368 | 5.6 (2.9 to 9.1) | 140 | 11,080 |
+| Two later ones, up to d44a0a51 | ordinary | 2 | 61 | 10,775 | 4.2 (2.0 and 7.1) | 0 | 486 |
+| The same | harsh | 2 | 210 | 18,843 | 6.4 (3.9 and 8.4) | 63 | 4,675 |
+
+The runs of 0a6a2e76 have seeds 11 and 12 twice and 13 once, with 97 power losses, 11472 handler runs and 9540 subscriber actions. The first four ended before or during their final surveys, for the violation and the first row below.
+The goal of 1.5 overtaken in 1,000 is missed. This load is not that of the previous check, so the two figures do not compare.
+
+No run reverted, repeated, silently skipped or handed out an expired order within the assumptions, and none missed a deadline.
+Two harsh runs each had one reversal that the checker counts as outside the assumption. That of 0a6a2e76 was not traced, since a passing run keeps no history; it may be R101.
+In the other, a station ran a postdated command below a setpoint of its lost disk. It had been restored from an image into a partition, while two of three witnesses lacked that setpoint, which is a documented exception.
+`test/upgrade/drill.py` passes from 4abc533 to 0a6a2e76, with 21 peers and 212 orders. Two runs of the uniform fleet (16 peers, 240 s) had 156 faults, 18,044 deliveries and no violation.
+
+The ordinary load's overtaken orders were traced in the first two runs. In 20 cases, both orders were published within 0.1 s of each other, 19 of them at different desks. The load makes such a pair every 12 s.
+
+## The violation
+
+A station with a disk cap and without a consumer reported a pruned head of its group as `held` (`awaits_body`) for good, without the alarm `no_consumer`. It is fixed in d44a0a51, whose runs pass.
+
+## Documented behavior that the first rules flagged
+
+| Observation | Rule now |
+|---|---|
+| A cap of 1 MiB is below the heads. An MQTT station then reports `disk_cap_exceeded`, and at the others `current` succeeds with pruned payloads | Allowed only for such a cap |
+| An observer at a capped station misses up to 248 orders of a backlog, since the cap keeps nothing for it | There it must get only the whole, superseded ones |
+| A handler ends after its disk was lost. The new disk accepts its result, and then repeats the setpoint as `attempt` 2 | A bridge's acknowledgement counts only after a handout on that disk |
+| A desk with a truncated log drafts below its damaged entries | Such entries, and a recovering second desk, are exempt from `rank` |
+
+## Changes to the checker
+
+- **Narrowed:** wiped witnesses excuse an image only if most of them had lost their tokens at one time, before the image was confirmed.
+- **Narrowed:** a revoked device may skip only an order that needs the witnesses or a supplement, or could still be waiting at the next rotation or at its stop.
+- It asked an endpoint that does not exist for unresolved orders, and so never saw one.
+- The publisher took the status `unavailable` for a success. In one run, four faults then destroyed all four copies of such an order within 2 s, just after a rotation had omitted it. It now publishes again.
+- `go test` cached the result when only the product had changed. The test now reads the metadata of the sources.
+
+## Not checked
+
+Wrong clocks at peers, faults at the first desk, changes of groups, renamed consumers, `order cancel` without `--tombstone`, `coverage --applied`, slow links together with bridges, consumers at peers of 4abc533,
+a kill of the subscriber, and a power loss of the bridge's and the broker's files. So these runs cannot show G47, K90, R102, R103 or R106.

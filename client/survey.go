@@ -16,6 +16,10 @@ type SurveyRequest struct {
 	// OrderID and OrderIDs together name 1 to 1,000 orders. The IDs of orders in the peer's log may be short.
 	OrderID  string   `json:"order_id,omitempty"`
 	OrderIDs []string `json:"order_ids,omitempty"`
+	// State asks each station for its Heads instead, and excludes orders. Any receipt ends the wait for its station.
+	State bool `json:"state,omitempty"`
+	// Shared lets a state survey that started up to 55 s ago serve the request, which then needs no turn of its own.
+	Shared bool `json:"shared,omitempty"`
 	// Stations must have distinct serial numbers.
 	Stations []SurveyStation `json:"stations"`
 	// DurationSeconds is at most 600, and 0 selects 55. The survey ends sooner if
@@ -155,7 +159,7 @@ func (c *Client) ListSavedResults(ctx context.Context, orderIDs []string) (saved
 type Receipt struct {
 	Serial uint32 `json:"serial"`
 	// Results covers every order of the survey.
-	Results []OrderResult `json:"results"`
+	Results []OrderResult `json:"results,omitempty"`
 	// State and Reason are set if the survey has one order. State is ReceiptStored for a pending or untargeted one.
 	State  ReceiptState `json:"state,omitempty"`
 	Reason string       `json:"reason,omitempty"`
@@ -183,6 +187,8 @@ type Receipt struct {
 	EarlierUnknown bool `json:"earlier_unknown,omitempty"`
 	// LacksRanks is true if the device's release compares orders by issue time, and refuses tombstones.
 	LacksRanks bool `json:"lacks_ranks,omitempty"`
+	// Heads is set in a state survey, unless the device's release lacks them.
+	Heads *Heads `json:"heads,omitempty"`
 	// Signed is the receipt as the device encoded and signed it.
 	Signed []byte `json:"signed"`
 }

@@ -93,6 +93,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers, sch
 	addStream("GET /v1/events", s.serveEvents, "after")
 	newRequestClass(slotTimeout)("POST /v1/surveys", s.newSurveyEndpoint())
 	add("POST /v1/results", s.newResultsEndpoint())
+	add("GET /v1/states", s.serveStationStates, "after")
 	addLogRead("GET /v1/current", s.serveCurrentOrders, "subject")
 	addLogRead("GET /v1/heads", s.serveHeads, "subject", "incomplete")
 	add("GET /v1/consumers", s.serveConsumerList)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -87,6 +88,21 @@ func (s *server) newResultsEndpoint() endpoint {
 	}
 }
 
+func (s *server) serveStationStates(writer http.ResponseWriter, request *http.Request) error {
+	text := cmp.Or(request.URL.Query().Get("after"), "0")
+	cursor, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return client.NewError(client.CodeInvalidRequest, "after is %.40q, expected the cursor of an earlier response", text)
+	}
+	listed, err := s.surveys.Store.ListStates(cursor)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(listed) // The client may have gone.
+	return nil
+}
+
 func newSurveyDecoder(body io.Reader, stationSlots *semaphore.Weighted) *surveyDecoder {
 	d := &surveyDecoder{body: io.LimitedReader{R: body, N: maxSurveyValueSize}, stationSlots: stationSlots}
 	d.Decoder = json.NewDecoder(&d.body)
@@ -111,6 +127,12 @@ func (d *surveyDecoder) decodeRequest(resolveOrderID func(string) (record.OrderI
 	if d.orderID != "" {
 		d.orderIDs = append(d.orderIDs, d.orderID)
 	}
+	duration := cmp.Or(time.Duration(d.seconds*float64(time.Second)), survey.DefaultDuration)
+	if d.isState && len(d.orderIDs) == 0 {
+		return survey.Request{OrderIDs: []record.OrderID{survey.StateID}, Stations: d.stations, Duration: duration, IsShared: d.isShared}, nil
+	} else if d.isState || d.isShared {
+		return parsed, client.NewError(client.CodeInvalidRequest, "state excludes order_id and order_ids, and shared requires state")
+	}
 	if len(d.orderIDs) == 0 || len(d.orderIDs) > survey.MaxOrderCount {
 		return parsed, client.NewError(client.CodeInvalidRequest, "order_id and order_ids name %d orders, expected 1 to %d", len(d.orderIDs), survey.MaxOrderCount)
 	}
@@ -121,7 +143,6 @@ func (d *surveyDecoder) decodeRequest(resolveOrderID func(string) (record.OrderI
 		}
 	}
 	survey.SortOrderIDs(ids)
-	duration := cmp.Or(time.Duration(d.seconds*float64(time.Second)), survey.DefaultDuration)
 	return survey.Request{OrderIDs: slices.Compact(ids), Stations: d.stations, Duration: duration}, nil
 }
 
@@ -133,6 +154,8 @@ type surveyDecoder struct {
 	valueOffset int64
 	// The decoder acquires one of stationSlots for each of stations, and releases none.
 	stationSlots *semaphore.Weighted
+
+	isState, isShared bool
 
 	orderID  string
 	orderIDs []string
@@ -177,6 +200,10 @@ func (d *surveyDecoder) readField() error {
 		return d.Decode(&d.orderID)
 	case "order_ids":
 		return d.Decode(&d.orderIDs)
+	case "state":
+		return d.Decode(&d.isState)
+	case "shared":
+		return d.Decode(&d.isShared)
 	case "duration_s":
 		return d.Decode(&d.seconds)
 	case "stations":

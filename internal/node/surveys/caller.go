@@ -2,7 +2,6 @@ package surveys
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -18,6 +17,10 @@ type caller struct {
 	started chan struct{}
 	run     *run
 	err     error
+	// The caller joined run at startedAt, when offset elements of progress.changedSerials had arrived.
+	startedAt      time.Time
+	offset         int
+	revokedSerials []uint32
 
 	orders projection
 	// hasReachedGoal is indexed like Stations, and openCount stations are short of their goals.
@@ -49,10 +52,15 @@ func (p projection) selectResults(results survey.Results) (selected survey.Resul
 	return selected
 }
 
+// joinRun requires the scheduler's mutex.
+func (c *caller) joinRun(r *run, offset int) {
+	c.run, c.startedAt, c.offset, c.revokedSerials = r, time.Now(), offset, r.collection.ListRevokedSerials()
+}
+
 func (c *caller) reportUpdates(ctx context.Context, report func(client.SurveyUpdate) bool) {
 	c.orders, c.hasReachedGoal = newProjection(c.run.request.OrderIDs, c.OrderIDs), make([]bool, len(c.Stations))
 	var update client.SurveyUpdate
-	for _, serial := range c.run.collection.ListRevokedSerials() {
+	for _, serial := range c.revokedSerials {
 		if _, isFound := findStation(c.Stations, serial); isFound {
 			update.RevokedSerials = append(update.RevokedSerials, serial)
 		}
@@ -60,18 +68,19 @@ func (c *caller) reportUpdates(ctx context.Context, report func(client.SurveyUpd
 	if c.openCount = len(c.Stations) - len(update.RevokedSerials); len(c.run.request.OrderIDs) > len(c.OrderIDs) {
 		update.SignedOrderIDs = formatOrderIDs(c.run.request.OrderIDs)
 	}
-	for offset := 0; ; update = (client.SurveyUpdate{}) {
+	for ; ; update = (client.SurveyUpdate{}) {
 		current := c.run.getProgress()
-		serials := current.changedSerials[offset:min(offset+maxUpdateReceiptCount, len(current.changedSerials))]
-		offset += len(serials)
+		serials := current.changedSerials[min(c.offset, len(current.changedSerials)):]
+		serials = serials[:min(len(serials), maxUpdateReceiptCount)]
+		c.offset += len(serials)
 		c.addReceipts(&update, serials)
 		if current.saveError != nil {
 			update.SaveError = current.saveError.Error()
 		}
-		isCurrent := offset == len(current.changedSerials)
-		update.Finished = isCurrent && (current.isFinished || c.openCount == 0 || time.Since(c.run.startedAt) >= c.Duration)
-		update.CutShort = update.Finished && c.openCount > 0 && c.run.request.Duration < c.Duration
-		if !report(update) || update.Finished {
+		isCurrent := c.offset >= len(current.changedSerials)
+		update.Finished = isCurrent && (current.isFinished || c.openCount == 0 || time.Since(c.startedAt) >= c.Duration)
+		update.CutShort = update.Finished && c.openCount > 0 && c.run.request.Duration < c.Duration && !c.IsShared
+		if ctx.Err() != nil || !report(update) || update.Finished {
 			return
 		}
 		if isCurrent {
@@ -85,15 +94,20 @@ func (c *caller) reportUpdates(ctx context.Context, report func(client.SurveyUpd
 }
 
 func (c *caller) addReceipts(update *client.SurveyUpdate, serials []uint32) {
-	update.Nonce, update.Receipts = fmt.Sprintf("%016x", c.run.collection.Nonce()), []client.Receipt{}
+	update.Nonce, update.Receipts = formatPrefix(c.run.collection.Nonce()), []client.Receipt{}
 	c.run.scheduler.Call(func(_ time.Duration, core *peer.Peer) {
 		for _, serial := range serials {
 			index, isFound := findStation(c.Stations, serial)
-			if !isFound {
+			if !isFound || c.run.collection.FindKey(serial) != c.Stations[index].Key {
 				continue
 			}
+			var results survey.Results // It stays empty in a state survey, which reaches every goal.
 			receipt := c.run.collection.FindReceipt(serial)
-			results := c.orders.selectResults(receipt.Results)
+			if receipt == nil { // Another caller has replaced the key in between.
+				continue
+			} else if !survey.IsStateSurvey(c.OrderIDs) {
+				results = c.orders.selectResults(receipt.Results)
+			}
 			update.Receipts = append(update.Receipts, describeReceipt(serial, receipt, results, core.Chain()))
 			if c.hasReachedGoal[index] {
 				c.openCount++

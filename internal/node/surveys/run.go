@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// updateInterval is the time between two updates of a survey, unless the first was full.
-	updateInterval = 250 * time.Millisecond
+	// updateInterval is the time between two updates of a survey, unless the first was full. That of a shared one is shorter.
+	updateInterval       = 250 * time.Millisecond
+	sharedUpdateInterval = 50 * time.Millisecond
 	// timeResolution rounds down the time from the start of a survey to a receipt. Stations with equal results then share
 	// their saved times too. Otherwise each would have a history of its own after a few surveys.
 	timeResolution = time.Minute
@@ -34,10 +35,11 @@ type run struct {
 	scheduler  *Scheduler
 	request    survey.Request
 	collection *survey.Collection
-	startedAt  time.Time
+	// takenCount is the number of results of collection.TakeChangedSerials. The core's lock guards it.
+	takenCount int
 	// isLong is true if the run counts in Scheduler.longRunCount.
 	isLong bool
-	// The last caller closes abandoned, and waits for done.
+	// The last caller closes abandoned and waits for done, unless the run is shared.
 	abandoned, done chan struct{}
 
 	mutex       sync.Mutex
@@ -60,7 +62,7 @@ func (s *Scheduler) startRun(request survey.Request, callerCount int) (*run, err
 		request.Duration = min(request.Duration, survey.DefaultDuration)
 	}
 	r := &run{
-		scheduler: s, request: request, startedAt: time.Now(), abandoned: make(chan struct{}), done: make(chan struct{}),
+		scheduler: s, request: request, abandoned: make(chan struct{}), done: make(chan struct{}),
 		callerCount: callerCount, progress: progress{replaced: make(chan struct{})},
 	}
 	request.IssuedAt = s.Now().UnixMilli()
@@ -73,8 +75,22 @@ func (s *Scheduler) startRun(request survey.Request, callerCount int) (*run, err
 	if r.isLong = request.Duration > survey.DefaultDuration; r.isLong {
 		s.longRunCount.Add(1)
 	}
-	go r.collectReceipts()
+	if request.IsShared {
+		s.shared = r
+	}
+	s.Go(func() { r.collectReceipts(time.UnixMilli(request.IssuedAt)) })
 	return r, nil
+}
+
+// joinSharedRun sets c.run if the latest shared run takes the request. It requires s.mutex.
+func (s *Scheduler) joinSharedRun(c *caller) {
+	if r := s.shared; r != nil && c.IsShared {
+		s.Call(func(now time.Duration, core *peer.Peer) {
+			if core.ExtendSurvey(now, r.collection, c.Request) == nil {
+				c.joinRun(r, r.takenCount)
+			}
+		})
+	}
 }
 
 func (r *run) getProgress() progress {
@@ -86,7 +102,7 @@ func (r *run) getProgress() progress {
 func (r *run) removeCaller() {
 	r.mutex.Lock()
 	r.callerCount--
-	isLast := r.callerCount == 0
+	isLast := r.callerCount == 0 && !r.request.IsShared
 	r.mutex.Unlock()
 	if isLast {
 		r.scheduler.Call(func(now time.Duration, core *peer.Peer) { core.StopSurvey(now, r.collection) })
@@ -96,30 +112,46 @@ func (r *run) removeCaller() {
 }
 
 // collectReceipts returns when the survey has ended, and all its receipts are on disk.
-func (r *run) collectReceipts() {
+func (r *run) collectReceipts(startTime time.Time) {
 	defer close(r.done)
-	writer, ticks := r.scheduler.Store.NewWriter(r.request.OrderIDs), time.Tick(updateInterval)
-	startTime := r.scheduler.Now().Truncate(time.Second)
+	store, startedAt, interval := r.scheduler.Store, time.Now(), updateInterval
+	if r.request.IsShared {
+		interval = sharedUpdateInterval
+	}
+	writer, ticks, isStateSurvey := store.NewWriter(r.request.OrderIDs), time.Tick(interval), survey.IsStateSurvey(r.request.OrderIDs)
 	for next := r.getProgress(); !next.isFinished; {
 		var entries []Entry
-		r.scheduler.Call(func(time.Duration, *peer.Peer) {
+		var keys []record.DeviceKey
+		var states []*client.StationState
+		r.scheduler.Call(func(_ time.Duration, core *peer.Peer) {
 			for _, serial := range r.collection.TakeChangedSerials(maxUpdateReceiptCount) {
-				index, _ := findStation(r.request.Stations, serial)
-				results := convertSavedResults(r.collection.FindReceipt(serial))
-				entries = append(entries, Entry{serial, r.request.Stations[index].Key, results})
-				next.changedSerials = append(next.changedSerials, serial)
+				key, receipt := r.collection.FindKey(serial), r.collection.FindReceipt(serial)
+				if keys, next.changedSerials = append(keys, key), append(next.changedSerials, serial); !isStateSurvey {
+					entries = append(entries, Entry{serial, key, convertSavedResults(receipt)})
+					continue
+				}
+				states = append(states, &client.StationState{
+					Receipt: describeReceipt(serial, receipt, nil, core.Chain()), Nonce: formatPrefix(r.collection.Nonce()),
+					SurveyedAt: client.Timestamp{Time: startTime}, ReceivedAt: client.Timestamp{Time: startTime.Add(time.Since(startedAt))},
+				})
 			}
-			next.isFinished = r.collection.IsFinished() && len(entries) < maxUpdateReceiptCount
+			r.takenCount, next.isFinished = len(next.changedSerials), r.collection.IsFinished() && len(keys) < maxUpdateReceiptCount
 		})
-		next.saveError = writer.Append(startTime.Add(time.Since(r.startedAt).Truncate(timeResolution)), entries)
+		if isStateSurvey {
+			next.saveError = store.SaveStates(keys, states)
+		} else {
+			next.saveError = writer.Append(startTime.Truncate(time.Second).Add(time.Since(startedAt).Truncate(timeResolution)), entries)
+		}
 		previous := next.replaced
 		next.replaced = make(chan struct{})
 		r.mutex.Lock()
 		r.progress = next
 		r.mutex.Unlock()
-		if close(previous); !next.isFinished && len(entries) < maxUpdateReceiptCount {
+		if close(previous); !next.isFinished && len(keys) < maxUpdateReceiptCount {
 			select {
 			case <-r.abandoned:
+			case <-r.scheduler.Stopped:
+				r.scheduler.Call(func(now time.Duration, core *peer.Peer) { core.StopSurvey(now, r.collection) })
 			case <-ticks:
 			}
 		}
@@ -149,19 +181,37 @@ func convertSavedResults(receipt *survey.Receipt) []client.OrderResult {
 	return results
 }
 
-// describeReceipt reports results, which are a part of those of receipt.
+func describeHeads(heads *survey.Heads) *client.Heads {
+	if heads == nil {
+		return nil
+	}
+	described := &client.Heads{Named: []string{}, OtherCount: heads.OtherCount, OtherChecksum: heads.OtherChecksum, Results: convertResults(heads.Results)}
+	for _, prefix := range heads.Named {
+		described.Named = append(described.Named, formatPrefix(prefix))
+	}
+	for _, value := range heads.Values {
+		if described.Values == nil {
+			described.Values = map[int]string{}
+		}
+		described.Values[value.Index] = value.Text
+	}
+	return described
+}
+
+// describeReceipt reports results, which are a part of those of receipt, or nil in a state survey.
 func describeReceipt(serial uint32, receipt *survey.Receipt, results survey.Results, chain *record.Chain) client.Receipt {
 	isRaised := func(alarm survey.Alarms) bool { return receipt.Alarms&alarm != 0 }
 	described := client.Receipt{
 		Serial: serial, Results: convertResults(results), Generation: receipt.Generation, Version: receipt.Version,
-		Signed: receipt.Encoded, LacksRanks: receipt.Features&survey.FeatureRanks == 0,
+		Signed: receipt.Encoded, Heads: describeHeads(receipt.Heads), LacksRanks: receipt.Features&survey.FeatureRanks == 0,
 		Earlier: client.EarlierOrders(receipt.Earlier), EarlierUnknown: receipt.Results.Contains(survey.StateMissing),
 		ForkAlarm: isRaised(survey.AlarmFork), OtherBranch: receipt.ContradictsChain(chain),
 		UnsealedAlarm: isRaised(survey.AlarmUnsealed), DiskAlarm: isRaised(survey.AlarmDisk),
 		RecoveringAlarm: isRaised(survey.AlarmRecovering), SuccessorOverdueAlarm: isRaised(survey.AlarmSuccessorOverdue),
 		ClonedAlarm: isRaised(survey.AlarmCloned), NotCurrentAlarm: isRaised(survey.AlarmNotCurrent),
 	}
-	if first := described.Results[0]; len(described.Results) == 1 && first.Count == 1 {
+	if len(results) == 1 && results[0].Count == 1 {
+		first := described.Results[0]
 		described.State, described.Reason = first.State, first.Reason
 		if first.State == client.ReceiptStored || first.State == client.ReceiptPending || first.State == client.ReceiptUntargeted {
 			described.State, described.Reason = client.ReceiptStored, ""

@@ -28,6 +28,9 @@ type Scheduler struct {
 	Now    func() time.Time
 	Logger *slog.Logger
 	Store  *Store
+	// Stopped is closed when the core stops. Go starts a goroutine for which its shutdown waits.
+	Stopped <-chan struct{}
+	Go      func(func())
 
 	longRunCount atomic.Int32
 
@@ -35,6 +38,8 @@ type Scheduler struct {
 	mutex   sync.Mutex
 	queue   []*caller
 	retryAt time.Time
+	// shared is the latest shared run, or nil.
+	shared *run
 }
 
 // RunSurvey reports updates until the survey ends, ctx ends or report returns false.
@@ -64,6 +69,9 @@ func (s *Scheduler) RunSurvey(ctx context.Context, request survey.Request, repor
 func (s *Scheduler) waitForStart(ctx context.Context, c *caller) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.joinSharedRun(c); c.run != nil {
+		return nil
+	}
 	for s.queue = append(s.queue, c); c.run == nil && c.err == nil; {
 		if ctx.Err() != nil {
 			s.queue = slices.DeleteFunc(s.queue, func(other *caller) bool { return other == c })
@@ -104,19 +112,22 @@ func (s *Scheduler) startQueued() {
 		return
 	}
 	for _, c := range callers {
-		c.run, c.err = started, err
+		if c.err = err; err == nil {
+			c.joinRun(started, 0)
+		}
 		close(c.started)
 	}
 	s.queue = slices.DeleteFunc(s.queue, func(c *caller) bool { return slices.Contains(callers, c) })
 }
 
 // mergeRequests requires stations in ascending order of serial number. Two requests are incompatible
-// if they pin different keys for one serial number, or have more than survey.MaxOrderCount orders.
+// if they are of different kinds, pin different keys for one serial number, or have more than survey.MaxOrderCount orders.
 func mergeRequests(a, b survey.Request) (union survey.Request, isCompatible bool) {
 	orderIDs := slices.Concat(a.OrderIDs, b.OrderIDs)
 	survey.SortOrderIDs(orderIDs)
 	union.OrderIDs, union.Duration = slices.Compact(orderIDs), max(a.Duration, b.Duration)
-	if len(union.OrderIDs) > survey.MaxOrderCount {
+	union.IsShared = a.IsShared
+	if len(union.OrderIDs) > survey.MaxOrderCount || survey.IsStateSurvey(a.OrderIDs) != survey.IsStateSurvey(b.OrderIDs) || a.IsShared != b.IsShared {
 		return union, false
 	}
 	left, right := a.Stations, b.Stations

@@ -47,6 +47,9 @@ type Store struct {
 	lastSequence uint64
 	// lostUntil is the time of the newest result that may be missing, or zero.
 	lostUntil time.Time
+
+	// The mutex of table precedes mutex.
+	table stateTable
 }
 
 // file is the index entry of one survey. Its name is a sequence number.
@@ -180,6 +183,9 @@ func (s *Store) ListResults(orderIDs []record.OrderID) (client.SavedResultList, 
 			}
 		}
 	}
+	if err := s.addStateResults(latest, orderIDs); err != nil {
+		return client.SavedResultList{}, err
+	}
 	listed := client.SavedResultList{Groups: groupStations(latest)}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -241,10 +247,7 @@ func (s *Store) listChunks(orderIDs []record.OrderID) (listed []sourcedChunk, er
 func (c *sourcedChunk) overwriteResults(
 	previous *client.SavedResults, results []client.OrderResult, orderCount int,
 ) *client.SavedResults {
-	byOrder := make([]client.OrderResult, orderCount)
-	if previous != nil {
-		byOrder = client.ExpandResults(previous.Results)
-	}
+	byOrder := expandSavedResults(previous, orderCount)
 	for index, result := range client.ExpandResults(results) {
 		if requestIndex := c.requestIndexes[index]; requestIndex >= 0 {
 			result.ReceivedAt = c.ReceivedAt
@@ -254,6 +257,18 @@ func (c *sourcedChunk) overwriteResults(
 			byOrder[requestIndex] = result
 		}
 	}
+	return compressResults(byOrder)
+}
+
+// expandSavedResults takes nil for a station without results.
+func expandSavedResults(saved *client.SavedResults, orderCount int) []client.OrderResult {
+	if saved == nil {
+		return make([]client.OrderResult, orderCount)
+	}
+	return client.ExpandResults(saved.Results)
+}
+
+func compressResults(byOrder []client.OrderResult) *client.SavedResults {
 	merged := new(client.SavedResults)
 	for index, result := range byOrder {
 		if index == 0 || result != byOrder[index-1] {

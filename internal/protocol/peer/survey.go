@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/record"
@@ -29,6 +30,12 @@ func (p *Peer) getSurveyWallTime(now time.Duration) int64 {
 	return p.config.WallClock(now)
 }
 
+// ExtendSurvey is survey.Surveyor.Extend.
+func (p *Peer) ExtendSurvey(now time.Duration, collection *survey.Collection, request survey.Request) error {
+	p.setTime(now)
+	return p.surveyor.Extend(now, collection, request)
+}
+
 // StopSurvey ends a survey early.
 func (p *Peer) StopSurvey(now time.Duration, collection *survey.Collection) {
 	p.setTime(now)
@@ -46,7 +53,7 @@ func (p *Peer) buildSurveyConfig(random *rand.Rand) survey.Config {
 		VerifyCertificate: p.chain.VerifyCertificate, IsRevoked: p.chain.IsRevoked, FindResult: p.actuators.GetReceipt, GetAlarms: p.getAlarms,
 		Version: cmp.Or(p.config.Version, "unknown"), GetSavedChain: p.chain.GetSavedChain,
 		GetOfferRate: p.transfer.GetOfferRate, GetWallTime: p.getSurveyWallTime, ListAbandonedOrders: p.chain.ListAbandonedOrders,
-		MayBeOnlyPath: p.transfer.MayBeOnlyPath,
+		MayBeOnlyPath: p.transfer.MayBeOnlyPath, ListHeads: p.listOwnHeads,
 		IsBootstrapPeer: func(l *link.Link) bool {
 			bootstrap, _ := p.overlay.ListContacts()
 			return slices.ContainsFunc(bootstrap, func(contact overlay.Contact) bool { return contact.Link == l })
@@ -56,6 +63,26 @@ func (p *Peer) buildSurveyConfig(random *rand.Rand) survey.Config {
 		},
 		IsWitnessLink: func(l *link.Link) bool { return p.isWitnessing(p.now, l) && !p.chain.IsChainOnly(l) },
 	}
+}
+
+func (p *Peer) listOwnHeads(now time.Duration) (heads []survey.Head) {
+	targets := p.config.Certificate.ListTargets()
+	for _, subject := range p.ListSubjects(targets) {
+		firstIndex := len(heads)
+		for _, order := range slices.Backward(p.ListSubjectOrders(subject, targets, record.MaxRank)) {
+			if order.Validity == orderset.Invalid || order.OneShot && len(heads) > firstIndex {
+				continue
+			}
+			head := survey.Head{Rank: order.Rank()}
+			if p.orderSet.IsDurable(order.ID) {
+				head.State, head.Reason = p.actuators.GetReceipt(now, order.ID)
+			}
+			if heads = append(heads, head); !order.OneShot {
+				break
+			}
+		}
+	}
+	return heads
 }
 
 func (p *Peer) getAlarms(now time.Duration, surveyedIDs []record.OrderID) (alarms survey.Alarms) {

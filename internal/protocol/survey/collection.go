@@ -54,11 +54,14 @@ type Collection struct {
 	stations          []stationState // by serial number
 	revokedSerials    []uint32
 	startedAt, endsAt time.Duration
-	// changedIndexes lists the stations whose isChanged is set.
-	changedIndexes []int32
-	// openCount stations are short of their goal.
-	openCount  int
-	isFinished bool
+	// sharedUntil is 0 unless the survey is shared.
+	sharedUntil time.Duration
+	// changedSerials lists the stations whose isChanged is set.
+	changedSerials []uint32
+	// openCount stations are short of their goal, and askedCount were at the latest request.
+	openCount, askedCount int
+	// isStateSurvey makes each receipt final. The caller decides whether to ask again.
+	isStateSurvey, isFinished bool
 }
 
 // stationState holds its receipt in encoded form, which takes a third of the memory.
@@ -70,35 +73,56 @@ type stationState struct {
 	// isRefreshing is set while the rounds ask for a newer receipt, and isRepeated once the same one has then arrived.
 	isRefreshing, isRepeated bool
 	receipt                  []byte
-	refreshAt                time.Duration
+	// A state survey does not ask the station after endsAt.
+	refreshAt, endsAt time.Duration
 	// replaced is the last revision of the station's other process. Their sequence is unknown, so it may return, but only if it is final.
 	replaced revision
 }
 
-// newCollection leaves out the stations whose keys are revoked, since they cannot answer.
 func newCollection(now time.Duration, request Request, isRevoked func(record.DeviceKey) bool) (*Collection, error) {
+	c := &Collection{startedAt: now, isStateSurvey: IsStateSurvey(request.OrderIDs)}
+	if request.IsShared && c.isStateSurvey {
+		c.sharedUntil = now + SharingPeriod
+	}
+	return c, c.addStations(now, request, isRevoked)
+}
+
+// addStations leaves out the stations whose keys are revoked, since they cannot answer. After an error, c is unchanged.
+func (c *Collection) addStations(now time.Duration, request Request, isRevoked func(record.DeviceKey) bool) error {
 	if request.Duration <= 0 || request.Duration > MaxDuration {
-		return nil, fmt.Errorf("survey duration is %v, expected more than 0 and at most %v", request.Duration, MaxDuration)
+		return fmt.Errorf("survey duration is %v, expected more than 0 and at most %v", request.Duration, MaxDuration)
 	}
-	c := &Collection{stations: make([]stationState, 0, len(request.Stations)), startedAt: now, endsAt: now + request.Duration}
+	endsAt := min(now+request.Duration, c.startedAt+MaxDuration)
+	stations := slices.Grow(slices.Clone(c.stations), len(request.Stations))
+	var revokedSerials, replacedSerials []uint32
 	for _, station := range request.Stations {
-		if isRevoked(station.Key) {
-			c.revokedSerials = append(c.revokedSerials, station.Serial)
-		} else {
-			c.stations = append(c.stations, stationState{Station: station})
+		switch index, isKnown := c.findStation(station.Serial); {
+		case isRevoked(station.Key):
+			revokedSerials = append(revokedSerials, station.Serial)
+		case !isKnown:
+			stations = append(stations, stationState{Station: station, endsAt: endsAt})
+		case stations[index].Key != station.Key:
+			stations[index], replacedSerials = stationState{Station: station, endsAt: endsAt}, append(replacedSerials, station.Serial)
+		case !stations[index].isChanged: // Otherwise its latest receipt is news to the caller too.
+			stations[index].hasReachedGoal, stations[index].isFinal, stations[index].endsAt = false, false, max(endsAt, stations[index].endsAt)
 		}
 	}
-	c.openCount = len(c.stations)
-	slices.SortFunc(c.stations, func(a, b stationState) int { return cmp.Compare(a.Serial, b.Serial) })
-	for index := 1; index < len(c.stations); index++ {
-		if serial := c.stations[index].Serial; serial == c.stations[index-1].Serial {
-			return nil, fmt.Errorf("serial number %d is listed twice", serial)
+	slices.SortFunc(stations, func(a, b stationState) int { return cmp.Compare(a.Serial, b.Serial) })
+	var serials serialSet
+	openCount := 0
+	for index, station := range stations {
+		if index > 0 && station.Serial == stations[index-1].Serial {
+			return fmt.Errorf("serial number %d is listed twice", station.Serial)
+		} else if serials.add(station.Serial); !station.hasReachedGoal {
+			openCount++
 		}
 	}
-	if size := len(c.selectPending(now).encode()); size > maxSetSize {
-		return nil, fmt.Errorf("the serial numbers of %d stations take %d bytes, limit %d; survey the roster in parts", len(c.stations), size, maxSetSize)
+	if size := len(serials.encode()); size > maxSetSize {
+		return fmt.Errorf("the serial numbers of %d stations take %d bytes, limit %d; survey the roster in parts", len(stations), size, maxSetSize)
 	}
-	return c, nil
+	c.changedSerials = slices.DeleteFunc(c.changedSerials, func(serial uint32) bool { return slices.Contains(replacedSerials, serial) })
+	c.stations, c.revokedSerials, c.openCount, c.askedCount, c.endsAt = stations, revokedSerials, openCount, openCount, max(c.endsAt, endsAt)
+	return nil
 }
 
 // Nonce identifies the survey in the receipts' signatures.
@@ -107,8 +131,16 @@ func (c *Collection) Nonce() uint64 { return c.challenge.Nonce }
 // IsFinished reports whether the survey has ended.
 func (c *Collection) IsFinished() bool { return c.isFinished }
 
-// ListRevokedSerials returns the stations that are not asked, because their keys were revoked before the start.
+// ListRevokedSerials returns the stations that are not asked, because their keys were revoked before the latest request.
 func (c *Collection) ListRevokedSerials() []uint32 { return c.revokedSerials }
+
+// FindKey returns the key that has signed the receipt of FindReceipt.
+func (c *Collection) FindKey(serial uint32) (key record.DeviceKey) {
+	if index, isFound := c.findStation(serial); isFound {
+		key = c.stations[index].Key
+	}
+	return key
+}
 
 // FindReceipt returns the verified receipt of a station, or nil.
 func (c *Collection) FindReceipt(serial uint32) *Receipt {
@@ -119,12 +151,12 @@ func (c *Collection) FindReceipt(serial uint32) *Receipt {
 	return nil
 }
 
-// TakeChangedSerials returns up to limit stations whose receipts have changed since they were last returned.
+// TakeChangedSerials returns up to limit stations whose receipts have changed, or have answered a new request, since they were last returned.
 func (c *Collection) TakeChangedSerials(limit int) (serials []uint32) {
-	for _, index := range c.changedIndexes[:min(limit, len(c.changedIndexes))] {
-		c.stations[index].isChanged, serials = false, append(serials, c.stations[index].Serial)
+	for ; len(c.changedSerials) > 0 && len(serials) < limit; c.changedSerials = c.changedSerials[1:] {
+		index, _ := c.findStation(c.changedSerials[0])
+		c.stations[index].isChanged, serials = false, append(serials, c.changedSerials[0])
 	}
-	c.changedIndexes = c.changedIndexes[len(serials):]
 	return serials
 }
 
@@ -135,8 +167,14 @@ func (c *Collection) selectPending(now time.Duration) (pending serialSet) {
 	for index := range c.stations {
 		station := &c.stations[index]
 		switch {
-		case station.isFinal:
+		case station.isFinal || c.isStateSurvey && now >= station.endsAt:
+			station.isAcknowledged = true
 		case station.receipt == nil:
+			pending.add(station.Serial)
+		case c.isStateSurvey && !station.isAcknowledged: // Until a round omits the station, its neighbors repeat its last receipt.
+			station.isAcknowledged = true
+		case c.isStateSurvey:
+			station.isRefreshing = true
 			pending.add(station.Serial)
 		case !station.isAcknowledged || station.isRepeated && now >= station.refreshAt+min(max(station.refreshAt-c.startedAt, minRefreshWindow), maxRefreshWindow):
 			station.isRefreshing, station.isRepeated = false, false
@@ -162,7 +200,9 @@ func (c *Collection) recordArrival(serial uint32, receipt []byte) (index int, is
 	}
 	station := &c.stations[index]
 	if station.isRefreshing && bytes.Equal(receipt, station.receipt) {
-		station.isRepeated = true
+		if station.isRepeated = true; c.isStateSurvey {
+			c.recordAnswer(station, true, true)
+		}
 	}
 	return index, station.receipt == nil || getRevision(receipt).supersedes(getRevision(station.receipt))
 }
@@ -176,12 +216,17 @@ func (c *Collection) addReceipt(serial uint32, key record.DeviceKey, receipt *Re
 	station := &c.stations[index]
 	hasReachedGoal := station.Goal.IsReachedBy(receipt.Results)
 	isFinal := hasReachedGoal && receipt.Results.isSettled() && !receipt.Results.Contains(StateFailed) && receipt.Alarms&AlarmRecovering == 0
-	if !isFinal && !receipt.revision.supersedes(station.replaced) {
+	if (!isFinal || c.isStateSurvey) && !receipt.revision.supersedes(station.replaced) {
 		return
 	}
 	if held := getRevision(station.receipt); held.process != receipt.revision.process {
 		station.replaced = held
 	}
+	station.receipt = receipt.Encoded
+	c.recordAnswer(station, hasReachedGoal || c.isStateSurvey, isFinal || c.isStateSurvey)
+}
+
+func (c *Collection) recordAnswer(station *stationState, hasReachedGoal, isFinal bool) {
 	if station.hasReachedGoal {
 		c.openCount++
 	}
@@ -189,7 +234,7 @@ func (c *Collection) addReceipt(serial uint32, key record.DeviceKey, receipt *Re
 		c.openCount--
 	}
 	if !station.isChanged {
-		c.changedIndexes = append(c.changedIndexes, int32(index))
+		c.changedSerials = append(c.changedSerials, station.Serial)
 	}
-	station.receipt, station.isChanged, station.isAcknowledged = receipt.Encoded, true, false
+	station.isChanged, station.isAcknowledged, station.isRefreshing = true, false, false
 }

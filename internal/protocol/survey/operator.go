@@ -26,12 +26,15 @@ const (
 	maxQuickStationCount  = 2000
 	minQuickRoundInterval = 300 * time.Millisecond
 	quickRoundCount       = 12
+	// SharingPeriod is the age up to which Extend adds stations to a shared survey.
+	SharingPeriod = DefaultDuration
 )
 
 // Errors of Start.
 var (
 	ErrNotOperator = errors.New("this device's certificate lacks the operator flag")
 	ErrRateLimited = errors.New("too many surveys")
+	ErrNotShared   = errors.New("the survey takes no further request")
 )
 
 // Request describes a survey.
@@ -44,6 +47,8 @@ type Request struct {
 	Stations []Station
 	// Duration is at most MaxDuration. The survey ends sooner if every station has reached its goal.
 	Duration time.Duration
+	// IsShared keeps a state survey open for SharingPeriod, so that later requests need no start of their own.
+	IsShared bool
 }
 
 // Start begins a survey.
@@ -76,6 +81,15 @@ func (s *Surveyor) Start(now time.Duration, request Request) (*Collection, error
 	return c, nil
 }
 
+// Extend asks the stations of request for a new receipt within the shared survey c.
+func (s *Surveyor) Extend(now time.Duration, c *Collection, request Request) error {
+	if c.isFinished || now >= c.sharedUntil {
+		return ErrNotShared
+	}
+	s.tickAt, s.findSession(c.Nonce()).askedAt = now, now
+	return c.addStations(now, request, s.config.IsRevoked)
+}
+
 func (s *Surveyor) checkCapacity() error {
 	runningCount := 0
 	for _, other := range s.sessions {
@@ -99,20 +113,29 @@ func (s *Surveyor) Stop(now time.Duration, c *Collection) {
 	}
 }
 
+// computeEarliestAge returns the age of a survey before which forwarders refuse its round with number.
+func computeEarliestAge(number int) time.Duration {
+	return time.Duration(number-quickRoundCount) * minRoundInterval / 4
+}
+
 // advanceCollection delays a round while receipts wait for verification, since forwarders would send them again.
 func (s *Surveyor) advanceCollection(now time.Duration, current *session) {
 	c := current.collection
-	age := now - c.startedAt
+	age := now - current.askedAt
 	interval := min(max(age/20, minRoundInterval), maxRoundInterval)
-	if len(c.stations) <= maxQuickStationCount && s.getAccess().IsRelay {
+	if c.askedCount <= maxQuickStationCount && s.getAccess().IsRelay {
 		interval = min(interval, max(age/4, minQuickRoundInterval))
 	}
 	if s.inboxBytes > maxBatchSize {
 		interval = min(2*interval, maxRoundInterval)
+	} else if c.openCount == 0 && len(current.pending) == 0 {
+		interval = maxRoundInterval // The rounds of an idle shared survey only keep the forwarders' sessions.
 	}
-	if c.openCount == 0 || now >= c.endsAt {
+	// The margin of two rounds allows for the forwarders' later starts.
+	isTimely := now-c.startedAt >= computeEarliestAge(int(current.number)+3)
+	if (c.openCount == 0 || now >= c.endsAt) && now >= c.sharedUntil {
 		s.Stop(now, c)
-	} else if now-current.roundAt >= interval {
+	} else if now-current.roundAt >= interval && isTimely {
 		s.issueRound(now, current, current.number+1)
 	}
 }

@@ -52,8 +52,12 @@ const (
 // Features is a set of capabilities of a device's program. Its version does not reveal them, since any build can name itself.
 type Features uint32
 
-// FeatureRanks means that the device compares orders by record.Rank instead of by issue time, and accepts tombstones.
-const FeatureRanks Features = 1
+const (
+	// FeatureRanks means that the device compares orders by record.Rank instead of by issue time, and accepts tombstones.
+	FeatureRanks Features = 1 << iota
+	// featureHeads means that Receipt.Heads follows.
+	featureHeads
+)
 
 // Earlier summarizes the orders on a device's disk that were issued in the EarlierPeriod before the newest surveyed one.
 type Earlier struct {
@@ -79,6 +83,12 @@ func (r revision) supersedes(other revision) bool {
 	return r.process != other.process || r.number > other.number
 }
 
+// IsSignedAfter reports whether one process of a device has signed both receipts, and the first one later.
+func IsSignedAfter(first, second []byte) bool {
+	a, b := getRevision(first), getRevision(second)
+	return a.process == b.process && a.number > b.number
+}
+
 // Receipt is a device's signed statement for one survey.
 type Receipt struct {
 	revision   revision
@@ -92,6 +102,8 @@ type Receipt struct {
 	// Version is that of the device's program.
 	Version  string
 	Features Features
+	// Heads is nil except in a state survey, and there too if the device's release lacks them.
+	Heads *Heads
 	// Encoded is the statement and its signature.
 	Encoded []byte
 }
@@ -110,7 +122,15 @@ func (r *Receipt) encodeStatement() []byte {
 	statement = binary.AppendUvarint(append(statement, r.HeadPrefix[:]...), uint64(r.Earlier.Count))
 	statement = binary.BigEndian.AppendUint32(statement, r.Earlier.Checksum)
 	statement = r.Results.append(wire.AppendLengthPrefixed(statement, []byte(truncateText(r.Version, maxVersionSize))))
-	return binary.AppendUvarint(statement, uint64(r.Features))
+	if statement = binary.AppendUvarint(statement, uint64(r.Features)); r.Heads != nil {
+		return r.Heads.append(statement)
+	}
+	return statement
+}
+
+// fitsLimit reports whether a receipt for one order is short enough with any revision.
+func (r *Receipt) fitsLimit() bool {
+	return len(r.encodeStatement())+binary.MaxVarintLen32+ed25519.SignatureSize <= computeMaxReceiptSize(1)
 }
 
 // decodeReceipt retains encoded, and checks no signature.
@@ -126,6 +146,9 @@ func decodeReceipt(encoded []byte, orderCount int) (*Receipt, error) {
 	receipt.Version = string(reader.Bytes(reader.Count(maxVersionSize)))
 	if receipt.Results = readResults(reader, orderCount); reader.Len() > 0 {
 		receipt.Features = Features(reader.Uvarint())
+	}
+	if receipt.Features&featureHeads != 0 {
+		receipt.Heads = readHeads(reader)
 	}
 	return receipt, reader.Err()
 }

@@ -53,7 +53,9 @@ type session struct {
 	operator  *record.Certificate
 	// startedAt is the start of the survey on this peer's clock, and roundAt the arrival of round.
 	startedAt, roundAt time.Duration
-	record             *surveyRecord
+	// askedAt is startedAt or, at the operator, the time of the latest Extend.
+	askedAt time.Duration
+	record  *surveyRecord
 	// isResumed is set if the survey had an earlier session at this peer.
 	isResumed bool
 	// feedbackTime is the survey's age when a round first showed that this peer's receipt had arrived, or 0.
@@ -201,7 +203,7 @@ func (s *Surveyor) admitRound(now time.Duration, next *round) *session {
 	if known := s.findRecord(next.nonce); known != nil {
 		// An operator that signs rounds without pause gains nothing: they are refused here, and never spread.
 		age := now - known.startedAt
-		isTimely := age >= (time.Duration(next.number)-quickRoundCount)*minRoundInterval/4 || len(next.pending) == 0
+		isTimely := age >= computeEarliestAge(int(next.number)) || len(next.pending) == 0
 		if !isTimely || age > MaxDuration+sessionTimeout || next.orders.prefixDigest != known.prefixDigest ||
 			!next.isSignedBy(network, known.operator.DeviceKey, s.config.VerifySignature) {
 			return nil
@@ -240,7 +242,7 @@ func (s *Surveyor) suspendSurplusSession(operator *record.Certificate) {
 func (s *Surveyor) addSession(now time.Duration, first *round, known *surveyRecord) *session {
 	s.suspendSurplusSession(known.operator)
 	current := &session{
-		round: first, record: known, operator: known.operator, startedAt: known.startedAt,
+		round: first, record: known, operator: known.operator, startedAt: known.startedAt, askedAt: known.startedAt,
 		challenge: Challenge{Network: s.config.OrderSet.Chain().NetworkID(), Nonce: first.nonce, Orders: first.orders},
 	}
 	s.sessions = append(s.sessions, current)
@@ -291,7 +293,7 @@ func (s *Surveyor) tickSessions(now time.Duration) {
 	}
 	s.tickAt = wire.Never
 	for _, current := range s.sessions {
-		if s.tickAt = min(s.tickAt, now+tickInterval); now-current.startedAt < quickTickPeriod {
+		if s.tickAt = min(s.tickAt, now+tickInterval); now-current.askedAt < quickTickPeriod {
 			s.tickAt = now + quickTickInterval
 		}
 	}

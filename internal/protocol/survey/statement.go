@@ -50,6 +50,13 @@ func (s *Surveyor) buildStatement(now time.Duration, prefixes prefixList) (recei
 	}
 	head := chain.HeadHash()
 	receipt = &Receipt{Generation: chain.Generation(), HeadPrefix: [8]byte(head[:]), Version: s.config.Version, Features: FeatureRanks}
+	if prefixes.isStateSurvey() {
+		heads := s.config.ListHeads(now)
+		s.cpuBudget.Charge(now, s.config.PublicKeyCost.Seconds()*float64(len(heads))/skipsPerOperation)
+		receipt.Alarms = s.config.GetAlarms(now, nil)
+		receipt.setHeads(heads)
+		return receipt, []record.OrderID{StateID}
+	}
 	listAbandoned := sync.OnceValue(s.indexAbandonedOrders)
 	for _, prefix := range prefixes {
 		id, isFound := orders.Index().FindByPrefix(prefix)

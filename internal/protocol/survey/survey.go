@@ -66,6 +66,8 @@ type Config struct {
 	MayBeOnlyPath func(*link.Link) bool
 	// FindResult returns the state of an order on disk.
 	FindResult func(now time.Duration, id record.OrderID) (state State, reason string)
+	// ListHeads returns the heads of this device. One that is not on disk has StateMissing.
+	ListHeads func(now time.Duration) []Head
 
 	// VerifySignature and DecodeCertificate are nil except in the simulator.
 	VerifySignature   record.SignatureVerifier

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+)
+
+// Heads is what a device signs in a state survey: the result of its highest setpoint or tombstone of each subject,
+// and of a command above that. Their sequence is Named, and then the others by ascending ID.
+type Heads struct {
+	// Named has the first 16 digits of the IDs of the highest heads.
+	Named []string `json:"named"`
+	// OtherCount further heads exist. OtherChecksum is the sum of the first 8 bytes of their IDs, as big-endian integers.
+	OtherCount    int    `json:"other_count,omitempty"`
+	OtherChecksum uint64 `json:"other_checksum,omitempty,string"`
+	// Results covers a start of the sequence, which is all of it unless the receipt had no room.
+	Results []OrderResult `json:"results"`
+	// Values has what the actuators report, by index in the sequence.
+	Values map[int]string `json:"values,omitempty"`
+}
+
+// StationState is the latest receipt of a device in any state survey.
+type StationState struct {
+	Receipt
+	// KeyPrefix is that of SavedStation.
+	KeyPrefix string `json:"key_prefix"`
+	// Nonce is that of the survey. The device has signed between SurveyedAt, its start, and ReceivedAt.
+	Nonce      string    `json:"nonce"`
+	SurveyedAt Timestamp `json:"surveyed_at"`
+	ReceivedAt Timestamp `json:"received_at"`
+	// History has the latest result of each order that this receipt or a recent earlier one has named, by its element of Heads.Named.
+	History map[string]OrderResult `json:"history,omitempty"`
+}
+
+// StationStateList is the response of ListStationStates.
+type StationStateList struct {
+	States []StationState `json:"states"`
+	// Cursor continues the list. Nothing has changed since then if States is empty.
+	Cursor uint64 `json:"cursor,string"`
+	// SaveError is not empty while this peer cannot write the states to its disk.
+	SaveError string `json:"save_error,omitempty"`
+}
+
+// ListStationStates returns the next states that have changed after cursor, which starts at 0. It asks no station.
+func (c *Client) ListStationStates(ctx context.Context, cursor uint64) (listed StationStateList, err error) {
+	err = c.Call(ctx, http.MethodGet, "/v1/states?after="+strconv.FormatUint(cursor, 10), nil, &listed)
+	return listed, err
+}

@@ -60,6 +60,7 @@ func TestSurveyReachesARelayWhoseOnlyHonestNeighborsAreLeaves(t *testing.T) {
 	}
 }
 
+// The filter stands for a leaf with many silent relays, which tells only some of them.
 func TestSurveyReachesARelayWhoseHintsAreAllLost(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "K24", surveySurroundedRelay(t, 3, true))

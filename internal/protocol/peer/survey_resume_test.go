@@ -1,14 +1,12 @@
 package peer
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -118,20 +116,18 @@ func TestShortSurveysDoNotStopARunningOneOnOtherSeeds(t *testing.T) {
 	}
 }
 
-// On about 1 seed in 10, lost polls of one leaf delay its receipt.
+// Regression: on about 1 seed in 10, lost polls of one leaf delayed its receipt.
 func TestLeafWithOneNeighborReportsWithinTheLiveDeadline(t *testing.T) {
 	t.Parallel()
-	var violation error
-	for seed := uint64(1); seed <= 200 && violation == nil; seed++ {
+	for seed := uint64(1); seed <= 200; seed++ {
 		f := newSeededGateFleet(t, seed, 1)
 		running := f.runShortSurveys()
 		appliedAt := f.Now()
 		f.applyOrder(survey.DefaultDuration, running)
 		if delay := f.Now() - appliedAt; delay > liveDeadline {
-			violation = fmt.Errorf("seed %d: the last receipt took %v, expected at most %v", seed, delay, liveDeadline)
+			t.Errorf("seed %d: the last receipt took %v, expected at most %v", seed, delay, liveDeadline)
 		}
 	}
-	knownbug.ExpectFailure(t, "Y52", violation)
 }
 
 func TestSurveyResumesAfterAnOutage(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -103,32 +102,16 @@ func TestReceiptsRouteAroundHostileRelays(t *testing.T) {
 
 func TestLeavesCarryTheReceiptOfARelayAmongDroppers(t *testing.T) {
 	t.Parallel()
-	var violation error
 	for seed := range uint64(200) {
 		f := newTestFleet(t, seed)
 		operator := f.addOperator(wiredClass)
 		dropper, honest := f.addPeer(wiredClass, operator), f.addPeers(2, wiredClass, operator)
 		surrounded := f.addPeer(cellularClass, dropper)
-		leaves := f.addPeers(2, meteredClass, append(honest, surrounded)...)
+		f.addPeers(2, meteredClass, append(honest, surrounded)...)
 		f.settle()
-		sentCounts := map[wire.Kind]int{}
-		for _, leaf := range leaves {
-			leaf.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-				sentCounts[message.Kind]++
-				return true
-			}
-		}
 		dropper.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != survey.KindReceipts }
-		receipts := f.runSurvey(operator, f.broadcastOrder())
-		// One seed may show the known bug: each leaf has sent two bursts of three answers, which leaves no bytes for a detour.
-		if violation == nil && receipts[surrounded.getSerial()-1] == nil &&
-			sentCounts[survey.KindAnswer] >= 6*len(leaves) && sentCounts[survey.KindDetouredReceipt] == 0 {
-			violation = fmt.Errorf("seed %d: no leaf has carried the receipt of peer %d", seed, surrounded.getSerial())
-			continue
-		}
-		requireStored(t, receipts, surrounded)
+		requireStored(t, f.runSurvey(operator, f.broadcastOrder()), surrounded)
 	}
-	knownbug.AllowFailure(t, "D110", violation)
 }
 
 // A leaf that answered every poll paid 211 bytes for each dropper, and a leaf next to the operator paid for
@@ -136,31 +119,19 @@ func TestLeavesCarryTheReceiptOfARelayAmongDroppers(t *testing.T) {
 func TestLeavesAmongDroppersSpendUnderTwoKilobytes(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*surveySeedCount) {
-		if _, err := checkSurveyCostAmongDroppers(t, seed); err != nil {
+		if err := checkSurveyCostAmongDroppers(t, seed); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
 // Regression: a leaf that was a relay's spare source, and was first with an order by chance, forwarded the survey.
-// A relay that lacks an order for seconds is the case of TestLeafBesideARelayThatWasLateSpendsUnderTwoKilobytes.
 func TestLeafThatIsASpareSourceSpendsUnderTwoKilobytes(t *testing.T) {
 	t.Parallel()
-	const seedCount = 16
-	checkedCount := 0
-	var lateRelayViolation error
-	for seed := range uint64(seedCount) {
-		if relayDelay, err := checkSurveyCostAmongDroppers(t, 4+seed); relayDelay < 2*time.Second {
-			if checkedCount++; err != nil {
-				t.Error(err)
-			}
-		} else {
-			lateRelayViolation = errors.Join(lateRelayViolation, err)
+	for seed := range uint64(16) {
+		if err := checkSurveyCostAmongDroppers(t, 4+seed); err != nil {
+			t.Error(err)
 		}
-	}
-	knownbug.AllowFailure(t, "N23", lateRelayViolation)
-	if checkedCount < seedCount*3/4 {
-		t.Errorf("%d of %d seeds had no late relay, expected three quarters", checkedCount, seedCount)
 	}
 }
 
@@ -179,15 +150,12 @@ func TestLeafBesideARelayThatWasLateSpendsUnderTwoKilobytes(t *testing.T) {
 	f.Filter = nil
 	f.addPeer(wiredClass) // It has no link, so the survey runs to its end.
 	requireStored(t, f.runSurvey(operator, order), leaf, relays[0])
-	var violation error
 	if wireBytes := leaf.Status(f.Now()).Surveys.WireBytes; wireBytes >= 2000 {
-		violation = fmt.Errorf("the leaf spent %d bytes, expected under 2000", wireBytes)
+		t.Errorf("the leaf spent %d bytes, expected under 2000", wireBytes)
 	}
-	knownbug.ExpectFailure(t, "N23", violation)
 }
 
-// checkSurveyCostAmongDroppers also returns the longest time that a relay took for one of the last two orders before the survey.
-func checkSurveyCostAmongDroppers(t *testing.T, seed uint64) (relayDelay time.Duration, violation error) {
+func checkSurveyCostAmongDroppers(t *testing.T, seed uint64) (violation error) {
 	f := newTestFleet(t, seed)
 	operator := f.addOperator(wiredClass)
 	droppers, honest := f.addPeers(8, wiredClass, operator), f.addPeers(2, wiredClass, operator)
@@ -199,14 +167,11 @@ func checkSurveyCostAmongDroppers(t *testing.T, seed uint64) (relayDelay time.Du
 		}
 	}
 	var order credentials.Order
-	for index := range 4 {
+	for range 4 {
 		publishedAt := f.Now()
 		order = f.newOrder(100)
 		operator.Publish(publishedAt, 1, order.File)
 		f.requireDelivery(order, liveDeadline, slices.Concat(droppers, honest)...)
-		if index >= 2 {
-			relayDelay = max(relayDelay, f.Now()-publishedAt)
-		}
 		f.requireDelivery(order, publishedAt+liveDeadline-f.Now(), f.peers...)
 		f.Run(5 * time.Second)
 	}
@@ -217,7 +182,7 @@ func checkSurveyCostAmongDroppers(t *testing.T, seed uint64) (relayDelay time.Du
 			violation = errors.Join(violation, fmt.Errorf("seed %d: leaf %d spent %d bytes, expected under 2000", seed, p.getSerial(), wireBytes))
 		}
 	}
-	return relayDelay, violation
+	return violation
 }
 
 // The queued messages stand for the responses to a neighbor that keeps requesting old orders.

@@ -9,12 +9,10 @@ import (
 )
 
 const (
-	// A forwarder that is still pending at detourTime sends its receipt to detourFanOut leaves in each round, and
-	// at most maxDetourCount times to one. Each passes it to as many relays, as long as its survey bytes stay
-	// under maxCarrierBytes, which leaves room for the remaining detours.
+	// A forwarder that is still pending at detourTime sends its receipt to detourFanOut further leaves in each round.
+	// Each passes it to one relay, and to a second as long as its survey bytes stay under maxCarrierBytes.
 	detourTime      = 38 * time.Second
 	detourFanOut    = 2
-	maxDetourCount  = 3
 	maxCarrierBytes = 1500
 	// detourCost is what a detour takes from its link's budget of answers, in proportion to its bytes.
 	detourCost = 4
@@ -26,11 +24,11 @@ func (s *Surveyor) sendDetours(now time.Duration, current *session, receipt []by
 		return
 	}
 	leaves := slices.DeleteFunc(slices.Collect(s.listNeighbors()), func(l *link.Link) bool {
-		return l.GetRemoteAccess().IsRelay || current.neighbors.Add(l).detourCount >= maxDetourCount
+		return l.GetRemoteAccess().IsRelay || current.neighbors.Add(l).hasDetour
 	})
 	for _, index := range s.config.Random.Perm(len(leaves))[:min(len(leaves), detourFanOut)] {
-		current.neighbors.Add(leaves[index]).detourCount++
-		s.sendMessage(leaves[index], link.Message{Kind: KindDetour, Body: slices.Concat(encodeNonce(current.nonce), receipt), Unacknowledged: true})
+		current.neighbors.Add(leaves[index]).hasDetour = true
+		s.sendMessage(leaves[index], link.Message{Kind: KindDetour, Body: slices.Concat(encodeNonce(current.nonce), receipt)})
 	}
 }
 
@@ -44,12 +42,9 @@ func (s *Surveyor) handleDetour(now time.Duration, from *link.Link, nonce uint64
 	survey.wireBytes += from.ComputeWireSize(len(encodeNonce(nonce)) + len(receipt))
 	ranked, _ := s.rankRecipients(survey)
 	relays := slices.DeleteFunc(ranked, func(l *link.Link) bool { return l == from })
-	for _, l := range relays[:min(len(relays), detourFanOut)] {
-		if survey.wireBytes+l.ComputeWireSize(len(message.Body)) <= maxCarrierBytes {
-			// The budget often allows a single copy, so it is repeated if it is lost.
-			survey.getRecipient(l).sentCount++
-			survey.wireBytes += l.ComputeWireSize(len(message.Body))
-			s.sendMessage(l, message)
+	for index, l := range relays[:min(len(relays), detourFanOut)] {
+		if index == 0 || survey.wireBytes+l.ComputeWireSize(len(message.Body)) <= maxCarrierBytes {
+			s.sendFromLeaf(survey, l, message)
 		}
 	}
 }

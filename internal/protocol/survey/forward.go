@@ -37,6 +37,8 @@ type forwarding struct {
 	// Its key is the prefix of the device key, not the serial number, which a replaced device shares with its successor.
 	seen    map[[8]byte]seenReceipts
 	samples []sample
+	// hasLostReceipts is set once a round has lacked most of what the parents were given.
+	hasLostReceipts bool
 }
 
 type seenReceipts struct {
@@ -117,7 +119,8 @@ func (s *Surveyor) forwardHeldReceipts(now time.Duration, current *session) {
 		current.feedbackTime = now - current.startedAt
 	}
 	for l, state := range current.neighbors.All() {
-		if state.answer != nil {
+		if state.answer != nil && current.pending.contains(l.Certificate().Serial) {
+			state.isAnswerEarly = false
 			s.forwardReceipt(now, current, l.Certificate(), state.answer)
 		}
 	}
@@ -143,6 +146,7 @@ func (s *Surveyor) reviewParents(now time.Duration, current *session, source *li
 		current.parents = []*parent{{link: source}}
 	} else if lostCount > arrivedCount {
 		failed := current.parents
+		current.hasLostReceipts = true
 		for _, p := range failed {
 			current.neighbors.Add(p.link).failureCount++
 		}

@@ -23,11 +23,9 @@ const (
 	// A poll from minDeferralTime after the first burst schedules the second. Behind a full downlink, the next
 	// poll may come too late to leave time for a third.
 	minDeferralTime = 4 * time.Second
-	// joinDelay after its first poll, a leaf checks again whether to forward. A relay behind it may only then have
-	// shown its need, by fetching the surveyed order.
-	joinDelay = 8 * time.Second
-	// maxUrgentCopies limits the extra copies of the answer to an urgent poll.
-	maxUrgentCopies = 2
+	// For followPeriod after a poll, a leaf whose receipt is unsettled checks it every followInterval, and sends it once it is settled.
+	followPeriod   = time.Minute
+	followInterval = 250 * time.Millisecond
 	// maxRecipientCount is well above the neighbors of a leaf. Beyond it, the oldest entry is forgotten.
 	maxRecipientCount = 32
 	// A burst has only minBurstSize copies if the cost of the next recipient exceeds the lowest by maxExtraCost.
@@ -51,9 +49,10 @@ type leafSurvey struct {
 	// lacksOrder is set if answer cannot confirm the station. Its bursts have one copy, which saves the bytes for its successor.
 	lacksOrder bool
 	recipients []recipient
-	// poller is the link of the latest poll until joinAt, and then nil.
-	poller *link.Link
-	joinAt time.Duration
+	// poller has sent the latest poll, for prefixes. followUntil is 0 unless answer is unsettled.
+	poller      *link.Link
+	prefixes    prefixList
+	followUntil time.Duration
 	hints
 }
 
@@ -65,10 +64,17 @@ type recipient struct {
 	isWaiting bool
 }
 
-// getLeafSurvey replaces the oldest of maxSessionCount entries, which costs only bytes if that survey still runs.
-func (s *Surveyor) getLeafSurvey(nonce uint64) *leafSurvey {
+func (s *Surveyor) findLeafSurvey(nonce uint64) *leafSurvey {
 	if index := slices.IndexFunc(s.leafSurveys, func(known *leafSurvey) bool { return known.nonce == nonce }); index >= 0 {
 		return s.leafSurveys[index]
+	}
+	return nil
+}
+
+// getLeafSurvey replaces the oldest of maxSessionCount entries, which costs only bytes if that survey still runs.
+func (s *Surveyor) getLeafSurvey(nonce uint64) *leafSurvey {
+	if known := s.findLeafSurvey(nonce); known != nil {
+		return known
 	}
 	added := &leafSurvey{nonce: nonce}
 	s.leafSurveys = appendBounded(s.leafSurveys, added, maxSessionCount)
@@ -85,16 +91,14 @@ func (v *leafSurvey) getRecipient(l *link.Link) *recipient {
 }
 
 // answerInBursts takes a poll only as a sign that the receipt has not arrived. The leaf chooses the recipients,
-// since it knows better than the poller's schedule which neighbors work. An urgent poll is always answered directly.
+// since it knows better than the poller's schedule which neighbors work. An urgent poll has an acknowledged answer.
 func (s *Surveyor) answerInBursts(now time.Duration, from *link.Link, p poll, receipt *Receipt) {
 	survey := s.getLeafSurvey(p.nonce)
 	survey.getRecipient(from).isWaiting = true
-	if survey.poller == nil {
-		survey.joinAt = now + joinDelay
-		s.joinAt = min(s.joinAt, survey.joinAt)
+	if survey.hintAt == 0 {
+		survey.hintAt = now + hintDelay
+		s.leafAt = min(s.leafAt, survey.hintAt)
 	}
-	survey.poller = from
-	s.scheduleHints(now, survey, from)
 	if answer := append(encodeNonce(p.nonce), receipt.Encoded...); !slices.Equal(answer, survey.answer) {
 		// A consumer that works through a batch changes the receipt between any two polls, so only its last step is sent at once.
 		survey.answer, survey.copyCount, survey.lacksOrder = answer, 0, receipt.Results.Contains(StateMissing)
@@ -103,18 +107,14 @@ func (s *Surveyor) answerInBursts(now time.Duration, from *link.Link, p poll, re
 		}
 	}
 	switch elapsed := now - survey.lastBurstAt; {
-	case p.isUrgent: // The poller has missed its earlier copies, and few polls remain.
-		copies := min(survey.getRecipient(from).sentCount, maxUrgentCopies)
-		if !receipt.Results.isSettled() { // It is polled again although its copies have arrived.
-			copies = 0
-		}
-		s.sendFromLeaf(survey, from, link.Message{Kind: KindAnswer, Body: survey.answer, Copies: copies})
+	case p.isUrgent:
+		s.sendFromLeaf(survey, from, link.Message{Kind: KindAnswer, Body: survey.answer})
 	case elapsed >= survey.feedbackDelay:
 		survey.feedbackDelay = min(p.pace.scale(2*burstInterval), burstInterval) + min(from.RoundTrip(), maxFeedbackRoundTrip)
 		s.getLinkState(from).answerBudget.Charge(now, float64(s.sendBurst(now, survey)))
 	case elapsed >= minDeferralTime && survey.copyCount <= burstSize:
 		survey.isDeferred = true
-		s.burstAt = min(s.burstAt, survey.lastBurstAt+survey.feedbackDelay)
+		s.leafAt = min(s.leafAt, survey.lastBurstAt+survey.feedbackDelay)
 	}
 }
 
@@ -133,44 +133,55 @@ func (s *Surveyor) sendBurst(now time.Duration, survey *leafSurvey) int {
 		count = minBurstSize
 	}
 	for _, l := range ranked[:count] {
-		s.sendFromLeaf(survey, l, link.Message{Kind: KindAnswer, Body: survey.answer})
+		// Without a second recipient, an acknowledgement costs less than the next poll.
+		s.sendFromLeaf(survey, l, link.Message{Kind: KindAnswer, Body: survey.answer, Unacknowledged: len(ranked) > 1})
 	}
 	survey.copyCount, survey.lastBurstAt, survey.isDeferred = survey.copyCount+count, now, false
 	return count
 }
 
-func (s *Surveyor) sendDeferredBursts(now time.Duration) {
-	s.burstAt = wire.Never
-	for _, survey := range s.leafSurveys {
-		if dueAt := survey.lastBurstAt + survey.feedbackDelay; survey.isDeferred && dueAt <= now {
-			s.sendBurst(now, survey)
-		} else if survey.isDeferred {
-			s.burstAt = min(s.burstAt, dueAt)
-		}
+// followReceipt follows an answer to a poll.
+func (s *Surveyor) followReceipt(now time.Duration, poller *link.Link, nonce uint64, prefixes prefixList, receipt *Receipt) {
+	survey := s.getLeafSurvey(nonce)
+	if survey.poller, survey.prefixes, survey.followUntil = poller, prefixes, 0; !receipt.Results.isSettled() {
+		survey.followUntil, s.leafAt = now+followPeriod, min(s.leafAt, now+followInterval)
 	}
 }
 
-// joinSurveys fetches the surveys that polled this leaf before it became a forwarder. No further poll may come.
-func (s *Surveyor) joinSurveys(now time.Duration) {
-	s.joinAt = wire.Never
-	for _, survey := range s.leafSurveys {
-		switch poller := survey.poller; {
-		case poller == nil:
-		case now < survey.joinAt:
-			s.joinAt = min(s.joinAt, survey.joinAt)
-		default:
-			if survey.poller = nil; poller.IsOpen() && s.isForwarder() {
-				s.handleOffer(now, poller, survey.nonce, 0)
-			}
+// sendSettledReceipt returns the time of the next call.
+func (s *Surveyor) sendSettledReceipt(now time.Duration, survey *leafSurvey) time.Duration {
+	if now >= survey.followUntil || s.findSession(survey.nonce) != nil {
+		return wire.Never
+	}
+	if receipt, _ := s.buildStatement(now, survey.prefixes); !receipt.Results.isSettled() {
+		return now + max(followInterval, (now+followPeriod-survey.followUntil)/10)
+	}
+	survey.answer, survey.followUntil = append(encodeNonce(survey.nonce), s.signReceipt(now, survey.nonce, survey.prefixes).Encoded...), 0
+	survey.copyCount, survey.lacksOrder, survey.feedbackDelay = 0, false, 0
+	s.sendFromLeaf(survey, survey.poller, link.Message{Kind: KindChange, Body: survey.answer})
+	return wire.Never
+}
+
+// runLeafTimers also serves the hints that a relay has from its leaves.
+func (s *Surveyor) runLeafTimers(now time.Duration) {
+	s.leafAt = wire.Never
+	for _, survey := range slices.Clone(s.leafSurveys) {
+		if dueAt := survey.lastBurstAt + survey.feedbackDelay; survey.isDeferred && dueAt <= now {
+			s.sendBurst(now, survey)
+		} else if survey.isDeferred {
+			s.leafAt = min(s.leafAt, dueAt)
 		}
+		s.leafAt = min(s.sendDueHints(now, survey), s.sendSettledReceipt(now, survey), s.leafAt)
+	}
+	for l, state := range s.links.All() {
+		s.leafAt = min(s.leafAt, s.reviewStandbys(now, l, state))
 	}
 }
 
 func (s *Surveyor) sendFromLeaf(survey *leafSurvey, l *link.Link, message link.Message) {
 	state := survey.getRecipient(l)
 	state.sentCount, state.isWaiting = state.sentCount+1, false
-	survey.wireBytes += computeSentSize(l, message)
-	message.Unacknowledged = true
+	survey.wireBytes += l.ComputeWireSize(len(message.Body))
 	s.sendMessage(l, message)
 }
 

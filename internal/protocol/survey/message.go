@@ -32,6 +32,8 @@ const (
 	KindListRequest
 	// KindHint tells a relay that a survey runs. The leaf that sends it fetches the rounds if the relay asks for one.
 	KindHint
+	// KindChange is a receipt that has settled since its poll. The poller holds it until a round asks for it.
+	KindChange
 )
 
 // roundDomain separates the signature of a round from every other use of a device key.

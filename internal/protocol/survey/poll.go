@@ -20,13 +20,12 @@ const (
 	secondaryPollTime   = 16 * time.Second
 	secondaryPollWindow = 24 * time.Second
 	retryInterval       = 18 * time.Second
-	// A poll that has been queued for pollLifetime is discarded unless it is urgent, since a newer round may show the receipt.
+	// A first poll that has been queued for pollLifetime is discarded, since a newer round may show the receipt.
 	pollLifetime = minRoundInterval
-	// From urgentTime, polls are urgent. They repeat after a round trip plus about urgentRetryInterval, and after
-	// DefaultDuration about lateRetryInterval. That is for a station with one honest neighbor.
-	urgentTime          = 43 * time.Second
-	urgentRetryInterval = 1500 * time.Millisecond
-	lateRetryInterval   = 6 * time.Second
+	// Further polls are urgent: they and their answers are acknowledged, so packet loss cannot defeat them. Each neighbor
+	// sends one by urgentTime, which is for a station with one honest neighbor, and then one in about lateRetryInterval.
+	urgentTime        = 40 * time.Second
+	lateRetryInterval = 6 * time.Second
 )
 
 // pace shortens the intervals of polls and bursts where rounds come sooner, to (pace+1)/paceCount of their length.
@@ -60,19 +59,19 @@ func (s *Surveyor) handlePoll(now time.Duration, l *link.Link, p poll, pollSize 
 	if !s.takeUnsolicitedTurn(now, l, 1) {
 		return
 	}
-	isForwarder := s.isForwarder()
+	isForwarder, isRelay := s.isForwarding(p.nonce), s.getAccess().IsRelay
 	if !isForwarder {
 		s.getLeafSurvey(p.nonce).wireBytes += l.ComputeWireSize(pollSize)
 	}
-	switch prefixes := s.resolveOrders(p); {
-	case prefixes == nil:
+	if prefixes := s.resolveOrders(p); prefixes == nil {
 		s.sendMessage(l, link.Message{Kind: KindListRequest, Body: encodeNonce(p.nonce)})
-	case isForwarder:
-		s.sendMessage(l, link.Message{Kind: KindAnswer, Body: append(encodeNonce(p.nonce), s.signReceipt(now, p.nonce, prefixes).Encoded...), Unacknowledged: true})
-	default:
-		s.answerInBursts(now, l, p, s.signReceipt(now, p.nonce, prefixes))
+	} else if receipt := s.signReceipt(now, p.nonce, prefixes); isForwarder {
+		s.sendMessage(l, link.Message{Kind: KindAnswer, Body: append(encodeNonce(p.nonce), receipt.Encoded...), Unacknowledged: !p.isUrgent})
+	} else {
+		s.answerInBursts(now, l, p, receipt)
+		s.followReceipt(now, l, p.nonce, prefixes, receipt)
 	}
-	if isForwarder && !s.getAccess().IsRelay { // which gets no announcements until it has fetched a round
+	if !isRelay { // which gets no announcements until it has fetched a round
 		s.handleOffer(now, l, p.nonce, 0)
 	}
 }
@@ -110,20 +109,24 @@ func (s *Surveyor) pollNeighbors(now time.Duration, current *session) {
 		if now < state.pollAt || state.answer != nil || l.QueuedBytes(link.PrioritySurvey) > 0 {
 			continue
 		}
-		state.pollAt = s.drawRetryTime(now, current, l)
-		message := link.Message{Kind: KindPoll, Body: current.startPoll(now, l, len(current.orders.prefixes) == 1), Unacknowledged: true}
-		if now-current.startedAt < urgentTime {
-			message.ExpiresAt = now + pollLifetime
+		state.pollAt, state.pollCount = s.drawRetryTime(now, current, l), state.pollCount+1
+		message := link.Message{Kind: KindPoll, Body: current.startPoll(now, l, len(current.orders.prefixes) == 1), Key: current.nonce}
+		if !current.isUrgent(now, l) {
+			message.Unacknowledged, message.ExpiresAt = true, now+pollLifetime
 		}
 		s.sendMessage(l, message)
 	}
+}
+
+func (v *session) isUrgent(now time.Duration, l *link.Link) bool {
+	return v.neighbors.Add(l).pollCount > 1 || now-v.startedAt >= urgentTime
 }
 
 // startPoll returns the body of a poll for l.
 func (v *session) startPoll(now time.Duration, l *link.Link, hasList bool) []byte {
 	state := v.neighbors.Add(l)
 	state.isPolled, state.mayRequestList = true, !hasList
-	p := poll{nonce: v.nonce, span: v.span, checksum: [8]byte(v.orders.prefixDigest[:]), isUrgent: now-v.startedAt >= urgentTime, pace: v.computePace(l)}
+	p := poll{nonce: v.nonce, span: v.span, checksum: [8]byte(v.orders.prefixDigest[:]), isUrgent: v.isUrgent(now, l), pace: v.computePace(l)}
 	if hasList {
 		p.prefixes = v.orders.prefixes
 	}
@@ -155,21 +158,19 @@ func (s *Surveyor) drawRetryTime(now time.Duration, current *session, l *link.Li
 		return now + l.RoundTrip() + interval/2 + s.drawDelay(interval)
 	}
 	age := now - current.startedAt
-	switch {
-	case age >= DefaultDuration:
+	if age >= urgentTime {
 		return drawAround(lateRetryInterval)
-	case age >= urgentTime:
-		return drawAround(urgentRetryInterval)
 	}
 	interval := min(max(current.computePace(l).scale(retryInterval), 2*age), retryInterval)
-	return min(drawAround(interval), current.startedAt+urgentTime+s.drawDelay(2*urgentRetryInterval))
+	return min(drawAround(interval), current.startedAt+urgentTime+s.drawDelay(lateRetryInterval))
 }
 
 // handleAnswer keeps the receipt until a round shows that it has arrived, so that rerouting costs the neighbor nothing.
-func (s *Surveyor) handleAnswer(now time.Duration, l *link.Link, current *session, encoded []byte) {
+func (s *Surveyor) handleAnswer(now time.Duration, l *link.Link, current *session, encoded []byte, isChange bool) {
 	state, device := current.neighbors.Add(l), l.Certificate()
 	// A leaf also answers neighbors that have not polled it.
-	if !current.pending.contains(device.Serial) || !state.isPolled && !s.getLinkState(l).answerBudget.Take(now, 1) {
+	isPending := current.pending.contains(device.Serial)
+	if !isPending && !isChange || !state.isPolled && !s.getLinkState(l).answerBudget.Take(now, 1) {
 		return
 	}
 	state.isPolled = false
@@ -179,10 +180,10 @@ func (s *Surveyor) handleAnswer(now time.Duration, l *link.Link, current *sessio
 		s.counters.InvalidReceipts++
 		return
 	}
-	state.answer = receipt
+	state.answer, state.isAnswerEarly = receipt, !isPending && current.collection == nil
 	if current.collection != nil {
 		current.collection.addReceipt(device.Serial, device.DeviceKey, receipt)
-	} else {
+	} else if isPending {
 		s.forwardReceipt(now, current, device, receipt)
 	}
 }

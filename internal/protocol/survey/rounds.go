@@ -29,6 +29,11 @@ const (
 	maxEarlyRoundSize = 1 << 10
 	lateJoinTime      = 24 * time.Second
 
+	// If a station is pending at probeTime, the leaves that were not asked hear of the survey, at most once in probeInterval.
+	// Those that have forwarded a survey on their link hear of each at once.
+	probeTime     = 10 * time.Second
+	probeInterval = 24 * time.Hour
+
 	// sessionTimeout is the time without a new round after which a forwarder suspends a survey.
 	sessionTimeout = 2 * maxRoundInterval
 	tickInterval   = 500 * time.Millisecond
@@ -57,7 +62,8 @@ type session struct {
 	askedAt time.Duration
 	record  *surveyRecord
 	// isResumed is set if the survey had an earlier session at this peer.
-	isResumed bool
+	// hasFirstRounds is set if the session began early enough to see which leaves the survey asks.
+	isResumed, hasFirstRounds bool
 	// feedbackTime is the survey's age when a round first showed that this peer's receipt had arrived, or 0.
 	feedbackTime time.Duration
 	neighbors    link.Table[neighborState]
@@ -77,11 +83,15 @@ type neighborState struct {
 	isMuted bool
 	// failureCount is the number of times that the link was a parent, and receipts did not arrive.
 	failureCount int
-	detourCount  int
+	hasDetour    bool
+	// wasPending is set once a round has listed the neighbor, and isProbed once a leaf has been told of the survey without that.
+	wasPending, isProbed bool
 	// pollAt is 0 unless the neighbor is pending. isPolled is set while a poll awaits its answer, the verified receipt.
-	pollAt   time.Duration
-	isPolled bool
-	answer   *Receipt
+	// isAnswerEarly is set while answer awaits a round that asks for it.
+	pollAt                  time.Duration
+	pollCount               int
+	isPolled, isAnswerEarly bool
+	answer                  *Receipt
 	// mayRequestList is set while the latest poll, which had no list of orders, may be repeated with one.
 	mayRequestList bool
 	// inbox is the unverified rest of a batch of inboxSize bytes.
@@ -113,7 +123,10 @@ func (s *Surveyor) findOffer(l *link.Link, nonce uint64) *offer {
 // handleOffer fetches a new round from l, unless another link has just been asked for it.
 func (s *Surveyor) handleOffer(now time.Duration, l *link.Link, nonce uint64, number uint8) {
 	state := s.getLinkState(l)
-	if !state.offerBudget.Take(now, 1) || !s.isForwarder() && !s.isForwardingOnRequest(nonce) {
+	if !state.offerBudget.Take(now, 1) {
+		return
+	} else if !s.isForwarding(nonce) {
+		s.recordSource(now, s.getLeafSurvey(nonce), l)
 		return
 	}
 	held := s.findOffer(l, nonce)
@@ -242,7 +255,7 @@ func (s *Surveyor) suspendSurplusSession(operator *record.Certificate) {
 func (s *Surveyor) addSession(now time.Duration, first *round, known *surveyRecord) *session {
 	s.suspendSurplusSession(known.operator)
 	current := &session{
-		round: first, record: known, operator: known.operator, startedAt: known.startedAt, askedAt: known.startedAt,
+		round: first, record: known, operator: known.operator, startedAt: known.startedAt, askedAt: known.startedAt, hasFirstRounds: first.elapsed < probeTime/2,
 		challenge: Challenge{Network: s.config.OrderSet.Chain().NetworkID(), Nonce: first.nonce, Orders: first.orders},
 	}
 	s.sessions = append(s.sessions, current)
@@ -265,19 +278,36 @@ func (s *Surveyor) spreadRound(now time.Duration, current *session, next *round)
 	isRelay, includesNAT := s.getAccess().IsRelay, len(next.encoded)-8*len(next.orders.prefixes) <= maxEarlyRoundSize || next.elapsed >= lateJoinTime
 	for l := range s.listNeighbors() {
 		state, class := current.neighbors.Add(l), l.GetRemoteAccess()
-		if !next.pending.contains(l.Certificate().Serial) {
-			state.pollAt, state.answer = 0, nil
+		if next.pending.contains(l.Certificate().Serial) {
+			state.wasPending = true
+		} else if state.pollAt, state.pollCount = 0, 0; !state.isAnswerEarly {
+			state.answer = nil
+			l.Cancel(KindPoll, next.nonce)
 		}
 		isPublicRelay := class.IsRelay && class.IsPublic
 		// A leaf next to the operator hears only of the first round, unless it fetches that.
 		isOperatorOffer := current.collection != nil && (class.IsRelay || next.number == 0)
 		// A leaf that forwards loses its subscription with the link or the session, and is not polled once its own receipt is final.
-		mayHaveSubscribed := !class.IsRelay && !state.isIntroduced && (current.isResumed || l.OpenedAt() > current.startedAt)
+		mayHaveSubscribed := !class.IsRelay && !state.isIntroduced && (current.isResumed || l.OpenedAt() > current.startedAt) || s.probeLeaf(now, current, l)
 		state.isIntroduced = true
 		if isPublicRelay || state.isSubscriber || mayHaveSubscribed || !isRelay || isOperatorOffer || includesNAT && class.IsRelay {
-			s.sendMessage(l, link.Message{Kind: KindAnnounce, Body: body, Unacknowledged: !isPublicRelay && current.collection == nil && !mayHaveSubscribed})
+			s.sendMessage(l, link.Message{Kind: KindAnnounce, Body: body, Unacknowledged: !isPublicRelay && current.collection == nil && !mayHaveSubscribed && (class.IsRelay || !state.isSubscriber)})
 		}
 	}
+}
+
+// probeLeaf reports whether to announce the round to a leaf that no round has listed. It would not know of the survey otherwise,
+// and may be the only path to a pending station.
+func (s *Surveyor) probeLeaf(now time.Duration, current *session, l *link.Link) bool {
+	state := current.neighbors.Add(l)
+	if l.GetRemoteAccess().IsRelay || state.wasPending || state.isProbed || len(current.pending) == 0 {
+		return false
+	}
+	known := s.getLinkState(l)
+	if state.isProbed = known.isGateway || current.elapsed >= probeTime && current.hasFirstRounds && now >= known.nextProbeAt; state.isProbed {
+		known.nextProbeAt = now + probeInterval
+	}
+	return state.isProbed
 }
 
 func (s *Surveyor) tickSessions(now time.Duration) {

@@ -33,6 +33,8 @@ const (
 	downlinkShare = 0.5
 	// A reply of up to maxShortReplySize bytes fits one packet at any MTU.
 	maxShortReplySize = 450
+	// maxCopiedSize holds every message that has no receipt, round or list.
+	maxCopiedSize = 40
 )
 
 // Config holds the dependencies of a Surveyor.
@@ -102,13 +104,17 @@ type Surveyor struct {
 	inboxBytes                             int
 	turns                                  []turn
 
-	fetchAt, verifyAt, sendAt, tickAt, burstAt, joinAt, hintAt time.Duration
+	fetchAt, verifyAt, sendAt, tickAt, leafAt time.Duration
 }
 
 // linkState exists only for links that have carried a poll or an announcement.
 type linkState struct {
 	answerBudget, offerBudget wire.Budget
 	offers                    []offer
+	standbys                  []standby
+	// isGateway is set for a leaf that has fetched or announced a round. Any other is told of a survey from nextProbeAt on.
+	isGateway   bool
+	nextProbeAt time.Duration
 }
 
 // New returns a Surveyor, which is idle until a survey starts.
@@ -123,7 +129,7 @@ func New(config Config) *Surveyor {
 		revision: revision{process: uint16(config.Random.Uint32())},
 		config:   config, cpuBudget: wire.NewBudget(cpuShare, cpuSlice.Seconds()), startBudget: wire.NewBudget(1/StartInterval.Seconds(), StartBurst),
 		downlinkBudget: newDownlinkBudget(config.Endpoint.GetAccessEstimate()),
-		fetchAt:        wire.Never, verifyAt: wire.Never, sendAt: wire.Never, tickAt: wire.Never, burstAt: wire.Never, joinAt: wire.Never, hintAt: wire.Never,
+		fetchAt:        wire.Never, verifyAt: wire.Never, sendAt: wire.Never, tickAt: wire.Never, leafAt: wire.Never,
 	}
 }
 
@@ -132,13 +138,16 @@ func (s *Surveyor) Counters() Counters { return s.counters }
 
 // HandleMessage processes one survey message.
 func (s *Surveyor) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
-	if kind > KindHint || !s.carriesSurveys(l) {
+	if kind > KindChange || !s.carriesSurveys(l) {
 		return nil
 	}
 	s.counters.WireBytes += uint64(l.ComputeWireSize(len(body)))
 	reader := wire.NewReader(body)
 	nonce := reader.Uint64()
 	current := s.findSession(nonce)
+	if (kind == KindFetch || kind == KindAnnounce) && !l.GetRemoteAccess().IsRelay {
+		s.getLinkState(l).isGateway = true
+	}
 	switch {
 	case reader.Err() != nil:
 	case kind == KindPoll:
@@ -154,7 +163,7 @@ func (s *Surveyor) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 	case kind == KindDetour:
 		s.handleDetour(now, l, nonce, reader.Rest())
 	case kind == KindHint:
-		s.handleHint(now, l, nonce)
+		s.handleHint(now, l, nonce, reader.Len() > 0 && reader.Byte()&flagStandby != 0)
 	case current == nil && kind == KindFetch:
 		s.handleHintedFetch(now, l, nonce)
 	case current == nil:
@@ -164,8 +173,8 @@ func (s *Surveyor) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 		s.handleFetch(l, current)
 	case kind == KindListRequest:
 		s.handleListRequest(now, l, current)
-	case kind == KindAnswer:
-		s.handleAnswer(now, l, current, reader.Rest())
+	case kind == KindAnswer || kind == KindChange:
+		s.handleAnswer(now, l, current, reader.Rest(), kind == KindChange)
 	case kind == KindReceipts:
 		s.handleBatch(now, l, current, reader.Rest())
 	case kind == KindCredit:
@@ -200,14 +209,8 @@ func (s *Surveyor) HandleTimer(now time.Duration) {
 	if now >= s.verifyAt {
 		s.verifyInboxes(now)
 	}
-	if now >= s.burstAt {
-		s.sendDeferredBursts(now)
-	}
-	if now >= s.joinAt {
-		s.joinSurveys(now)
-	}
-	if now >= s.hintAt {
-		s.sendDueHints(now)
+	if now >= s.leafAt {
+		s.runLeafTimers(now)
 	}
 	if now >= s.sendAt {
 		s.sendBatches()
@@ -216,7 +219,7 @@ func (s *Surveyor) HandleTimer(now time.Duration) {
 
 // NextDeadline returns the time at which to call HandleTimer, or wire.Never.
 func (s *Surveyor) NextDeadline() time.Duration {
-	return min(s.fetchAt, s.tickAt, s.verifyAt, s.sendAt, s.burstAt, s.joinAt, s.hintAt)
+	return min(s.fetchAt, s.tickAt, s.verifyAt, s.sendAt, s.leafAt)
 }
 
 func (s *Surveyor) findSession(nonce uint64) *session {
@@ -253,7 +256,7 @@ func (s *Surveyor) listNeighbors() iter.Seq[*link.Link] {
 	}
 }
 
-// isForwarder reports whether this peer fetches rounds. A leaf does only where relays are scarce, or for a neighbor that may have no other path.
+// isForwarder reports whether this peer fetches the rounds of every survey. A leaf does only where relays are scarce, or for another leaf.
 func (s *Surveyor) isForwarder() bool {
 	if s.getAccess().IsRelay {
 		return true
@@ -264,7 +267,7 @@ func (s *Surveyor) isForwarder() bool {
 			continue
 		}
 		isRelay := l.GetRemoteAccess().IsRelay
-		if l.IsResponsive() && (!isRelay || s.config.MayBeOnlyPath(l)) {
+		if l.IsResponsive() && !isRelay {
 			return true
 		}
 		if isRelay && l.IsInitiator() {
@@ -279,7 +282,7 @@ func (s *Surveyor) isForwarder() bool {
 // answerBudget bounds what the replies take from orders.
 func selectPriority(message link.Message) link.Priority {
 	switch {
-	case message.Kind != KindAnswer && message.Kind != KindListRequest:
+	case message.Kind != KindAnswer && message.Kind != KindChange && message.Kind != KindListRequest:
 		return link.PrioritySurvey
 	case len(message.Body) > maxShortReplySize:
 		return link.PriorityBody
@@ -289,14 +292,13 @@ func selectPriority(message link.Message) link.Priority {
 
 // sendMessage ignores a refusal by the link, since the next round makes up for the message.
 func (s *Surveyor) sendMessage(l *link.Link, message link.Message) {
-	message.Priority = selectPriority(message)
-	if l.Send(message) {
-		s.counters.WireBytes += uint64(computeSentSize(l, message))
+	// A leaf's link is too quiet to reveal a loss before the timeout, which then doubles.
+	if !message.Unacknowledged && !(s.getAccess().IsRelay && l.GetRemoteAccess().IsRelay) && len(message.Body) <= maxCopiedSize {
+		message.Copies = 1
 	}
-}
-
-func computeSentSize(l *link.Link, message link.Message) int {
-	return (1 + message.Copies) * l.ComputeWireSize(len(message.Body))
+	if message.Priority = selectPriority(message); l.Send(message) {
+		s.counters.WireBytes += uint64((1 + message.Copies) * l.ComputeWireSize(len(message.Body)))
+	}
 }
 
 // appendBounded appends element, after it has removed the first elements that would make the length exceed limit.

@@ -2,6 +2,7 @@ package survey
 
 import (
 	"crypto/ed25519"
+	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -200,6 +201,9 @@ func FuzzDecoders(f *testing.F) {
 	valid.sign(testChallenge.Network, testKey)
 	f.Add(valid.encoded)
 	f.Add(Entry{Serial: 1, Receipt: newTestReceipt(1, 1, StateFailed).Encoded}.Append(nil))
+	stated := new(Receipt)
+	stated.setHeads([]Head{{State: StateFailed, Reason: "jammed", Value: "40%"}})
+	f.Add(stated.Heads.append(nil))
 	f.Add(poll{span: span{1, 2}}.encode())
 	f.Add(poll{prefixes: testChallenge.Orders.prefixes}.encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
@@ -213,10 +217,56 @@ func FuzzDecoders(f *testing.F) {
 		if p := readPoll(reader.Uint64(), reader); reader.Err() == nil && !reflect.DeepEqual(p, readPoll(p.nonce, wire.NewReader(p.encode()[8:]))) {
 			t.Errorf("poll %x is encoded as %x", encoded, p.encode())
 		}
+		readHeads(wire.NewReader(encoded))
 		entry := ReadEntry(wire.NewReader(encoded))
 		receipt, err := testChallenge.Verify(entry.Receipt, testDeviceKey, func(ed25519.PublicKey, []byte, []byte) bool { return true })
 		if err == nil && receipt.revision != getRevision(entry.Receipt) {
 			t.Errorf("receipt %x has two revisions", entry.Receipt)
+		}
+	})
+}
+
+// Relays of earlier releases refuse a longer receipt.
+func TestStateReceiptFitsTheLimitAndStatesNothingFalse(t *testing.T) {
+	challenge := newTestChallenge(1, 2, StateID)
+	rapid.Check(t, func(t *rapid.T) {
+		heads := make([]Head, rapid.SampledFrom([]int{0, 1, 4, 5, 40, 2000}).Draw(t, "head count"))
+		variety, byPrefix := rapid.IntRange(1, 50).Draw(t, "variety"), map[uint64]Head{}
+		for index := range heads {
+			heads[index] = Head{Rank: record.Rank{Version: int64(index), ID: record.OrderID{0: byte(index), 1: byte(index >> 8), 2: 1}}, State: StateApplied}
+			if index%variety == 1 {
+				text := strings.Repeat(string(rune('a'+index%26)), index%130)
+				heads[index].State, heads[index].Reason, heads[index].Value = StateFailed, text, text
+			}
+			byPrefix[heads[index].Rank.ID.Prefix()] = heads[index]
+		}
+		signed := &Receipt{revision: revision{1, math.MaxUint32}, Version: strings.Repeat("v", 100)}
+		signed.setHeads(heads)
+		receipt, err := challenge.Verify(challenge.Sign(signed, testKey), testDeviceKey, ed25519.Verify)
+		if err != nil || len(receipt.Heads.Named)+receipt.Heads.OtherCount != len(heads) {
+			t.Fatalf("decoded %+v with error %v, expected %d heads", receipt, err, len(heads))
+		}
+		sequence, index := slices.Clone(receipt.Heads.Named), 0
+		for _, prefix := range slices.Sorted(maps.Keys(byPrefix)) {
+			if !slices.Contains(receipt.Heads.Named, prefix) {
+				sequence = append(sequence, prefix)
+			}
+		}
+		for _, result := range receipt.Heads.Results {
+			for range result.Count {
+				if head := byPrefix[sequence[index]]; result.State != head.State || !strings.HasPrefix(head.Reason, result.Reason) {
+					t.Fatalf("head %d has result %+v, expected %+v", index, result, head)
+				}
+				index++
+			}
+		}
+		for _, value := range receipt.Heads.Values {
+			if expected := byPrefix[sequence[value.Index]].Value; value.Text != expected {
+				t.Fatalf("head %d has value %q, expected %q", value.Index, value.Text, expected)
+			}
+		}
+		if variety == 1 && index != len(heads) || len(heads) == 5 && variety > 1 && len(receipt.Heads.Values) == 0 {
+			t.Fatalf("the receipt states %d of %d results and %d values, although it has room", index, len(heads), len(receipt.Heads.Values))
 		}
 	})
 }

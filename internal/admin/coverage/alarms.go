@@ -58,6 +58,22 @@ func (s *Survey) listStationAlarms(signed *evaluatedReceipt) (names []string) {
 	return names
 }
 
+// ListAlarms returns the names of the alarms of a receipt outside a Survey. generation is that of the operator's peer.
+func ListAlarms(signed *client.Receipt, generation uint32, lacksConsumer, needsRanks bool) []string {
+	s := &Survey{initialGeneration: generation, status: client.Status{Generation: generation}}
+	return s.listStationAlarms(&evaluatedReceipt{&receipt{Receipt: *signed}, &evaluation{isConsumerExpected: lacksConsumer, needsRanks: needsRanks}})
+}
+
+// DescribeAlarm returns the text that follows a number of stations with the alarm, or "".
+func DescribeAlarm(name string) string {
+	for _, condition := range conditions {
+		if condition.name == name {
+			return condition.description
+		}
+	}
+	return ""
+}
+
 func (r *Report) listAlarms(problems []client.Problem) []string {
 	alarms := []string{}
 	addOrderAlarm := func(description string, isRaised func(*Order) bool) {

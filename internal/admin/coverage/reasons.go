@@ -26,6 +26,9 @@ var explanations = map[string]string{
 	"awaits_lower_order":      "the command waits up to 10 s for a lower order of its subject",
 }
 
+// ExplainReason returns "" unless reason has a fixed meaning.
+func ExplainReason(reason string) string { return explanations[reason] }
+
 func (r *Report) addExplanation(reason string) {
 	if explanation, isKnown := explanations[reason]; isKnown {
 		if line := reason + ": " + explanation + "."; !slices.Contains(r.Explanations, line) {

@@ -222,9 +222,9 @@ func mayReplaceApplied(result client.OrderResult) bool {
 }
 
 func (r *Report) addCounts(evaluated *evaluation) {
-	r.Counts.addStations(evaluated.state, !evaluated.earlierAt.IsZero(), evaluated.stationCount)
+	r.Counts.AddStations(evaluated.state, !evaluated.earlierAt.IsZero(), evaluated.stationCount)
 	if len(evaluated.results) > 0 {
-		r.Targeted.addStations(evaluated.state, !evaluated.earlierAt.IsZero(), evaluated.stationCount)
+		r.Targeted.AddStations(evaluated.state, !evaluated.earlierAt.IsZero(), evaluated.stationCount)
 	}
 	if evaluated.hasNoConsumer {
 		r.NoConsumerCount += evaluated.stationCount
@@ -233,7 +233,7 @@ func (r *Report) addCounts(evaluated *evaluation) {
 		r.addExplanation(result.Detail)
 		for _, index := range result.Orders {
 			order := &r.Orders[index]
-			order.Counts.addStations(result.State, !result.EarlierReceiptAt.IsZero(), evaluated.stationCount)
+			order.Counts.AddStations(result.State, !result.EarlierReceiptAt.IsZero(), evaluated.stationCount)
 			order.lacksConsumer = order.lacksConsumer || isWithoutConsumer(result.State, result.Detail) && order.expectsConsumer()
 			order.targetsClone = order.targetsClone || evaluated.hasClone
 		}
@@ -248,7 +248,7 @@ func (r *Report) CountRegions(isIncluded func(*Station) bool) []Region {
 			if counts[station.Region] == nil {
 				counts[station.Region] = new(Counts)
 			}
-			counts[station.Region].addStations(station.State, !station.EarlierReceiptAt.IsZero(), 1)
+			counts[station.Region].AddStations(station.State, !station.EarlierReceiptAt.IsZero(), 1)
 		}
 	}
 	regions := make([]Region, 0, len(counts))

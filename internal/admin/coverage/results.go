@@ -135,7 +135,7 @@ func (s *Survey) evaluateEvidence(known evidence, orders []Order, unsealedIDs []
 			result.setAppliedAt(saved, replaced, s.resultIndexes[orders[index].surveyIndex])
 			e.hasClone = e.hasClone || current.hadClone
 			e.addOrder(index, result)
-			e.needsRanks = e.needsRanks || order.Tombstone || order.Version > order.IssuedAt.UnixMilli() && !order.IssuedAt.IsZero()
+			e.needsRanks = e.needsRanks || NeedsRanks(order)
 		} else if current.state.Rank() <= worst.State.Rank() {
 			worst = result
 		}
@@ -176,6 +176,17 @@ func (s *Survey) findSuccessor(index int, states []orderState, unsealedIDs []str
 // isSuccessor reports whether later supersedes earlier at a station that both target.
 func isSuccessor(later, earlier *client.Order) bool {
 	return later.Subject == earlier.Subject && later.Subject != "" && !later.OneShot && !later.Abandoned && later.Rank > earlier.Rank
+}
+
+// NeedsRanks reports whether a release that compares issue times may treat order differently.
+func NeedsRanks(order *client.Order) bool {
+	return order.Tombstone || order.Version > order.IssuedAt.UnixMilli() && !order.IssuedAt.IsZero()
+}
+
+// InterpretResult returns the state of an order that targets the station by the roster.
+func InterpretResult(result *client.OrderResult) (state State, detail string) {
+	state, detail, _ = interpretResult(result, targetingExpected, true)
+	return state, detail
 }
 
 // interpretResult counts a station as targeted if either the roster or the station says so. Only the station can rule out targetingPossible.

@@ -78,7 +78,8 @@ func (c *Counts) getCounter(state State) *int {
 	}
 }
 
-func (c *Counts) addStations(state State, isEarlier bool, count int) {
+// AddStations takes a negative count to remove stations.
+func (c *Counts) AddStations(state State, isEarlier bool, count int) {
 	if isEarlier {
 		c.Earlier += count
 	}

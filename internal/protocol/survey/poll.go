@@ -22,8 +22,8 @@ const (
 	retryInterval       = 18 * time.Second
 	// A first poll that has been queued for pollLifetime is discarded, since a newer round may show the receipt.
 	pollLifetime = minRoundInterval
-	// Further polls are urgent: they and their answers are acknowledged, so packet loss cannot defeat them. Each neighbor
-	// sends one by urgentTime, which is for a station with one honest neighbor, and then one in about lateRetryInterval.
+	// Further polls are acknowledged. From urgentTime, each neighbor polls about every lateRetryInterval, and the answers are
+	// acknowledged too. So packet loss cannot hide a station with one honest neighbor.
 	urgentTime        = 40 * time.Second
 	lateRetryInterval = 6 * time.Second
 )
@@ -66,7 +66,7 @@ func (s *Surveyor) handlePoll(now time.Duration, l *link.Link, p poll, pollSize 
 	if prefixes := s.resolveOrders(p); prefixes == nil {
 		s.sendMessage(l, link.Message{Kind: KindListRequest, Body: encodeNonce(p.nonce)})
 	} else if receipt := s.signReceipt(now, p.nonce, prefixes); isForwarder {
-		s.sendMessage(l, link.Message{Kind: KindAnswer, Body: append(encodeNonce(p.nonce), receipt.Encoded...), Unacknowledged: !p.isUrgent})
+		s.sendMessage(l, link.Message{Kind: KindAnswer, Body: append(encodeNonce(p.nonce), receipt.Encoded...), Unacknowledged: isRelay && !p.isUrgent})
 	} else {
 		s.answerInBursts(now, l, p, receipt)
 		s.followReceipt(now, l, p.nonce, prefixes, receipt)
@@ -111,22 +111,18 @@ func (s *Surveyor) pollNeighbors(now time.Duration, current *session) {
 		}
 		state.pollAt, state.pollCount = s.drawRetryTime(now, current, l), state.pollCount+1
 		message := link.Message{Kind: KindPoll, Body: current.startPoll(now, l, len(current.orders.prefixes) == 1), Key: current.nonce}
-		if !current.isUrgent(now, l) {
+		if state.pollCount == 1 && now-current.startedAt < urgentTime {
 			message.Unacknowledged, message.ExpiresAt = true, now+pollLifetime
 		}
 		s.sendMessage(l, message)
 	}
 }
 
-func (v *session) isUrgent(now time.Duration, l *link.Link) bool {
-	return v.neighbors.Add(l).pollCount > 1 || now-v.startedAt >= urgentTime
-}
-
 // startPoll returns the body of a poll for l.
 func (v *session) startPoll(now time.Duration, l *link.Link, hasList bool) []byte {
 	state := v.neighbors.Add(l)
 	state.isPolled, state.mayRequestList = true, !hasList
-	p := poll{nonce: v.nonce, span: v.span, checksum: [8]byte(v.orders.prefixDigest[:]), isUrgent: v.isUrgent(now, l), pace: v.computePace(l)}
+	p := poll{nonce: v.nonce, span: v.span, checksum: [8]byte(v.orders.prefixDigest[:]), isUrgent: now-v.startedAt >= urgentTime, pace: v.computePace(l)}
 	if hasList {
 		p.prefixes = v.orders.prefixes
 	}

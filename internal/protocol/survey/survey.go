@@ -33,8 +33,6 @@ const (
 	downlinkShare = 0.5
 	// A reply of up to maxShortReplySize bytes fits one packet at any MTU.
 	maxShortReplySize = 450
-	// maxCopiedSize holds every message that has no receipt, round or list.
-	maxCopiedSize = 40
 )
 
 // Config holds the dependencies of a Surveyor.
@@ -292,8 +290,9 @@ func selectPriority(message link.Message) link.Priority {
 
 // sendMessage ignores a refusal by the link, since the next round makes up for the message.
 func (s *Surveyor) sendMessage(l *link.Link, message link.Message) {
-	// A leaf's link is too quiet to reveal a loss before the timeout, which then doubles.
-	if !message.Unacknowledged && !(s.getAccess().IsRelay && l.GetRemoteAccess().IsRelay) && len(message.Body) <= maxCopiedSize {
+	// The link of a leaf that forwards is too quiet to reveal a loss before the timeout, which then doubles.
+	isGatewayLink := !s.getAccess().IsRelay && !s.config.Certificate.Operator || s.links.Get(l) != nil && s.links.Get(l).isGateway
+	if isGatewayLink && !message.Unacknowledged && slices.Contains([]wire.Kind{KindAnnounce, KindFetch, KindPoll, KindCredit}, message.Kind) && !l.Certificate().Operator {
 		message.Copies = 1
 	}
 	if message.Priority = selectPriority(message); l.Send(message) {

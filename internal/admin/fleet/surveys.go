@@ -1,0 +1,267 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
+)
+
+// minDetailDuration is the least time that Survey gives the stations whose state receipts were not enough.
+const minDetailDuration = 5 * time.Second
+
+// readStates takes over the receipts that the peer has saved since the last call, whoever has asked for them.
+func (f *Fleet) readStates(ctx context.Context) error {
+	for {
+		f.mutex.Lock()
+		cursor := f.stateCursor
+		f.mutex.Unlock()
+		listed, err := f.peer.ListStationStates(ctx, cursor)
+		if err != nil {
+			return err
+		}
+		f.mutex.Lock()
+		for index := range listed.States {
+			f.setState(&listed.States[index])
+		}
+		if f.saveError = listed.SaveError; f.stateCursor == cursor { // Otherwise a new roster has reset it.
+			f.stateCursor = listed.Cursor
+		}
+		if f.mutex.Unlock(); len(listed.States) == 0 {
+			return nil
+		}
+	}
+}
+
+// setState requires f.mutex.
+func (f *Fleet) setState(listed *client.StationState) {
+	s := f.bySerial[listed.Serial]
+	if s == nil || s.keyPrefix != listed.KeyPrefix || s.state != nil && s.state.ReceivedAt.Equal(listed.ReceivedAt.Time) {
+		return
+	}
+	if s.isSilent {
+		f.recordChange(changeKey{kind: ChangeReturned}, s)
+	}
+	f.updateStation(s, func(orders []*order) {
+		s.state, s.isSilent, s.isRevoked = new(*listed), false, false
+		s.state.Signed = nil
+		s.resolveHeads(orders)
+	})
+	s.hasNewState = true
+	if !s.askedAt.IsZero() && !listed.ReceivedAt.Before(s.askedAt.Truncate(time.Millisecond)) {
+		f.finishRequest(s)
+	}
+}
+
+func buildRequest(stations []*station, duration time.Duration) client.SurveyRequest {
+	request := client.SurveyRequest{DurationSeconds: duration.Seconds(), Stations: []client.SurveyStation{}}
+	for _, s := range stations {
+		request.Stations = append(request.Stations, client.SurveyStation{Serial: s.Serial, DeviceKey: s.DeviceKey.String()})
+	}
+	return request
+}
+
+// askStations runs a state survey of those of stations that have a key. A shared one goes on after this has returned.
+// readStates gets the answers, and expireRequests finds the silent stations.
+func (f *Fleet) askStations(ctx context.Context, stations []*station, duration time.Duration, isShared bool) error {
+	f.mutex.Lock()
+	stations = slices.DeleteFunc(slices.Clone(stations), func(s *station) bool { return !s.HasDeviceKey() })
+	request := buildRequest(stations, duration)
+	for _, s := range stations {
+		s.askedAt, s.timeoutAt = time.Now(), time.Time{}
+	}
+	f.mutex.Unlock()
+	request.State, request.Shared = true, isShared
+	hasStarted := false
+	for update, err := range f.peer.Survey(ctx, request) {
+		f.mutex.Lock()
+		for _, serial := range update.RevokedSerials {
+			if s := f.bySerial[serial]; s != nil && slices.Contains(stations, s) {
+				f.updateStation(s, func([]*order) { s.isRevoked, s.isSilent = true, false })
+				f.finishRequest(s)
+			}
+		}
+		if err != nil || !hasStarted || update.Finished {
+			for _, s := range stations {
+				switch {
+				case s.askedAt.IsZero():
+				case err != nil:
+					s.repeatRequest()
+				case update.Finished:
+					s.timeoutAt = time.Now()
+				case isShared:
+					s.timeoutAt = time.Now().Add(duration)
+				}
+			}
+		}
+		f.mutex.Unlock()
+		if hasStarted = true; err != nil || isShared {
+			return err
+		}
+	}
+	return nil
+}
+
+// expireRequests marks the stations whose requests had timed out at now, the start of the latest readStates.
+func (f *Fleet) expireRequests(now time.Time) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, s := range f.stations {
+		if s.timeoutAt.IsZero() || s.timeoutAt.After(now) {
+			continue
+		}
+		if !s.isSilent {
+			f.updateStation(s, func([]*order) { s.isSilent = true })
+			f.recordChange(changeKey{kind: ChangeDark}, s)
+		}
+		f.finishRequest(s)
+	}
+}
+
+// selectDetails returns the stations that isSelected accepts and that have rows which isNeeded accepts, and the IDs of those rows
+// in ascending order. If they exceed one survey, it prefers the orders of which least is known. It requires f.mutex.
+func (f *Fleet) selectDetails(isSelected func(*station) bool, isNeeded func(*station, *row) bool) (stations []*station, ids []string) {
+	oldest := map[*order]time.Time{}
+	for _, s := range f.stations {
+		if !isSelected(s) {
+			continue
+		}
+		for _, r := range s.evaluateOrders(nil, f.log.listOrders(s)) {
+			if asOf, isListed := oldest[r.order]; !isNeeded(s, &r) {
+				continue
+			} else if !isListed || r.asOf.Before(asOf) {
+				oldest[r.order] = r.asOf
+			}
+			if len(stations) == 0 || stations[len(stations)-1] != s {
+				stations = append(stations, s)
+			}
+		}
+	}
+	orders := slices.SortedFunc(maps.Keys(oldest), func(a, b *order) int {
+		return cmp.Or(oldest[a].Compare(oldest[b]), cmp.Compare(b.Sequence, a.Sequence))
+	})
+	for _, o := range orders[:min(len(orders), survey.MaxOrderCount)] {
+		ids = append(ids, o.ID)
+	}
+	slices.Sort(ids)
+	return stations, ids
+}
+
+// recordResults takes the results of a survey of ids. It requires f.mutex.
+func (f *Fleet) recordResults(s *station, ids []string, results []client.OrderResult, receivedAt time.Time) {
+	f.updateStation(s, func(orders []*order) {
+		for _, o := range orders {
+			index, isSurveyed := slices.BinarySearch(ids, o.ID)
+			for _, stated := range results {
+				if !isSurveyed {
+					break
+				} else if index -= stated.Count; index >= 0 {
+					continue
+				}
+				// The state receipt is newer than an earlier survey that common hides.
+				stated.ReceivedAt.Time = cmp.Or(receivedAt, stated.ReceivedAt.Time)
+				if stated.State != "" && (o.Sequence > s.commonSequence || stated.ReceivedAt.After(s.common.ReceivedAt.Time) || !slices.Contains(selectHeads(orders, s.commonSequence), o)) {
+					s.recordResult(o.getPrefix(), result{OrderResult: stated})
+				}
+				break
+			}
+		}
+	})
+}
+
+// readSavedResults adds what earlier surveys of orders know, where the state receipts do not tell.
+func (f *Fleet) readSavedResults(ctx context.Context) error {
+	f.mutex.Lock()
+	_, ids := f.selectDetails(func(*station) bool { return true }, func(s *station, r *row) bool {
+		return s.needsDetail(r) || s.state == nil && r.state.NeedsAttention()
+	})
+	if f.mutex.Unlock(); len(ids) == 0 {
+		return nil
+	}
+	saved, err := f.peer.ListSavedResults(ctx, ids)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.lostUntil = saved.LostUntil.Time
+	for _, group := range saved.Groups {
+		for _, signer := range group.Stations {
+			if s := f.bySerial[signer.Serial]; s != nil && s.keyPrefix == signer.KeyPrefix {
+				f.recordResults(s, ids, group.Results, time.Time{})
+			}
+		}
+	}
+	return err
+}
+
+// askDetails surveys the orders that the latest state receipts have left open: all of them at a station whose release lacks
+// state surveys, or whose heads differ from those of the log. It reports whether there were any.
+func (f *Fleet) askDetails(ctx context.Context, duration time.Duration) (hasAsked bool, err error) {
+	f.mutex.Lock()
+	stations, ids := f.selectDetails(func(s *station) bool {
+		isSelected := s.hasNewState && !s.isSilent && f.getSummary(s).needsDetails
+		s.hasNewState = false
+		return isSelected
+	}, (*station).needsDetail)
+	request := buildRequest(stations, duration)
+	if f.mutex.Unlock(); len(ids) == 0 {
+		return false, nil
+	}
+	request.OrderIDs = ids
+	asked := map[uint32]*station{}
+	for index, s := range stations {
+		asked[request.Stations[index].Serial] = s
+	}
+	for update, err := range f.peer.Survey(ctx, request) {
+		f.mutex.Lock()
+		for _, receipt := range update.Receipts {
+			if s := asked[receipt.Serial]; s != nil && f.bySerial[receipt.Serial] == s {
+				f.recordResults(s, ids, receipt.Results, time.Now())
+			}
+		}
+		if err != nil {
+			for _, s := range stations {
+				s.hasNewState = true
+			}
+		}
+		if f.mutex.Unlock(); err != nil {
+			return true, err
+		}
+	}
+	return true, nil
+}
+
+// Survey asks the stations that query selects, and returns when all have answered or timeout has passed.
+// After an error, the Fleet still has what arrived before it.
+func (f *Fleet) Survey(ctx context.Context, query Query, timeout time.Duration) error {
+	f.mutex.Lock()
+	stations, err := f.selectStations(query)
+	for _, s := range f.stations {
+		s.hasNewState = false
+	}
+	if f.mutex.Unlock(); err != nil {
+		return err
+	}
+	readStates := func() error { return f.readStates(context.WithoutCancel(ctx)) }
+	done, endsAt := make(chan struct{}), time.Now().Add(timeout)
+	go func() {
+		defer close(done)
+		err = f.askStations(ctx, stations, timeout, false)
+	}()
+	// A silent station makes the first survey last, so the second starts beside it.
+	select {
+	case <-done:
+	case <-time.After(timeout / 2):
+	}
+	readErr := readStates()
+	_, detailErr := f.askDetails(ctx, max(time.Until(endsAt), minDetailDuration))
+	<-done
+	if err = cmp.Or(err, detailErr, errors.Join(readErr, readStates())); err == nil {
+		_, err = f.askDetails(ctx, minDetailDuration)
+		f.expireRequests(time.Now())
+	}
+	return err
+}

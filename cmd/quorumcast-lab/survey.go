@@ -39,6 +39,7 @@ func newSurveyCommand() *cobra.Command {
 	set.DurationVar(&flags.options.StartAt, "at", 150*time.Second, "start the survey at scenario `TIME`")
 	set.IntVar(&flags.options.OrderIndex, "order", 0, "survey the published order with `INDEX`, counted from 0")
 	set.IntVar(&flags.options.OrderCount, "order-count", 1, "survey `N` consecutive orders from --order")
+	set.BoolVar(&flags.options.IsStateSurvey, "state", false, "ask each station for its heads, as 'state --survey' does, instead of for orders")
 	set.BoolVar(&flags.checksDelivery, "finish", false, "run the scenario to its end, and also check its delivery deadlines")
 	return command
 }

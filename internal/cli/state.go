@@ -25,6 +25,7 @@ import (
 
 type stateOptions struct {
 	knownOrderOptions
+	surveyOptions
 	rosterPath, deviceName, exportPath string
 	isJSON, includesEnded              bool
 }
@@ -51,16 +52,24 @@ type stateLine struct {
 func newStateCommand() *cobra.Command {
 	var options stateOptions
 	command := &cobra.Command{
-		Use:   "state --data DIR [--roster FILE] [--device NAME] [--json]",
+		Use:   "state --data DIR [--roster FILE] [--device NAME] [--survey] [--json]",
 		Short: "Print the orders in force, for the fleet or for one station",
 		Long: `Print the orders in force, for the fleet or for one station. The peer need not be running.
 
 An order is in force where it is the highest setpoint of its subject, or a command above
-that, and has not expired. This is what was ordered; 'coverage' asks the stations.`,
+that, and has not expired. This is what was ordered.
+
+--survey asks the stations through an operator's running peer, and adds for each station
+whether it has applied each order, what it reports, and how old that knowledge is. A station
+that does not answer keeps its last receipt. An interrupt prints what is known.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			defer options.closeLog()
-			if command.Flags().Changed("export") {
+			if err := options.checkSurveyFlags(command); err != nil {
+				return err
+			} else if options.isSurvey || options.isSaved {
+				return runStateSurvey(command, &options)
+			} else if command.Flags().Changed("export") {
 				return exportHeads(command, &options)
 			}
 			return runState(command, &options)
@@ -71,8 +80,9 @@ that, and has not expired. This is what was ordered; 'coverage' asks the station
 	flags.StringVar(&options.rosterPath, "roster", "", "roster `FILE` that gives the stations' groups")
 	flags.StringVar(&options.deviceName, "device", "", "print only the orders in force at the station with this `NAME`")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON Lines, with whole payloads")
-	flags.BoolVar(&options.includesEnded, "all", false, "also print the expired orders and tombstones that nothing has replaced")
+	flags.BoolVar(&options.includesEnded, "all", false, "also print the expired orders and tombstones that nothing has replaced; with --survey, every station")
 	flags.StringVar(&options.exportPath, "export", "", "instead, write the signed orders to `FILE`, for 'order create --known'")
+	options.addSurveyFlags(command)
 	for _, name := range []string{"roster", "device", "json"} {
 		command.MarkFlagsMutuallyExclusive("export", name)
 	}

@@ -21,6 +21,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/console"
+	"marrowbasin.example/quorumcast/internal/admin/fleet"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
@@ -110,6 +111,9 @@ func TestConsoleAnswersMatchTheOpenAPIDescription(t *testing.T) {
 		api.call(token, "GET "+path, draft.ID, nil, nil, http.StatusOK)
 	}
 	api.call(token, "POST /v1/proposals/{id}/withdrawal", draft.ID, console.ReasonRequest{}, nil, http.StatusOK)
+	api.call(token, "POST /v1/surveys", "", fleet.Query{Device: "station-2"}, nil, http.StatusOK)
+	api.call(token, "GET /v1/stations/{id}", "station-2", nil, nil, http.StatusOK)
+	api.call(token, "GET /v1/orders/{id}", c.published[0].ID.String(), nil, nil, http.StatusOK)
 	api.call(token, "GET /v1/proposals/{id}", "0123456789", nil, nil, http.StatusNotFound)
 	api.call(token, "GET /v1/events?after=1-UNKNOWN", "", nil, nil, http.StatusGone)
 	schema := api.description.Paths.Value("/v1/events").Get.Responses.Status(http.StatusOK).Value.Content["text/event-stream"].Schema.Value
@@ -145,7 +149,7 @@ func TestConsoleRefusesCallersWithoutCredentials(t *testing.T) {
 			}
 		}
 	}
-	for _, path := range []string{"/v1/drafts", "/v1/proposals", "/v1/proposals/{id}/withdrawal"} {
+	for _, path := range []string{"/v1/drafts", "/v1/proposals", "/v1/proposals/{id}/withdrawal", "/v1/surveys"} {
 		api.call(viewer.Token, "POST "+path, id, struct{}{}, nil, http.StatusForbidden)
 	}
 	api.call(p.operator.Token, "POST /v1/proposals/{id}/rejection", id, struct{}{}, nil, http.StatusForbidden)

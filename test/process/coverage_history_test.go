@@ -3,7 +3,6 @@ package process
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/cli/localcluster"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -112,41 +110,4 @@ func TestCoverageStartsBesideLongSurveysInEverySlot(t *testing.T) {
 		report := last.BuildReport()
 		return report.Nonce != firstNonce && !report.Finished && report.Counts.Stored == 2 && report.Counts.Earlier == 0
 	})
-}
-
-func TestDashboardShowsAResultThatWasSavedWhileItsSurveyWaited(t *testing.T) {
-	t.Parallel()
-	m := startMockPeer(t, 2, "pump-")
-	m.surveyError = client.NewError(client.CodeRateLimited, "too many surveys")
-	m.addBatch(newPumpOrder("dose"))
-	_, page := m.openDashboard()
-	page.waitForText("#queue", "too many surveys")
-	m.runLocked(func() {
-		for _, receipt := range m.receipts {
-			receipt.Results[0].Count = 1
-		}
-		m.saveResults([]string{m.orders[0].ID})
-		m.receipts, m.surveyError = m.receipts[:1], nil
-	})
-	page.waitForText("#progress", "Surveying for")
-	page.waitForPattern(`#stations [data-key="2"]`, "applied at 20.* UTC, no answer yet")
-}
-
-func TestDashboardSurveysEachOfSevenQuickOrders(t *testing.T) {
-	t.Parallel()
-	m := startMockPeer(t, 1, "pump-")
-	m.setFinalResults(applyEveryOrder)
-	_, page := m.openDashboard()
-	var violation error
-	for index := 0; index < 7 && violation == nil; index++ {
-		m.addBatch(client.Order{Subject: fmt.Sprint("gate/", index)})
-		page.waitForText("#title", fmt.Sprint("gate/", index))
-		page.waitForCondition(`getElement("counts").textContent.includes("applied1") || getElement("queue").textContent.includes("automatic surveys are limited")`)
-		m.runLocked(func() {
-			if m.surveyCount <= index {
-				violation = fmt.Errorf("order %d waits for the budget of automatic surveys", index+1)
-			}
-		})
-	}
-	knownbug.AllowFailure(t, "D103", violation)
 }

@@ -88,7 +88,7 @@ func TestCoverageIsNeverRefusedBesideTheDashboard(t *testing.T) {
 		})
 	}
 	commands.Wait()
-	page.waitForText("#title", "order")
+	page.waitForText("#order-count", "12 orders")
 	network := regexp.MustCompile(`--network (\w{64})`).FindStringSubmatch(runProgram(t, executable, "audit", "export", "--data", c.Peers[0].Directory, "--out", archive))
 	if output := runProgram(t, executable, "audit", "verify", "--network", network[1], archive); !strings.Contains(output, "0 applied, 1 failed") {
 		t.Errorf("the archive of the merged surveys lacks the failure:\n%s", output)

@@ -1,8 +1,10 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"flag"
 	"fmt"
 	"net/http"
@@ -16,9 +18,14 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/admin/console"
+	"marrowbasin.example/quorumcast/internal/admin/dashboard"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/cli/localcluster"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -29,7 +36,7 @@ const (
 	markup = `<img src=x onerror=injected=1>`
 )
 
-var dashboardURLPattern = regexp.MustCompile(`Dashboard: (http://127\.0\.0\.1:\d+/\w+/)\n`)
+var dashboardURLPattern = regexp.MustCompile(`Dashboard: (http://127\.0\.0\.1:\d+/#token=\w+)\n`)
 
 func (p *process) waitForDashboardURL() string {
 	p.t.Helper()
@@ -82,6 +89,12 @@ func (b *browser) runActions(actions ...chromedp.Action[chromedp.Void]) {
 
 func (b *browser) waitForCondition(expression string) {
 	b.t.Helper()
+	defer func() {
+		if b.t.Failed() {
+			text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("document.body.innerText"))
+			b.t.Logf("page %.2000q, error %v", text, err)
+		}
+	}()
 	waitUntil(b.t, expression, func() bool {
 		isTrue, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")"))
 		requireSuccess(b.t, err)
@@ -101,82 +114,232 @@ func (b *browser) saveScreenshot(path string) {
 	requireSuccess(b.t, os.WriteFile(path, image, 0o644))
 }
 
-func TestDashboardShowsALateFailureAndANewStation(t *testing.T) {
+func (b *browser) waitForPattern(selector, pattern string) {
+	b.t.Helper()
+	b.waitForCondition(fmt.Sprintf("new RegExp(%q).test(document.querySelector(%q)?.textContent)", pattern, selector))
+}
+
+func (b *browser) clickElement(selector string) {
+	b.t.Helper()
+	b.waitForCondition(fmt.Sprintf("document.querySelector(%q)?.checkVisibility()", selector))
+	b.runActions(chromedp.Click(chromedp.CSS(selector)))
+}
+
+func (b *browser) typeText(selector, text string) {
+	b.t.Helper()
+	b.runActions(chromedp.SendKeys(chromedp.CSS(selector), text))
+}
+
+func (b *browser) pressKeys(keys, expectedFocus string) {
+	b.t.Helper()
+	b.runActions(chromedp.KeyEvent(keys))
+	b.waitForCondition(fmt.Sprintf("document.activeElement.matches(%q)", expectedFocus))
+}
+
+func formatRowSelector(list, key string) string { return fmt.Sprintf("#%s [data-key=%q]", list, key) }
+
+func TestDashboardShowsALateFailureANewStationAndAStoppedPeer(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2)
-	_, url := c.startDashboard(2, nil)
-	page := openPage(t, url)
+	dashboard, url := c.startDashboard(2, nil)
+	page, secondRow := openPage(t, url), formatRowSelector("stations", "station-2")
+	page.waitForPattern(secondRow, `as orderedno order in force.*\d s ago`)
+	page.waitForText("#no-order", "No order has been published yet.")
+	page.waitForCondition(`!location.hash && !getElement("inbox-panel").checkVisibility() && !getElement("new-order").checkVisibility()`)
 	c.publishText("intake/14", "close")
-	page.waitForText("#counts", "failed0unconfirmed0stored2")
+	page.waitForText("#orders", "2 stored")
 	reportResult(t, c.Peers[1], client.ResultFailed, "jammed")
-	page.waitForText("#stations", "valve: jammed")
+	page.clickElement("#survey")
+	page.waitForText(secondRow, "failedintake/14 closevalve: jammed")
 	c.writeRoster(3, func(station *record.Certificate) { station.Name = "new-pump" })
-	page.waitForText("#stations", "new-pumpunconfirmedno receipt")
-	page.waitForText("#counts", "failed1unconfirmed1stored1")
+	page.waitForText("#orders", "1 failed 1 unconfirmed 1 stored")
+	page.waitForText(formatRowSelector("stations", "new-pump"), "no receipt")
+	requireSuccess(t, os.Remove(filepath.Join(c.Peers[0].Directory, "roster.csv")))
+	page.waitForText("#alarms", "Reload the roster")
+	c.writeRoster(2, nil)
+
+	requireSuccess(t, c.Peers[0].Stop())
+	page.waitForText(".stale #alarms", "The operator's peer does not answer")
+	requireSuccess(t, c.Peers[0].Start(newContext(t, liveDeadline)))
+	page.waitForPattern("body:not(.stale) #alarms", "^$")
+	c.publishText("intake/15", "open")
+	page.waitForPattern("#orders li", "intake/15.*1 pending 1 stored")
+	requireSuccess(t, dashboard.endWithSignal(syscall.SIGINT))
+	page.waitForText(".stale #alarms", "The page is out of date. The console does not answer.")
 }
+
+func TestDashboardKeepsTheResultOfAStationThatWentOffline(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	id := c.publishToStation(3, record.Header{Subject: "dose", OneShot: true}).ID.String()
+	reportResult(t, c.Peers[3], client.ResultApplied, "")
+	dashboard, url := c.startDashboard(4, nil)
+	openPage(t, url).waitForText("#orders", "1 applied")
+	requireSuccess(t, errors.Join(c.Peers[3].Stop(), dashboard.endWithSignal(syscall.SIGINT)))
+	c.restartFirstPeer()
+
+	_, url = c.startDashboard(4, nil)
+	page := openPage(t, url)
+	page.waitForPattern(formatRowSelector("stations", "station-4"), `applied; asked \d+ s ago, no answer yet.*\d s ago`)
+	page.waitForText("#orders", "1 applied")
+	c.requireCoverage(3, "applied at 20.*, not answering now", "--applied", "--targeted", "--timeout", "1s", id)
+}
+
+// The network allows 6 starts in a row, and then one every 20 s.
+func TestDashboardShowsTheResultOfEachOfManyQuickOrders(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	_, url := c.startDashboard(4, func(station *record.Certificate) { station.Name = "silent" })
+	page, startedAt := openPage(t, url), time.Now()
+	const orderCount = 2 * survey.StartBurst
+	for index := range orderCount {
+		order := c.publishToStation(1+index%2, record.Header{Subject: fmt.Sprint("gate/", index)})
+		page.waitForText(formatRowSelector("orders", order.ID.String()), "1 stored")
+	}
+	log, err := os.ReadFile(c.Peers[0].GetLogPath())
+	requireSuccess(t, err)
+	if count, limit := strings.Count(string(log), "survey started"), 2+int(time.Since(startedAt)/survey.SharingPeriod); count == 0 || count > limit {
+		t.Errorf("%d orders started %d surveys, expected 1 to %d", orderCount, count, limit)
+	}
+}
+
+// clippedElementsScript lists the elements whose content is wider than they are, or that extend beyond the viewport.
+const clippedElementsScript = `[...document.querySelectorAll("html, section, .scroll, td, .count, button")]
+	.filter((element) => element.scrollWidth > element.clientWidth || element.getBoundingClientRect().right > innerWidth)
+	.map((element) => element.tagName + " " + element.textContent.slice(0, 40)).join("; ")`
 
 func TestDashboardShowsLargeRosterInBrowser(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3)
+	c, longName := startCluster(t, 3), strings.Repeat("W", 58)
 	c.publishText("intake/14", "close")
 	reportResult(t, c.Peers[1], client.ResultFailed, markup)
 	_, url := c.startDashboard(largeRosterCount, func(station *record.Certificate) {
 		station.Name, station.Region = fmt.Sprintf("pump-%d", station.Serial), fmt.Sprintf("district-%d", station.Serial%500)
-		if station.Serial == 4 {
-			station.Name, station.Region = markup, "<b>north</b>"
+		if name, isSpecial := map[uint32]string{4: markup, 5: longName}[station.Serial]; isSpecial {
+			station.Name, station.Region = name, "<b>"+name
 		}
 	})
 	page := openPage(t, url)
-	page.waitForText("#orders .signers", "Signed by "+c.Network.Chain.ListSigners(c.published[0].Verified.Envelope())[0].Name)
-	page.waitForText("#counts", "failed1unconfirmed59,997stored2")
-	page.waitForText("#match-count", "200 of 59,998")
-	page.waitForText("#regions", "district-")
-	page.waitForText("#stations", "valve: "+markup)
-	page.waitForText("#stations", markup+"<b>north</b>")
+	page.waitForText("#orders", "1 failed 59,997 unconfirmed 2 stored")
+	page.waitForText("#match-count", "1 to 100 of 60,000 stations")
+	page.waitForText("#region-count", "60 of 505 regions")
+	page.waitForText("#stations tr", "valve: "+markup)
+	page.waitForText("#stations", markup+"<b>"+markup)
+
+	c.publishOrder(c.Peers[0], c.Network.NewOrder(markup+longName, credentials.Epoch+time.Second.Milliseconds(), []byte(markup+strings.Repeat(" long", 400)+" end")))
+	page.waitForText("#orders li", markup)
+	page.clickElement("#orders li")
+	page.waitForText("#selected-order", "long end")
+	page.waitForText("#selected-order", "signed by "+c.Network.Chain.ListSigners(c.published[1].Verified.Envelope())[0].Name)
+	page.waitForCondition(`!window.injected && !document.querySelector("img, b") && document.querySelectorAll("*").length < 5000`)
+	for _, size := range [][2]int64{{768, 1024}, {600, 960}, {1366, 1024}, {1024, 768}} {
+		page.runActions(chromedp.EmulateViewport(size[0], size[1]))
+		page.waitForCondition(fmt.Sprint("innerWidth === ", size[0]))
+		if clipped, err := chromedp.Run(page.ctx, chromedp.Evaluate[string](clippedElementsScript)); err != nil || clipped != "" {
+			t.Errorf("viewport %v: clipped elements %.500q, error %v", size, clipped, err)
+		}
+		if *screenshotPath != "" {
+			page.saveScreenshot(fmt.Sprintf("%s-%d.png", strings.TrimSuffix(*screenshotPath, ".png"), size[0]))
+		}
+	}
 
 	startTime := time.Now()
-	page.runActions(chromedp.SendKeys(chromedp.CSS("#search"), "PUMP-59999"))
-	page.waitForText("#match-count", "1 of 1 ")
+	page.typeText("#search", "Pump-21")
+	page.waitForText("#match-count", "1 to 100 of 1,111 ")
 	t.Logf("typing a name and finding it among %d stations took %v", largeRosterCount, time.Since(startTime))
-	page.waitForText("#stations", "pump-59999district-499unconfirmed")
-
-	c.publishOrder(c.Peers[0], c.Network.NewOrder(markup, credentials.Epoch+time.Second.Milliseconds(), []byte(markup)))
-	page.waitForText("#title", markup)
-	page.waitForText("#counts", "unconfirmed59,997pending1")
-	page.waitForCondition(`!window.injected && !document.querySelector("img, b") && document.querySelectorAll("*").length < 5000`)
-
-	requireSuccess(t, c.Peers[0].Stop())
-	page.waitForText("#alarms", "out of date")
-	page.waitForText("#alarms", "the survey is incomplete")
-	requireSuccess(t, c.Peers[0].Start(newContext(t, liveDeadline)))
-	page.waitForNoText("#alarms")
+	page.waitForText("#stations tr", "pump-21district-21 · serial 21")
+	page.clickElement("#next")
+	page.waitForText("#match-count", "101 to 200 of")
+	page.runActions(chromedp.Reload())
+	page.waitForText("#match-count", "101 to 200 of 1,111")
+	page.waitForText("#selected-order", "long end")
+	page.typeText("#search", "x")
+	page.waitForText("#no-station", "No station matches.")
 }
 
-func TestDashboardRefusesForeignHostsAndRequestsWithoutTheSecret(t *testing.T) {
+func TestDashboardWorksByKeyboard(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	for index := range 20 {
+		c.publishText(fmt.Sprint("gate/", index), "close")
+	}
+	_, url := c.startDashboard(2, nil)
+	page := openPage(t, url)
+	page.waitForText("#orders li:last-child", "2 stored")
+	page.typeText("#subject", "gate")
+	page.pressKeys(kb.Tab+kb.Tab, "#orders li:first-child")
+	page.pressKeys(kb.ArrowDown+kb.Enter, "#orders li:nth-child(2)[aria-current=true]")
+	page.waitForText("#selected-order", "gate/18")
+	c.publishText("gate/20", "close")
+	page.waitForCondition(`document.activeElement.matches("#orders li:nth-child(3)")`)
+	page.pressKeys(kb.Tab+kb.Tab, "#search")
+	page.pressKeys(strings.Repeat(kb.Tab, 7), "#stations tr:first-child")
+	page.pressKeys(kb.End+kb.Enter, "#detail-dialog button")
+	page.waitForPattern("#detail", "Serial2Version.*gate/9close.*storedno consumer")
+	page.pressKeys(kb.Escape, "#stations tr:last-child")
+}
+
+func TestConsolePageLogsInDraftsAndWithdraws(t *testing.T) {
+	t.Parallel()
+	c := startConsoleCluster(t)
+	c.publishOrder(c.Peers[0], c.Network.NewOrder("gate", time.Now().UnixMilli(), []byte("open 60%")))
+	p := c.startConsole(0)
+	page := openPage(t, p.url)
+	page.typeText("#token", "wrong"+kb.Enter)
+	page.waitForText("#login-error", "The token is wrong")
+	page.typeText("#token", p.operator.Token+kb.Enter)
+	page.clickElement("#new-order")
+	for name, text := range map[string]string{"subject": "gate", "payload": "close", "devices": "statio-3", "reason": markup} {
+		page.typeText(fmt.Sprintf("#draft [name=%s]", name), text)
+	}
+	page.clickElement("#submit")
+	page.waitForText("#draft-error", `the closest is device "station-3"`)
+	page.typeText("#draft [name=devices]", kb.End+kb.Backspace+kb.Backspace+"n-3"+kb.Enter)
+	page.waitForText("#preview", "open 60% → closestation-31 station")
+	page.clickElement("#submit")
+	page.waitForText("#proposals li", "gate open 60% → close0 of 3 signedolga: "+markup)
+	page.clickElement("#proposals li")
+	page.clickElement("#withdraw")
+	page.waitForText("#detail", "withdrawn")
+	page.runActions(chromedp.KeyEvent(kb.Escape))
+
+	page.clickElement("#new-order")
+	page.clickElement("#draft label:has([value=sheet])")
+	sheet := writeConsoleFile(t, "flood.csv", []byte("\ufeffSubject;Payload;Devices\r\na;1;station-2\r\nb;2;station-3\r\n"))
+	page.runActions(chromedp.SetUploadFiles(chromedp.CSS("#draft [name=sheet]"), []string{sheet}))
+	page.typeText("#draft [name=reason]", "flood"+kb.Enter)
+	page.waitForText("#submit", "Propose 2 orders")
+	page.clickElement("#submit")
+	page.waitForText("#proposals li", "2 orders a, b")
+
+	page.clickElement("#orders li")
+	page.clickElement("#cancel-order")
+	page.typeText("#draft [name=reason]", "a mistake"+kb.Enter)
+	page.waitForText("#preview", "open 60% → cancellation")
+	page.clickElement("#submit")
+	page.waitForText("#tiles", "Awaiting signatures2")
+	page.waitForCondition(`!window.injected && !document.querySelector("img")`)
+}
+
+func TestDashboardServesNoDataWithoutItsSecret(t *testing.T) {
 	t.Parallel()
 	dashboard, url := startCluster(t, 1).startDashboard(1, nil)
-	root := url[:strings.LastIndex(url[:len(url)-1], "/")]
+	root, token, _ := strings.Cut(url, "/#token=")
+	caller, err := console.NewClient(root, nil)
+	requireSuccess(t, err)
 	for _, test := range []struct {
-		method, url, host string
-		expectedStatus    int
+		token, method, path string
+		expectedCode        client.Code
 	}{
-		{http.MethodGet, url + "view", "localhost:8470", http.StatusOK},
-		{http.MethodGet, url, "[::1]", http.StatusOK},
-		{http.MethodGet, url + "view", "attacker.example", http.StatusForbidden},
-		{http.MethodGet, url + "view", "127.0.0.1.attacker.example:80", http.StatusForbidden},
-		{http.MethodGet, root + "/view", "127.0.0.1", http.StatusNotFound},
-		{http.MethodPost, root + "//survey", "127.0.0.1", http.StatusNotFound},
-		{http.MethodGet, url + "survey", "127.0.0.1", http.StatusNotFound},
-		{http.MethodPost, url + "survey?order=14", "127.0.0.1", http.StatusConflict},
+		{token[1:], http.MethodGet, "/v1/fleet", console.CodeUnauthorized},
+		{token[1:], http.MethodPost, "/v1/surveys", console.CodeUnauthorized},
+		{token, http.MethodPost, "/v1/proposals", console.CodeForbidden},
+		{token, http.MethodGet, "/v1/stations?order=14", client.CodeNotFound},
+		{token, http.MethodGet, "/v1/stations?offset=-1", client.CodeInvalidRequest},
 	} {
-		request, err := http.NewRequestWithContext(t.Context(), test.method, test.url, nil)
-		requireSuccess(t, err)
-		request.Host, request.Close = test.host, true
-		response, err := new(http.Transport).RoundTrip(request)
-		requireSuccess(t, err)
-		requireSuccess(t, response.Body.Close())
-		if response.StatusCode != test.expectedStatus {
-			t.Errorf("%s %s with Host %s: status %d, expected %d", test.method, test.url, test.host, response.StatusCode, test.expectedStatus)
+		caller.Token = test.token
+		if err := caller.Call(t.Context(), test.method, test.path, nil, new(any)); !client.HasCode(err, test.expectedCode) {
+			t.Errorf("%s %s: error %v, expected the code %s", test.method, test.path, err, test.expectedCode)
 		}
 	}
 	requireSuccess(t, dashboard.endWithSignal(syscall.SIGINT))
@@ -186,57 +349,56 @@ func TestDemoServesDashboardUntilInterrupted(t *testing.T) {
 	t.Parallel()
 	demo, directory := startDemo(t, 4, "--dashboard")
 	page := openPage(t, demo.waitForDashboardURL())
-	page.waitForText("#counts", "failed0unconfirmed1stored0applied3")
-	page.waitForText("#stations", "station-4")
+	page.waitForText("#orders li", "1 unconfirmed 3 applied")
+	page.waitForText("#stations tr", "station-4")
 	requireSuccess(t, demo.endWithSignal(syscall.SIGINT))
 	requireCleanup(t, directory)
 }
 
-var screenshotPath = flag.String("screenshot", "", "write a screenshot of the dashboard to this file")
+var screenshotPath = flag.String("screenshot", "", "write a screenshot of the console to this file")
 
-// TestDashboardScreenshot makes docs/dashboard.png, from 60 real processes and 4 stations that do not run.
+// TestDashboardScreenshot makes docs/dashboard.png, from 40 real processes, of which it stops two.
 func TestDashboardScreenshot(t *testing.T) {
 	if *screenshotPath == "" {
 		t.Skip("-screenshot is not set")
 	}
-	c := startCluster(t, 60)
-	for index, subject := range []string{"pumps/schedule", "reservoir/level-limit", "drill/weekly"} {
-		issuedAt := time.Now().Add(time.Duration(index-3) * 7 * time.Minute)
-		c.publishOrder(c.Peers[0], c.Network.NewOrder(subject, issuedAt.UnixMilli(), []byte("close")))
+	c := enrollProgram(t, localcluster.Options{Executable: executable, PeerCount: 40})
+	requireSuccess(t, c.Start(newContext(t, liveDeadline), func() {}))
+	c.waitForConvergence(catchUpDeadline)
+	for index, peer := range c.Peers {
+		handler := map[int]string{17: `grep -q close && echo torque limit >&2 && exit 1; true`, 30: "grep -q close && sleep 600; true"}[index]
+		startProcess(t, exec.Command(executable, "consumer", "exec", "--data", peer.Directory, "--name", "gate", "--timeout", "10m", "--", "sh", "-c", cmp.Or(handler, "true")))
 	}
-	time.Sleep(arrivalGap)
-	issuedAt, payloads := time.Now().UnixMilli(), []string{"close", "close to 20%", "close, then lock out"}
-	for index, payload := range payloads {
-		c.publishOrder(c.Peers[0], c.Network.NewOrder(fmt.Sprint("intake/", 14+index), issuedAt, []byte(payload)))
-	}
-	c.waitForConvergence(liveDeadline)
-	for index, peer := range c.Peers[:55] {
-		ctx := newContext(t, liveDeadline)
-		consumer, err := peer.Client.OpenConsumer(ctx, "gate", client.ConsumerOptions{Subjects: []string{"intake/*"}})
-		requireSuccess(t, err)
-		for orderIndex := 0; orderIndex < len(payloads) && (index != 30 || orderIndex < 2); orderIndex++ {
-			delivery, err := consumer.Next(ctx)
-			requireSuccess(t, err)
-			acknowledgement := client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}
-			if index == 17 && orderIndex == 0 {
-				acknowledgement.Result, acknowledgement.Reason = client.ResultFailed, "torque limit"
-			}
-			requireSuccess(t, consumer.Acknowledge(ctx, acknowledgement))
+	p, keys := c.startConsole(0), c.Network.Administrators
+	decide := func(subject, text, devices, reason string, signerCount int) string {
+		id := p.propose("--subject", subject, "--text", text, "--device", devices, "--reason", reason)
+		if requireSuccess(t, p.addSignatures(id, keys[:signerCount]...)); signerCount >= credentials.Threshold {
+			p.waitForState(id, console.StatePublished)
 		}
+		return id
 	}
-	c.writeRoster(len(c.Peers), nil)
-	c.requireCoverage(0, "", c.published[3].ID.String(), c.published[4].ID.String(), c.published[5].ID.String())
-	requireSuccess(t, c.Peers[41].Stop())
-	_, url := c.startDashboard(64, func(station *record.Certificate) {
-		station.Name, station.Region = fmt.Sprintf("station-%d", station.Serial), "north"
-		if station.Serial == 64 {
-			station.Region = "west"
-		}
-	})
-	page := openPage(t, url)
-	page.waitForText("#counts", "failed1unconfirmed4pending1")
-	page.waitForText("#orders", "1 failed 4 unconfirmed")
-	page.waitForText("#earlier", ": 1 targeted station")
-	page.runActions(chromedp.EmulateViewport(1360, 960))
+	page := openPage(t, dashboard.FormatLoginURL(p.url, p.operator.Token))
+	page.runActions(chromedp.EmulateViewport(1360, 900))
+	decide("sampling/interval", "15 min", "*", "Flood watch", 3)
+	decide("spillway/2", "open 40%", "station-22", "Normal level", 3)
+	decide("intake/14", "open 60%", "station-14", "Normal demand", 3)
+	page.waitForText("#orders li:last-child", "40 applied")
+	requireSuccess(t, errors.Join(c.Peers[11].Stop(), c.Peers[26].Stop()))
+	page.clickElement("#survey")
+	time.Sleep(survey.DefaultDuration)
+	page.waitForText("#tiles", "Not answering2")
+	decide("intakes/upper", "close", "station-10,station-12,station-18,station-26,station-31,station-34,station-38", "Turbidity is 180 NTU", 3)
+	decide("pumps/7", "start", "station-7", "The sump is filling", 3)
+	decide("spillway/2", "open 80%", "station-22", "The reservoir is at 94%", 1)
+	id := decide("intake/14", "close", "station-14", "The river is at 4.2 m and rising", 2)
+	page.waitForText("#orders", "1 failed 1 unconfirmed 1 pending 4 applied")
+	page.waitForText("#orders li", "1 applied")
+	page.waitForText("#proposals li", "2 of 3 signed")
 	page.saveScreenshot(*screenshotPath)
+	for name, selector := range map[string]string{"station": "#stations tr", "proposal": "#proposals [data-key^='" + id + "']", "draft": "#new-order"} {
+		page.clickElement(selector)
+		page.waitForCondition(`document.querySelector("dialog[open]")`)
+		page.saveScreenshot(strings.TrimSuffix(*screenshotPath, ".png") + "-" + name + ".png")
+		page.runActions(chromedp.KeyEvent(kb.Escape))
+	}
 }

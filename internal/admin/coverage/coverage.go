@@ -1,5 +1,5 @@
 // Package coverage compares the receipts of a survey with a roster. The
-// coverage command and the dashboard both show its Report.
+// coverage command shows its Report.
 package coverage
 
 import (
@@ -66,9 +66,7 @@ type Survey struct {
 	latest client.SurveyUpdate
 	// startedAt and updatedAt are the times of the first and the latest update.
 	startedAt, updatedAt time.Time
-	// refusal is the peer's latest reason for not queueing the survey.
-	refusal   string
-	signedIDs []string
+	signedIDs            []string
 	// saved holds the results of earlier surveys. savedError and lostUntil say why it may be incomplete.
 	saved      map[uint32][]savedResults
 	savedError error
@@ -140,12 +138,6 @@ func CheckRoster(fleet *roster.Roster) error {
 	return nil
 }
 
-// ContainsOrder reports whether the order with the whole id is surveyed.
-func (s *Survey) ContainsOrder(id string) bool {
-	_, isFound := slices.BinarySearch(s.sortedIDs, id)
-	return isFound
-}
-
 // Run returns when the survey has ended. It calls onUpdate after each update.
 // If the peer cuts the survey short, Run requests another for the remaining time, whose report then replaces the first.
 func (s *Survey) Run(ctx context.Context, onUpdate func(answerCount, stationCount int)) error {
@@ -177,9 +169,6 @@ func (s *Survey) requestSurvey(ctx context.Context, request client.SurveyRequest
 	queueDeadline := time.Now().Add(maxQueueDuration)
 	err := s.readUpdates(ctx, request, onUpdate)
 	for client.HasCode(err, client.CodeRateLimited) && time.Now().Before(queueDeadline) {
-		s.mutex.Lock()
-		s.refusal = err.Error()
-		s.mutex.Unlock()
 		select {
 		case <-ctx.Done():
 		case <-time.After(retryDelay):
@@ -187,13 +176,6 @@ func (s *Survey) requestSurvey(ctx context.Context, request client.SurveyRequest
 		err = s.readUpdates(ctx, request, onUpdate)
 	}
 	return err
-}
-
-// GetRefusal returns the peer's latest reason for not even queueing the survey, or "". Run repeats the request.
-func (s *Survey) GetRefusal() string {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.refusal
 }
 
 func (s *Survey) readUpdates(ctx context.Context, request client.SurveyRequest, onUpdate func(answerCount, stationCount int)) error {

@@ -34,9 +34,6 @@ func (o *Order) describeGap() string {
 	return ""
 }
 
-// NeedsAttention reports whether the order makes Report.CheckGoal fail even without requiresApplied, other than by ErrEarlierReceipts.
-func (o *Order) NeedsAttention() bool { return o.Counts.CountExceptions() > 0 || o.describeGap() != "" }
-
 // listGaps returns one line for each distinct nonempty result of describe, with the orders that have it.
 func (r *Report) listGaps(describe func(*Order) string) (lines []string) {
 	var gaps []string

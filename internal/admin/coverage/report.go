@@ -56,8 +56,6 @@ type Order struct {
 	// isKnown is true if the operator's peer holds the order.
 	isKnown                bool
 	isCommand, isTombstone bool
-	// surveyIndex is the order's index in Survey.orders.
-	surveyIndex int
 	// unknownTargets names the targets that no station of the roster has.
 	unknownTargets string
 	// lacksConsumer and targetsClone are true if a targeted station has the alarm no_consumer for this order, or cloned_identity.
@@ -114,42 +112,27 @@ func (s *Station) NeedsAttention() bool {
 func (s *Survey) BuildReport() *Report {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.buildReport(s.sortedIDs, s.fleet, s.devices, s.status, Attendance{})
-}
-
-// BuildPartialReport returns what is known so far about those of orderIDs that are surveyed.
-// fleet, and the status of the operator's peer, may be newer than the survey.
-// Until the survey has started, latest says which stations are silent or revoked.
-func (s *Survey) BuildPartialReport(orderIDs []string, fleet *roster.Roster, status client.Status, latest Attendance) *Report {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.buildReport(orderIDs, fleet, fleet.Devices(), status, latest)
-}
-
-// buildReport requires s.mutex.
-func (s *Survey) buildReport(orderIDs []string, fleet *roster.Roster, devices []*roster.Device, status client.Status, latest Attendance) *Report {
+	fleet, devices, status := s.fleet, s.devices, s.status
 	report := &Report{
 		Generation: s.status.Generation, Nonce: s.latest.Nonce, StartedAt: client.Timestamp{Time: s.startedAt},
 		ElapsedSeconds: s.updatedAt.Sub(s.startedAt).Round(100 * time.Millisecond).Seconds(), Finished: s.latest.Finished,
 		Stations: make([]Station, len(devices)), Versions: map[string]int{}, SignedOrderIDs: s.signedIDs,
 	}
-	for index, order := range s.orders {
-		if slices.Contains(orderIDs, order.ID) {
-			missedSeal := slices.Contains(status.UnsealedOrders, order.ID)
-			report.Orders = append(report.Orders, Order{ID: order.ID, Subject: order.Subject, TargetGroups: order.TargetGroups, MissedSeal: missedSeal, isKnown: order.Sequence != 0, isCommand: order.OneShot, isTombstone: order.Tombstone, surveyIndex: index})
-			report.MissedSeal = report.MissedSeal || missedSeal
-		}
+	for _, order := range s.orders {
+		missedSeal := slices.Contains(status.UnsealedOrders, order.ID)
+		report.Orders = append(report.Orders, Order{
+			ID: order.ID, Subject: order.Subject, TargetGroups: order.TargetGroups, MissedSeal: missedSeal,
+			isKnown: order.Sequence != 0, isCommand: order.OneShot, isTombstone: order.Tombstone,
+		})
+		report.MissedSeal = report.MissedSeal || missedSeal
 	}
 	orders := report.Orders
 	if len(orders) == 1 {
 		report.OrderID, report.Subject, report.TargetGroups = orders[0].ID, orders[0].Subject, orders[0].TargetGroups
 	}
-	if s.hasStarted() {
-		latest = Attendance{isRevoked: s.isRevoked}
-	}
 	matcher, evaluations := newTargetMatcher(s.orders), map[evidence]*evaluation{}
 	for index, device := range devices {
-		known, signed := s.findEvidence(device, &latest)
+		known, signed := s.findEvidence(device)
 		if known.targeting = matcher.matchDevice(device); signed == nil || slices.ContainsFunc(*known.results, mayReplaceApplied) {
 			known.saved, known.replaced = s.findSavedResults(device), s.findReplacedResults(device)
 		}
@@ -182,36 +165,24 @@ func (s *Survey) buildReport(orderIDs []string, fleet *roster.Roster, devices []
 	for index := range orders {
 		orders[index].unknownTargets = matcher.describeUnmatched(orders[index].TargetGroups)
 	}
-	report.Regions, report.Alarms = report.CountRegions(func(*Station) bool { return true }), report.listAlarms(status.Problems)
+	report.Regions, report.Alarms = report.countRegions(), report.listAlarms(status.Problems)
 	report.Alarms = append(report.Alarms, s.listSavedAlarms(report)...)
 	slices.Sort(report.Explanations)
 	return report
 }
 
-func (s *Survey) hasStarted() bool { return !s.startedAt.IsZero() }
-
 // findEvidence leaves targeting, saved and replaced unset. The receipt is nil if this survey has none.
-func (s *Survey) findEvidence(device *roster.Device, latest *Attendance) (evidence, *receipt) {
-	if latest.omitsDevice(device) {
-		latest = new(Attendance)
-	}
+func (s *Survey) findEvidence(device *roster.Device) (evidence, *receipt) {
 	absent := evidence{state: StateUnconfirmed, isSilent: true, detail: "no receipt", absence: "no answer yet"}
-	switch surveyed, signed := s.fleet.FindBySerial(device.Serial), s.receipts[device.Serial]; {
+	switch signed := s.receipts[device.Serial]; {
 	case !device.HasDeviceKey():
 		return evidence{state: StateUnconfirmed, detail: "no key in the roster"}, nil
-	case s.hasStarted() && (surveyed == nil || surveyed.DeviceKey != device.DeviceKey):
-		return evidence{state: StateUnconfirmed, detail: "enrolled after the survey started"}, nil
-	case latest.isRevoked[device.Serial]:
+	case s.isRevoked[device.Serial]:
 		return evidence{state: StateRevoked, detail: "enroll a replacement, or remove its row"}, nil
 	case signed != nil:
 		return evidence{results: signed.sharedResults, lacksRanks: signed.LacksRanks}, signed
 	case s.latest.Finished:
 		absent.absence = "not answering now"
-	case latest.isSilent[device.Serial]:
-		absent.absence = "no answer to the survey of " + formatTime(latest.startedAt)
-		absent.detail = "not asked yet; " + absent.absence
-	case !s.hasStarted():
-		absent.isSilent, absent.detail, absent.absence = false, "not asked yet", "not asked since"
 	}
 	absent.results = s.findSavedResults(device)
 	return absent, nil
@@ -240,16 +211,15 @@ func (r *Report) addCounts(evaluated *evaluation) {
 	}
 }
 
-// CountRegions counts the stations that isIncluded selects. The result is sorted by name.
-func (r *Report) CountRegions(isIncluded func(*Station) bool) []Region {
+// countRegions returns the regions sorted by name.
+func (r *Report) countRegions() []Region {
 	counts := map[string]*Counts{}
 	for index := range r.Stations {
-		if station := &r.Stations[index]; isIncluded(station) {
-			if counts[station.Region] == nil {
-				counts[station.Region] = new(Counts)
-			}
-			counts[station.Region].AddStations(station.State, !station.EarlierReceiptAt.IsZero(), 1)
+		station := &r.Stations[index]
+		if counts[station.Region] == nil {
+			counts[station.Region] = new(Counts)
 		}
+		counts[station.Region].AddStations(station.State, !station.EarlierReceiptAt.IsZero(), 1)
 	}
 	regions := make([]Region, 0, len(counts))
 	for _, name := range slices.Sorted(maps.Keys(counts)) {

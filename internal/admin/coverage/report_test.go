@@ -84,9 +84,6 @@ func TestBatchReportAssignsEachResultToItsOrder(t *testing.T) {
 			t.Errorf("the output lacks %q:\n%s", expected, &output)
 		}
 	}
-	if report := s.BuildPartialReport([]string{"b"}, s.fleet, client.Status{}, Attendance{}); report.Targeted != (Counts{Total: 1, Applied: 1}) {
-		t.Errorf("the counts of order b alone are %+v, expected one applied", report.Targeted)
-	}
 }
 
 func TestSupersededOrderIsJudgedByItsSuccessorInTheReport(t *testing.T) {
@@ -133,16 +130,6 @@ func TestStationWithoutConsumerIsReported(t *testing.T) {
 		if report := s.BuildReport(); report.NoConsumerCount != 1 || report.Stations[0].Detail != "no consumer" || len(report.Alarms) != expectedAlarmCount {
 			t.Errorf("targets %q: report %+v, expected one station without a consumer and %d alarms", targets, report, expectedAlarmCount)
 		}
-	}
-}
-
-func TestReceiptDoesNotConfirmTheSpareThatReplacedItsDevice(t *testing.T) {
-	s := newSurvey(newTestRoster(t, 1), []client.Order{newTestOrder("a")}, client.Status{}, Options{})
-	s.addReceipt(1, "1.0", client.ReceiptApplied)
-	later := newTestRoster(t, 2)
-	later.FindBySerial(1).DeviceKey[0]++
-	if counts := s.BuildPartialReport([]string{"a"}, later, client.Status{}, Attendance{}).Counts; counts != (Counts{Total: 2, Unconfirmed: 2}) {
-		t.Errorf("counts are %+v, expected two unconfirmed stations", counts)
 	}
 }
 

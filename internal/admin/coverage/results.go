@@ -121,18 +121,18 @@ func (s *Survey) listOrderStates(known evidence, unsealedIDs []string) []orderSt
 	return states
 }
 
-// evaluateEvidence covers orders, which may be a part of the surveyed ones. Their states do not depend on the part.
+// evaluateEvidence takes orders indexed like s.orders.
 func (s *Survey) evaluateEvidence(known evidence, orders []Order, unsealedIDs []string) *evaluation {
 	e, states, worst := new(evaluation), s.listOrderStates(known, unsealedIDs), Result{State: StateRevoked}
 	saved, replaced := expandResults(known.saved), expandResults(known.replaced)
 	for index := range orders {
-		current, order := states[orders[index].surveyIndex], &s.orders[orders[index].surveyIndex]
+		current, order := states[index], &s.orders[index]
 		if isWithoutConsumer(current.state, current.detail) {
 			e.hasNoConsumer, e.isConsumerExpected = true, e.isConsumerExpected || orders[index].expectsConsumer()
 		}
 		result := Result{State: current.state, Detail: current.detail, EarlierReceiptAt: current.earlierAt}
 		if current.isTargeted {
-			result.setAppliedAt(saved, replaced, s.resultIndexes[orders[index].surveyIndex])
+			result.setAppliedAt(saved, replaced, s.resultIndexes[index])
 			e.hasClone = e.hasClone || current.hadClone
 			e.addOrder(index, result)
 			e.needsRanks = e.needsRanks || NeedsRanks(order)

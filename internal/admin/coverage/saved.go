@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
-	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -45,11 +44,12 @@ func (s *Survey) listSavedAlarms(report *Report) (alarms []string) {
 	if s.savedError != nil {
 		alarms = append(alarms, "the results of earlier surveys are unavailable, so an unconfirmed station may have confirmed before: "+s.savedError.Error())
 	}
-	precedesLoss := func(reported Order) bool {
-		order := &s.orders[reported.surveyIndex]
-		return reported.Counts.Unconfirmed+reported.Counts.Earlier > 0 && (order.IssuedAt.Before(s.lostUntil) || order.DeliveredAt.Before(s.lostUntil))
+	precedesLoss := false
+	for index, order := range s.orders {
+		counts := &report.Orders[index].Counts
+		precedesLoss = precedesLoss || counts.Unconfirmed+counts.Earlier > 0 && (order.IssuedAt.Before(s.lostUntil) || order.DeliveredAt.Before(s.lostUntil))
 	}
-	if !s.lostUntil.IsZero() && slices.ContainsFunc(report.Orders, precedesLoss) {
+	if !s.lostUntil.IsZero() && precedesLoss {
 		alarms = append(alarms, "this peer has lost saved results from up to "+formatTime(s.lostUntil)+
 			" to damage, a failed write or its size limit, so a station that does not answer may have reported another state than the one shown")
 	}
@@ -92,38 +92,6 @@ func (s *Survey) findReplacedResults(device *roster.Device) (replaced *[]client.
 		}
 	}
 	return replaced
-}
-
-// Attendance says which stations have answered a survey, whatever its orders.
-type Attendance struct {
-	startedAt           time.Time
-	isSilent, isRevoked map[uint32]bool
-	// fleet has the keys that were asked. It is nil if isRevoked needs no such check.
-	fleet *roster.Roster
-}
-
-// GetAttendance returns a snapshot.
-func (s *Survey) GetAttendance() Attendance {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	attendance := Attendance{s.startedAt, map[uint32]bool{}, map[uint32]bool{}, s.fleet}
-	for _, device := range s.devices {
-		if s.isRevoked[device.Serial] {
-			attendance.isRevoked[device.Serial] = true
-		} else if s.receipts[device.Serial] == nil {
-			attendance.isSilent[device.Serial] = true
-		}
-	}
-	return attendance
-}
-
-// omitsDevice reports whether device was enrolled after the survey, which then says nothing about it.
-func (a *Attendance) omitsDevice(device *roster.Device) bool {
-	if a.fleet == nil {
-		return false
-	}
-	asked := a.fleet.FindBySerial(device.Serial)
-	return asked == nil || asked.DeviceKey != device.DeviceKey
 }
 
 func formatTime(instant time.Time) string { return instant.UTC().Format(time.DateTime) + " UTC" }

@@ -104,19 +104,6 @@ func TestEveryReasonOfTheDecisionIsExplained(t *testing.T) {
 	}
 }
 
-func TestSpareIsNotShownAsRevokedBeforeItsFirstSurvey(t *testing.T) {
-	orders := []client.Order{newTestOrder("a")}
-	latest := newSurvey(newTestRoster(t, 1), orders, client.Status{}, Options{})
-	latest.applyUpdate(client.SurveyUpdate{RevokedSerials: []uint32{1}, Finished: true})
-	spareRoster := newTestRoster(t, 1)
-	spareRoster.FindBySerial(1).DeviceKey[0]++
-	saved := newSurvey(spareRoster, orders, client.Status{}, Options{})
-	report := saved.BuildPartialReport([]string{orders[0].ID}, spareRoster, client.Status{}, latest.GetAttendance())
-	if station := report.Stations[0]; station.State != StateUnconfirmed || station.Detail != "not asked yet" {
-		t.Errorf("the spare is %+v, expected it to be not asked yet", station)
-	}
-}
-
 func TestLossOfSavedResultsIsAnAlarmOnlyForEarlierOrders(t *testing.T) {
 	for issuedAt, isExpected := range map[int64]bool{savedAt.UnixMilli() - 1: true, savedAt.UnixMilli() + 1: false} {
 		order := newTestOrder("a")

@@ -1,188 +1,131 @@
-// Package dashboard serves the control room's page on a loopback address. It
-// uses only the local API. The page is static and fetches JSON; the server
-// searches and limits the list of stations, so the roster's size does not
-// reach the browser.
+// Package dashboard adds the page, the fleet's routes and its events to a console. The page is static and fetches JSON. The server
+// searches and limits each list, so the roster's size does not reach the browser.
 package dashboard
 
 import (
 	"context"
-	"crypto/rand"
-	"crypto/subtle"
-	_ "embed" // for the page
-	"encoding/json"
+	"embed"
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
 	"net"
 	"net/http"
-	"net/netip"
+	"os"
 	"strings"
 	"sync"
-	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/admin/console"
+	"marrowbasin.example/quorumcast/internal/admin/coverage"
+	"marrowbasin.example/quorumcast/internal/admin/fleet"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 )
 
 // AnyPort is the loopback address with a port that the operating system selects.
 const AnyPort = "127.0.0.1:0"
 
-const (
-	readHeaderTimeout = 10 * time.Second
-	// contentPolicy allows no inline script, so users' text could not run even if it became markup.
-	contentPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
-)
+// maxSummaryNameCount limits the stations that the summary of an event names.
+const maxSummaryNameCount = 5
 
-var (
-	//go:embed page/index.html
-	pageMarkup string
-	//go:embed page/dashboard.js
-	pageScript string
-	//go:embed page/elements.js
-	elementScript string
-	//go:embed page/dashboard.css
-	pageStyle string
-)
+//go:embed page
+var pageFiles embed.FS
 
-// Options configures Serve.
+// Options configures Serve and ServeTemporary.
 type Options struct {
-	Peer *client.Client
+	// Console needs no GetRoster.
+	Console console.Options
 	// RosterPath is loaded again whenever it changes. If it is empty, Roster is used.
 	RosterPath string
 	Roster     *roster.Roster
-	// Address is a loopback HOST:PORT.
-	Address string
-	// OnReady receives the page's URL.
-	OnReady func(url string)
+	Watch      fleet.Watch
+
+	// isTemporary hides the proposals, which would not outlive the process, and lets a viewer request surveys.
+	isTemporary bool
 }
 
-type server struct {
-	Options
-	// secret is the first element of every path. Any local user can reach a loopback port,
-	// and any web page can post to it, but neither may read orders or start surveys.
-	secret    string
-	orders    orderList
-	roster    rosterWatcher
-	scheduler *scheduler
-	saved     savedCache
-}
-
-// Serve returns nil when ctx ends.
-func Serve(ctx context.Context, options Options) error {
-	host, _, err := net.SplitHostPort(options.Address)
-	if err != nil || !isLoopbackHost(host) {
-		return fmt.Errorf("the dashboard's address is %q, expected a loopback HOST:PORT such as 127.0.0.1:8470; use 'ssh -L' for remote access", options.Address)
+// Serve runs a console until ctx ends, and then returns nil. It calls onReady once the address is bound.
+func Serve(ctx context.Context, options Options, onReady func(*console.Server)) (err error) {
+	tracking := fleet.Options{RosterPath: options.RosterPath, Watch: options.Watch}
+	if options.RosterPath != "" {
+		tracking.RosterFile, _ = os.Stat(options.RosterPath) // roster.Load reports the failure.
+		if options.Roster, err = roster.Load(options.RosterPath); err != nil {
+			return err
+		}
 	}
-	s := &server{Options: options, secret: rand.Text(), roster: rosterWatcher{path: options.RosterPath, fleet: options.Roster}}
-	s.scheduler = newScheduler(s.Peer, &s.orders, &s.roster)
-	s.roster.reloadIfChanged()
-	if _, err := s.roster.getRoster(); err != nil {
+	if err := options.Roster.CheckTargets(options.Watch.Targets); err != nil {
+		return fmt.Errorf("--watch: %w", err)
+	}
+	peer := client.New(options.Console.DataDirectory)
+	stations, err := fleet.Load(ctx, peer, options.Roster)
+	if err != nil {
+		return err
+	} else if err := stations.CheckOperator(ctx); err != nil {
 		return err
 	}
-	var goroutines sync.WaitGroup
-	defer goroutines.Wait()
+	options.Console.GetRoster = stations.GetRoster
+	server, err := console.Open(ctx, options.Console)
+	if err != nil {
+		return err
+	}
+	page, _ := fs.Sub(pageFiles, "page") // The name is valid.
+	server.HandlePage(http.FileServerFS(page))
+	(&routes{stations, peer, options.isTemporary}).addRoutes(server)
+	tracking.OnProblem = server.SetProblem
+	tracking.OnChanges = func(changes []fleet.Change) error { return server.Emit(buildEvents(changes)...) }
+	var tracker sync.WaitGroup
+	defer tracker.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if err := s.orders.readLog(ctx, s.Peer); err != nil {
+	tracker.Go(func() { stations.Run(ctx, tracking) })
+	onReady(server)
+	return server.Serve(ctx)
+}
+
+// ServeTemporary is Serve without proposals, on a loopback address. The URL for onReady has a token that ends with the process.
+func ServeTemporary(ctx context.Context, options Options, onReady func(url string)) (err error) {
+	if host, _, err := net.SplitHostPort(options.Console.Address); err != nil || !console.IsLoopbackHost(host) {
+		return fmt.Errorf("the dashboard's address is %q, expected a loopback HOST:PORT such as 127.0.0.1:8470; use 'ssh -L' or 'quorumcast console' for remote access",
+			options.Console.Address)
+	}
+	directory, err := os.MkdirTemp("", "quorumcast-dashboard-")
+	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", options.Address)
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	token, err := console.CreateToken(directory, "dashboard", console.RoleViewer)
 	if err != nil {
-		return fmt.Errorf("serve the dashboard: %w", err)
+		return err
 	}
-	if err := s.scheduler.startFirstSurvey(ctx); client.HasCode(err, client.CodeRefused) {
-		return errors.Join(err, listener.Close())
-	}
-	goroutines.Go(func() { s.orders.followLog(ctx, s.Peer) })
-	goroutines.Go(func() { s.scheduler.runSchedule(ctx) })
-	options.OnReady(fmt.Sprintf("http://%s/%s/", listener.Addr(), s.secret))
-	httpServer := &http.Server{Handler: s, ReadHeaderTimeout: readHeaderTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}
-	context.AfterFunc(ctx, func() { _ = httpServer.Close() })
-	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return fmt.Errorf("serve the dashboard: %w", err)
-	}
-	return nil
+	options.Console.StateDirectory, options.isTemporary = directory, true
+	return Serve(ctx, options, func(server *console.Server) { onReady(FormatLoginURL(server.GetURL(), token)) })
 }
 
-func isLoopbackHost(host string) bool {
-	address, err := netip.ParseAddr(strings.Trim(host, "[]"))
-	return strings.EqualFold(host, "localhost") || err == nil && address.IsLoopback()
-}
+// FormatLoginURL returns a URL of the page that logs in with token. A browser sends the fragment to no server.
+func FormatLoginURL(consoleURL, token string) string { return consoleURL + "/#token=" + token }
 
-// ServeHTTP refuses a Host header that is not a loopback name, which is how DNS rebinding arrives.
-// It accepts any port, for tunnels.
-func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	header := writer.Header()
-	header.Set("Content-Security-Policy", contentPolicy)
-	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Referrer-Policy", "no-referrer")
-	header.Set("Cache-Control", "no-store")
-	host, _, err := net.SplitHostPort(request.Host)
-	if err != nil {
-		host = request.Host
+func buildEvents(changes []fleet.Change) (events []console.Event) {
+	for _, change := range changes {
+		names := strings.Join(change.Stations[:min(len(change.Stations), maxSummaryNameCount)], ", ")
+		if otherCount := len(change.Stations) - maxSummaryNameCount; otherCount > 0 {
+			names += fmt.Sprintf(" and %d more", otherCount)
+		}
+		event := console.Event{Data: change}
+		switch change.Kind {
+		case fleet.ChangeDark:
+			event.Type, event.Summary, event.Notify = "station.dark", "No answer from "+names, change.IsWatched
+		case fleet.ChangeReturned:
+			event.Type, event.Summary, event.Notify = "station.returned", "An answer again from "+names, change.IsWatched
+		case fleet.ChangeResult:
+			event.Type, event.Summary = "result.reported", fmt.Sprintf("Order %.12s for %s: %s at %s", change.OrderID, change.Subject, change.State, names)
+			if change.Detail != "" {
+				event.Summary += " (" + change.Detail + ")"
+			}
+			if change.State == coverage.StateFailed || change.State == coverage.StateSkipped {
+				events = append(events, event)
+				event.Type, event.Notify = "order.failed", true
+			}
+		}
+		events = append(events, event)
 	}
-	if !isLoopbackHost(host) {
-		http.Error(writer, "the Host header is not a loopback address", http.StatusForbidden)
-		return
-	}
-	secret, name, hasName := strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
-	if !hasName || subtle.ConstantTimeCompare([]byte(secret), []byte(s.secret)) != 1 {
-		http.Error(writer, "open the whole URL that 'quorumcast dashboard' printed", http.StatusNotFound)
-		return
-	}
-	switch request.Method + " " + name {
-	case "GET ":
-		writeFile(writer, "text/html", pageMarkup)
-	case "GET dashboard.js":
-		writeFile(writer, "text/javascript", pageScript)
-	case "GET elements.js":
-		writeFile(writer, "text/javascript", elementScript)
-	case "GET dashboard.css":
-		writeFile(writer, "text/css", pageStyle)
-	case "GET view":
-		s.serveView(writer, request)
-	case "GET stations.csv":
-		s.serveCSV(writer, request)
-	case "POST survey":
-		s.serveSurveyRequest(writer, request)
-	default:
-		http.NotFound(writer, request)
-	}
-}
-
-func writeFile(writer http.ResponseWriter, mediaType, content string) {
-	writer.Header().Set("Content-Type", mediaType+"; charset=utf-8")
-	_, _ = io.WriteString(writer, content) // The browser may have gone.
-}
-
-func (s *server) serveView(writer http.ResponseWriter, request *http.Request) {
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(s.buildView(request.Context(), request.URL.Query())) // The browser may have gone.
-}
-
-func (s *server) listSelectedIDs(request *http.Request) []string {
-	orders, _ := s.orders.listOrders()
-	_, selected := selectOrders(orders, request.URL.Query())
-	return listIDs(selected)
-}
-
-// serveSurveyRequest only records a demand, so a survey that the peer cannot start now starts as soon as it can.
-func (s *server) serveSurveyRequest(writer http.ResponseWriter, request *http.Request) {
-	ids := s.listSelectedIDs(request)
-	if len(ids) == 0 {
-		http.Error(writer, "no listed order is selected", http.StatusConflict)
-		return
-	}
-	s.scheduler.addDemand(ids, demandRequested)
-	s.serveView(writer, request)
-}
-
-func (s *server) serveCSV(writer http.ResponseWriter, request *http.Request) {
-	report, _ := s.buildReport(request.Context(), s.listSelectedIDs(request), s.scheduler.getState().current, client.Status{})
-	if report == nil {
-		http.Error(writer, "no listed order is selected, or the peer does not answer", http.StatusNotFound)
-		return
-	}
-	writer.Header().Set("Content-Type", "text/csv; charset=utf-8")
-	_ = report.WriteCSV(writer) // The browser may have gone.
+	return events
 }

@@ -49,3 +49,15 @@ func (f *Fleet) scheduleWatched() error {
 	}
 	return nil
 }
+
+// ListDarkStations returns the names of up to limit watched stations that have not answered their latest survey.
+func (f *Fleet) ListDarkStations(limit int) (names []string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, s := range f.stations {
+		if s.isWatched && s.isSilent && len(names) < limit {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/admin/console"
 	"marrowbasin.example/quorumcast/internal/admin/coverage"
 	"marrowbasin.example/quorumcast/internal/admin/dashboard"
 )
@@ -42,12 +43,12 @@ func (d *demo) serveDashboard(ctx context.Context) error {
 	if err := d.broadcastOrder(ctx, d.cluster.Network.NewOrder("intake/16", time.Now().UnixMilli(), []byte("close intake 16")), runningPeers); err != nil {
 		return err
 	}
-	return dashboard.Serve(ctx, dashboard.Options{Peer: d.cluster.Peers[0].Client, Roster: fleet, Address: dashboard.AnyPort, OnReady: func(url string) {
+	return dashboard.ServeTemporary(ctx, dashboard.Options{Console: console.Options{DataDirectory: d.cluster.Peers[0].Directory, Address: dashboard.AnyPort}, Roster: fleet}, func(url string) {
 		fmt.Fprintf(d.Output, "\nDashboard: %s\nPress Ctrl-C to stop the peers and remove their files.\n", url)
 		if d.IsTerminal {
 			openBrowser(url)
 		}
-	}})
+	})
 }
 
 // openBrowser does nothing without a desktop. The URL has been printed, so a failure needs no message.

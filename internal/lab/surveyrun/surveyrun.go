@@ -36,7 +36,9 @@ type Options struct {
 	// StartAt is the scenario time of the survey, which covers OrderCount of the published orders, from OrderIndex.
 	StartAt                time.Duration
 	OrderIndex, OrderCount int
-	Simulator              simulator.Options
+	// IsStateSurvey asks for the stations' heads instead.
+	IsStateSurvey bool
+	Simulator     simulator.Options
 }
 
 // Report is the outcome. All figures are simulated.
@@ -147,7 +149,9 @@ func (r *Run) Survey(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	request := r.buildRequest()
-	r.orderIDs = request.OrderIDs
+	if !r.options.IsStateSurvey {
+		r.orderIDs = request.OrderIDs
+	}
 	var collection *survey.Collection
 	var err error
 	r.CallPeer(r.operator, func(now time.Duration, core *peer.Peer) { collection, err = core.StartSurvey(now, request) })
@@ -182,7 +186,9 @@ func (r *Run) buildRequest() survey.Request {
 	for index := range r.options.OrderCount {
 		request.OrderIDs = append(request.OrderIDs, signed.Orders[r.plan.HistoryCount+r.options.OrderIndex+index].ID)
 	}
-	survey.SortOrderIDs(request.OrderIDs)
+	if survey.SortOrderIDs(request.OrderIDs); r.options.IsStateSurvey {
+		request.OrderIDs = []record.OrderID{survey.StateID}
+	}
 	for index := range r.plan.Peers {
 		request.Stations = append(request.Stations, survey.Station{Serial: workload.GetSerial(index), Key: signed.Enroll(index).Certificate.DeviceKey})
 	}
@@ -191,6 +197,13 @@ func (r *Run) buildRequest() survey.Request {
 
 func isConfirmed(receipt *survey.Receipt) bool {
 	return receipt != nil && !receipt.Results.Contains(survey.StateMissing)
+}
+
+func listResults(receipt *survey.Receipt) survey.Results {
+	if receipt.Heads != nil {
+		return receipt.Heads.Results
+	}
+	return receipt.Results
 }
 
 // isInventedResult reports a state that no simulated consumer causes, since each reports every order as applied.
@@ -203,7 +216,7 @@ func (r *Run) compareReceipts(report *Report, collection *survey.Collection) {
 	for index := range r.plan.Peers {
 		switch receipt := collection.FindReceipt(workload.GetSerial(index)); {
 		case !r.plan.GetGroup(index).IsHonest():
-		case receipt != nil && (r.isCutOff[index] || slices.ContainsFunc(receipt.Results, isInventedResult)):
+		case receipt != nil && (r.isCutOff[index] || slices.ContainsFunc(listResults(receipt), isInventedResult)):
 			report.Hidden = append(report.Hidden, index)
 		case !r.isCutOff[index] && !isConfirmed(receipt):
 			isIncomplete := false

@@ -9,13 +9,18 @@ import (
 )
 
 // TestSurveyNamesExactlyTheCutOffStations uses basin-flood's fleet, scaled down and with one order.
-func TestSurveyNamesExactlyTheCutOffStations(t *testing.T) {
+func TestSurveyNamesExactlyTheCutOffStations(t *testing.T) { checkSurvey(t, false) }
+
+func TestStateSurveyNamesExactlyTheCutOffStations(t *testing.T) { checkSurvey(t, true) }
+
+func checkSurvey(t *testing.T, isStateSurvey bool) {
+	t.Parallel()
 	description, err := scenario.Load("../../../scenarios/basin-flood.json")
 	if err != nil {
 		t.Fatal(err)
 	}
 	scale := 0.008
-	if testing.Short() {
+	if testing.Short() || isStateSurvey {
 		scale = 0.002
 	}
 	description.History, description.DurationSeconds = nil, 70
@@ -24,7 +29,7 @@ func TestSurveyNamesExactlyTheCutOffStations(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	run, err := New(plan, Options{OperatorGroup: "wired", CutOffCount: 7, OrderCount: 1, StartAt: 10 * time.Second, Simulator: simulator.Options{WorkerCount: 2}})
+	run, err := New(plan, Options{OperatorGroup: "wired", CutOffCount: 7, OrderCount: 1, IsStateSurvey: isStateSurvey, StartAt: 10 * time.Second, Simulator: simulator.Options{WorkerCount: 2}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,11 +10,11 @@ function setText(id, text) {
   if (getElement(id).textContent !== escapeText(text)) getElement(id).textContent = escapeText(text);
 }
 
-// createElement takes a class name, or an object of attributes.
+// createElement takes a class name, or an object of attributes. It omits children that are false, null or empty.
 function createElement(tag, attributes, ...children) {
   const element = document.createElement(tag);
   for (const [name, value] of Object.entries(typeof attributes === "string" ? { class: attributes } : attributes)) element.setAttribute(name, value);
-  element.append(...children.map((child) => (typeof child === "string" ? escapeText(child) : child)));
+  element.append(...children.filter(Boolean).map((child) => (typeof child === "string" ? escapeText(child) : child)));
   return element;
 }
 
@@ -30,7 +30,7 @@ function patchNode(node, replacement) {
   children.forEach((child, index) => (index < node.childNodes.length ? patchNode(node.childNodes[index], child) : node.append(child)));
 }
 
-// renderList keeps the element of each key. The focus stays on an element that moves, and passes to the list if its element is removed.
+// renderList keeps the element of each key. The focus stays on an element that moves, and passes to a row if its element is removed.
 function renderList(id, items, getKey, createItem) {
   const list = getElement(id);
   const focused = list.contains(document.activeElement) ? document.activeElement : null;
@@ -43,5 +43,40 @@ function renderList(id, items, getKey, createItem) {
     const child = existing.get(key) ?? element;
     if (list.children[index] !== child) list.insertBefore(child, list.children[index] ?? null);
   });
-  if (focused && focused !== document.activeElement) (focused.isConnected ? focused : list.closest(".scroll"))?.focus({ preventScroll: true });
+  if (focused && focused !== document.activeElement) (focused.isConnected ? focused : list.querySelector("[tabindex='0']"))?.focus({ preventScroll: true });
+}
+
+// renderElement makes element the only child of a container, which is empty for null.
+const renderElement = (id, element) => renderList(id, element ? [element] : [], () => "", () => element);
+
+// renderRows is renderList for rows that act as buttons. The list has one tab stop, and the arrow keys move within it.
+function renderRows(id, items, getKey, createItem) {
+  const keys = items.map((item) => String(getKey(item)));
+  const activeKey = [...getElement(id).children].find((row) => row.tabIndex === 0 && keys.includes(row.dataset.key))?.dataset.key ?? keys[0];
+  renderList(id, items, getKey, (item) => Object.assign(createItem(item), { tabIndex: String(getKey(item)) === activeKey ? 0 : -1 }));
+}
+
+document.addEventListener("keydown", (event) => {
+  const row = event.target;
+  if (!row.matches(".rows > *")) return;
+  const { firstElementChild, lastElementChild } = row.parentElement;
+  const next = { ArrowDown: row.nextElementSibling, ArrowUp: row.previousElementSibling, Home: firstElementChild, End: lastElementChild }[event.key];
+  if (next) {
+    [row.tabIndex, next.tabIndex] = [-1, 0];
+    next.focus();
+  } else if (event.key === "Enter" || event.key === " ") row.click();
+  else return;
+  event.preventDefault();
+});
+
+// onRowClick passes the key of the clicked row to handle, unless the click has selected text.
+function onRowClick(id, handle) {
+  getElement(id).addEventListener("click", ({ target, detail }) => {
+    const row = target.closest(".rows > *");
+    if (row && (detail === 0 || getSelection().isCollapsed)) handle(row.dataset.key);
+  });
+}
+
+function onClick(id, handle) {
+  getElement(id).addEventListener("click", ({ currentTarget }) => currentTarget.ariaDisabled !== "true" && handle());
 }

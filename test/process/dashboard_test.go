@@ -143,7 +143,7 @@ func TestDashboardShowsALateFailureANewStationAndAStoppedPeer(t *testing.T) {
 	c := startCluster(t, 2)
 	dashboard, url := c.startDashboard(2, nil)
 	page, secondRow := openPage(t, url), formatRowSelector("stations", "station-2")
-	page.waitForPattern(secondRow, `as orderedno order in force.*\d s ago`)
+	page.waitForPattern(secondRow, `up to dateno order in force.*\d s ago`)
 	page.waitForText("#no-order", "No order has been published yet.")
 	page.waitForCondition(`!location.hash && !getElement("inbox-panel").checkVisibility() && !getElement("new-order").checkVisibility()`)
 	c.publishText("intake/14", "close")

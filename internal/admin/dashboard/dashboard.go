@@ -106,7 +106,7 @@ func FormatLoginURL(consoleURL, token string) string { return consoleURL + "/#to
 func buildEvents(changes []fleet.Change) (events []console.Event) {
 	for _, change := range changes {
 		names := strings.Join(change.Stations[:min(len(change.Stations), maxSummaryNameCount)], ", ")
-		if otherCount := len(change.Stations) - maxSummaryNameCount; otherCount > 0 {
+		if otherCount := change.StationCount - maxSummaryNameCount; otherCount > 0 {
 			names += fmt.Sprintf(" and %d more", otherCount)
 		}
 		event := console.Event{Data: change}

@@ -1,9 +1,9 @@
 package fleet
 
 import (
-	"cmp"
+	"maps"
+	"math"
 	"slices"
-	"strconv"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -11,25 +11,28 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 )
 
+// minAbsence after an order's arrival, a station that lacks it is asked for it by ID, since its certificate may lack the group.
+const minAbsence = 10 * time.Second
+
 // station is what is known of one device of the roster.
 type station struct {
 	*roster.Device
 	keyPrefix, region string
-	// targets includes everyDevice.
-	targets []string
+	targets           []string
 	// state is the latest receipt of a state survey, or nil.
 	state *client.StationState
 	// results has what the station has signed about single orders, by the prefix of their IDs.
-	results map[string]result
+	results map[uint64]result
 	// isComplete means that state has the result of every head that the station had.
 	isComplete bool
-	// common is the result of those among its heads as of commonSequence that results lacks. It saves an entry for each.
+	// common is from the latest complete receipt. It is the result of the heads as of commonSequence, unless results has a later one.
 	common         result
 	commonSequence uint64
 	// hasUnexpectedHead means that state names an order which the log lacks, or which the roster does not give the station.
 	hasUnexpectedHead bool
 	// isSilent means that the latest request has timed out.
 	isSilent, isRevoked bool
+	profile             *profile
 	// summary is nil after a change.
 	summary *summary
 	schedule
@@ -62,132 +65,129 @@ func (r *row) lacksConsumer() bool {
 	return r.state == coverage.StateStored && r.detail == client.ReasonNoConsumer && len(r.TargetGroups) > 0
 }
 
-// headFilter selects the heads among the orders of one subject and station, which it gets by descending rank.
-type headFilter struct {
-	hasCommand bool
-	// setpoint is the lowest setpoint or tombstone so far.
-	setpoint *order
-}
-
-func (h *headFilter) acceptOrder(o *order) (isHead bool) {
-	if o.Abandoned || o.isUnsealed {
-		return false
-	}
-	if isHead = h.setpoint == nil && (!o.OneShot || !h.hasCommand); o.OneShot {
-		h.hasCommand = true
-	} else {
-		h.setpoint = o
-	}
-	return isHead
-}
-
-// selectHeads returns the heads among those of orders, sorted by compareOrders, that the log had at sequence.
-func selectHeads(orders []*order, sequence uint64) (heads []*order) {
-	var filter headFilter
-	for index, o := range orders {
-		if index > 0 && o.Subject != orders[index-1].Subject {
-			filter = headFilter{}
-		}
-		if o.Sequence <= sequence && filter.acceptOrder(o) {
-			heads = append(heads, o)
-		}
-	}
-	return heads
-}
-
-// recordResult keeps the later of two results, and the time at which the order was last reported as applied.
-func (s *station) recordResult(prefix string, added result) {
-	older, newer := s.results[prefix], added
+// mergeResults keeps the later of two results, and the time at which the order was last reported as applied.
+func mergeResults(older, newer result) result {
 	if older.ReceivedAt.After(newer.ReceivedAt.Time) {
 		older, newer = newer, older
 	}
 	if appliedAt := older.GetAppliedAt(); newer.State != client.ReceiptApplied && appliedAt.After(newer.AppliedAt.Time) {
 		newer.AppliedAt = appliedAt
 	}
-	if s.results == nil {
-		s.results = map[string]result{}
-	}
-	s.results[prefix] = newer
+	return newer
 }
 
-// resolveHeads derives the results of orders, which is all that target s, from its state.
-func (s *station) resolveHeads(orders []*order) {
-	s.isComplete, s.hasUnexpectedHead, s.commonSequence, s.summary = false, false, 0, nil
-	if s.state == nil {
+func (s *station) recordResult(prefix uint64, added result) {
+	if s.results == nil {
+		s.results = map[uint64]result{}
+	}
+	s.results[prefix] = mergeResults(s.results[prefix], added)
+}
+
+// awaitsOrder reports whether the latest receipt names an order that was not in the log yet.
+func (s *station) awaitsOrder(added *order) bool {
+	return s.hasUnexpectedHead && slices.Contains(s.state.Heads.Named, added.ID[:prefixLength])
+}
+
+// resolveHeads derives the results from s.state. The caller must then count s.
+func (s *station) resolveHeads(log *orderLog) {
+	if s.isComplete, s.hasUnexpectedHead = false, false; s.state == nil {
 		return
 	}
-	// The map then holds no more than the orders that are kept.
-	previous := s.results
-	s.results = nil
-	for _, o := range orders {
-		if known, isKnown := previous[o.getPrefix()]; isKnown {
-			s.recordResult(o.getPrefix(), known)
-		}
+	orders := log.listOrders(s)
+	if len(s.results) > 0 {
+		heads := selectHeads(orders, math.MaxUint64)
+		maps.DeleteFunc(s.results, func(prefix uint64, _ result) bool {
+			o := log.byPrefix[prefix]
+			return o == nil || !o.needsOwnResult() && !slices.Contains(heads, o)
+		})
 	}
 	for prefix, stated := range s.state.History {
-		s.recordResult(prefix, result{OrderResult: stated})
+		s.recordResult(parsePrefix(prefix), result{OrderResult: stated})
 	}
 	heads := s.state.Heads
 	if heads == nil {
 		return
 	}
-	others, sequence, namedCount := matchOtherHeads(heads, orders)
-	prefixes, stated := slices.Concat(heads.Named, others), client.ExpandResults(heads.Results)
-	s.isComplete, s.hasUnexpectedHead = len(others) == heads.OtherCount && len(stated) == len(prefixes), namedCount < len(heads.Named)
-	for index, prefix := range prefixes[:min(len(prefixes), len(stated))] {
-		added := result{stated[index], heads.Values[index]}
-		if added.ReceivedAt = s.state.ReceivedAt; s.isComplete && index == len(heads.Named) {
-			s.common, s.commonSequence = result{OrderResult: added.OrderResult}, sequence
+	var prefixes []uint64
+	for _, prefix := range heads.Named {
+		prefixes = append(prefixes, parsePrefix(prefix))
+	}
+	others, sequence, knownCount := matchOtherHeads(heads, prefixes, orders)
+	statedCount, commonRun := 0, client.OrderResult{}
+	for _, run := range heads.Results {
+		if statedCount += run.Count; run.Count > commonRun.Count {
+			commonRun = run
 		}
-		if _, isKnown := s.results[prefix]; isKnown || s.commonSequence == 0 || added != s.common {
-			s.recordResult(prefix, added)
+	}
+	// The sequence of the others matters only if a run ends or a value stands among them.
+	if len(heads.Results) > 0 && heads.Results[len(heads.Results)-1].Count < heads.OtherCount || len(heads.Values) > 0 || statedCount < len(prefixes)+len(others) {
+		slices.Sort(others)
+	}
+	prefixes = append(prefixes, others...)
+	s.isComplete, s.hasUnexpectedHead = len(others) == heads.OtherCount && statedCount == len(prefixes), knownCount < len(heads.Named)
+	if commonRun.Count, commonRun.ReceivedAt = 1, s.state.ReceivedAt; s.isComplete {
+		s.common, s.commonSequence = result{OrderResult: commonRun}, 0
+		if len(others) > 0 {
+			s.commonSequence = sequence
 		}
+	}
+	index := 0
+	for _, run := range heads.Results {
+		end, isCommon := min(index+run.Count, len(prefixes)), s.isComplete && run.State == commonRun.State && run.Reason == commonRun.Reason
+		for run.Count, run.ReceivedAt = 1, s.state.ReceivedAt; index < end; index++ {
+			if !isCommon || index < len(heads.Named) || heads.Values[index] != "" {
+				s.recordResult(prefixes[index], result{run, heads.Values[index]})
+			}
+		}
+	}
+	if s.commonSequence > 0 && s.isComplete { // An earlier result is needless beside common, unless it tells that the order was applied.
+		maps.DeleteFunc(s.results, func(prefix uint64, earlier result) bool {
+			return earlier.ReceivedAt.Before(s.common.ReceivedAt.Time) && slices.Contains(others, prefix) &&
+				(s.common.State == client.ReceiptApplied || earlier.GetAppliedAt().IsZero())
+		})
 	}
 }
 
-// matchOtherHeads returns the sorted prefixes of the heads that a receipt states by their checksum, if they are those of orders as of
-// some sequence number. It tries that of the newest named head, and the present. namedCount of the named heads are among orders.
-func matchOtherHeads(heads *client.Heads, orders []*order) (prefixes []string, sequence uint64, namedCount int) {
+// matchOtherHeads returns the prefixes of the heads that a receipt states by their checksum, if they are those of orders as of some
+// sequence number. It tries that of the newest named head, and the present. knownCount of named are among orders.
+func matchOtherHeads(heads *client.Heads, named []uint64, orders []*order) (prefixes []uint64, sequence uint64, knownCount int) {
 	var namedSequence, lastSequence uint64
 	for _, o := range orders {
-		if lastSequence = max(lastSequence, o.Sequence); slices.Contains(heads.Named, o.getPrefix()) {
-			namedSequence, namedCount = max(namedSequence, o.Sequence), namedCount+1
+		if lastSequence = max(lastSequence, o.Sequence); slices.Contains(named, o.prefix) {
+			namedSequence, knownCount = max(namedSequence, o.Sequence), knownCount+1
 		}
 	}
 	for _, sequence := range []uint64{namedSequence, lastSequence} {
 		checksum := uint64(0)
-		prefixes = nil
+		prefixes = make([]uint64, 0, len(orders))
 		for _, o := range selectHeads(orders, sequence) {
-			if !slices.Contains(heads.Named, o.getPrefix()) {
-				value, _ := strconv.ParseUint(o.getPrefix(), 16, 64) // The peer has formatted the ID.
-				prefixes, checksum = append(prefixes, o.getPrefix()), checksum+value
+			if !slices.Contains(named, o.prefix) {
+				prefixes, checksum = append(prefixes, o.prefix), checksum+o.prefix
 			}
 		}
 		if len(prefixes) == heads.OtherCount && checksum == heads.OtherChecksum {
-			slices.Sort(prefixes)
-			return prefixes, sequence, namedCount
+			return prefixes, sequence, knownCount
 		}
 	}
-	return nil, 0, namedCount
+	return nil, 0, knownCount
 }
 
-// evaluateOrders appends a row for each of orders, which target s and are sorted by compareOrders. It does not depend on the time.
-func (s *station) evaluateOrders(rows []row, orders []*order) []row {
+// evaluateOrders returns a row for each of orders, which target s and are whole subjects. It does not depend on the time.
+func (s *station) evaluateOrders(orders []*order) []row {
 	var current, stated headFilter
+	rows := make([]row, len(orders))
 	for index, o := range orders {
 		if index > 0 && o.Subject != orders[index-1].Subject {
 			current, stated = headFilter{}, headFilter{}
 		}
-		successor := current.setpoint
-		r := row{order: o, isFollowed: current.hasCommand && !o.OneShot}
+		r, successor, known := &rows[index], current.setpoint, s.results[o.prefix]
+		r.order, r.isFollowed = o, current.hasCommand && !o.OneShot
 		r.isHead = current.acceptOrder(o)
-		known, isKnown := s.results[o.getPrefix()]
-		if o.Sequence <= s.commonSequence && stated.acceptOrder(o) && !isKnown {
-			known = s.common
+		if o.Sequence <= s.commonSequence && stated.acceptOrder(o) && known.ReceivedAt.Before(s.common.ReceivedAt.Time) {
+			known = mergeResults(known, s.common)
 		}
-		s.interpretResult(&r, known)
+		s.interpretResult(r, known)
 		r.judgeReplacedOrder(successor)
-		rows = append(rows, r)
 	}
 	return rows
 }
@@ -211,11 +211,9 @@ func (s *station) interpretResult(r *row, known result) {
 }
 
 // judgeReplacedOrder leaves the judgement of an order that is no head to its successor, which may be nil.
-// Only a recent command, or an order that missed its seal, needs a result of its own.
 func (r *row) judgeReplacedOrder(successor *order) {
 	isSkipped := r.state == coverage.StateSkipped && r.detail == client.ReasonSuperseded && successor != nil
-	needsResult := r.isUnsealed || r.OneShot && !r.isOld && !r.Abandoned && !isSkipped
-	if r.isHead || needsResult {
+	if r.isHead || r.needsOwnResult() && !isSkipped {
 		r.isUnstated = r.isUnstated && (r.isHead || !r.isResult())
 		return
 	}
@@ -230,104 +228,10 @@ func (r *row) judgeReplacedOrder(successor *order) {
 	}
 }
 
-// countRows adds rows to the counts of their orders if sign is 1, and subtracts them if it is -1.
-func (s *station) countRows(rows []row, sign int) {
-	s.summary = nil
-	for index := range rows {
-		r := &rows[index]
-		r.counts.AddStations(r.state, s.isSilent && !r.asOf.IsZero(), sign)
-		if r.isHead {
-			r.headCount += sign
-		}
-		if r.isHead && r.isFollowed {
-			r.followedCount += sign
-		}
-		if r.isHead && r.lacksConsumer() {
-			r.noConsumerCount += sign
-		}
-	}
-}
-
-// Condition is the one word that describes a station.
-type Condition string
-
-// The values of Condition, worst first.
-const (
-	// ConditionAttention means that an order has failed or was skipped, or that the station has an alarm.
-	ConditionAttention Condition = "attention"
-	// ConditionSilent means that the station has not answered the latest survey.
-	ConditionSilent Condition = "silent"
-	// ConditionUnknown means that it has never answered.
-	ConditionUnknown Condition = "unknown"
-	// ConditionWaiting means that an order is unconfirmed, held or pending.
-	ConditionWaiting Condition = "waiting"
-	ConditionOK      Condition = "ok"
-	ConditionRevoked Condition = "revoked"
-)
-
-// Conditions lists the values of Condition, worst first.
-var Conditions = []Condition{ConditionAttention, ConditionSilent, ConditionUnknown, ConditionWaiting, ConditionOK, ConditionRevoked}
-
-// summary is what follows from all rows of a station.
-type summary struct {
-	condition Condition
-	alarms    []string
-	// worst has no order if no row counts.
-	worst     row
-	headCount int
-	// mayChange means that a later receipt may state another result. needsDetails means that only a survey of orders can tell one.
-	mayChange, needsDetails bool
-}
-
-// getSummary requires f.mutex.
-func (f *Fleet) getSummary(s *station) *summary {
-	if s.summary != nil {
-		return s.summary
-	}
-	v := &summary{condition: ConditionOK}
-	lacksConsumer, needsRanks := false, false
-	for _, r := range s.evaluateOrders(nil, f.log.listOrders(s)) {
-		if r.isEnded || !r.isHead && !r.state.NeedsAttention() {
-			continue
-		}
-		if r.isHead && !r.Tombstone {
-			v.headCount++
-		}
-		if v.worst.order == nil || cmp.Or(r.state.Rank()-v.worst.state.Rank(), cmp.Compare(v.worst.Sequence, r.Sequence)) < 0 {
-			v.worst = r
-		}
-		lacksConsumer, needsRanks = lacksConsumer || r.lacksConsumer(), needsRanks || coverage.NeedsRanks(&r.Order)
-		isUnreported := r.state == coverage.StateStored && !r.isOld && (r.detail != client.ReasonNoConsumer || r.lacksConsumer())
-		v.mayChange = v.mayChange || r.state.NeedsAttention() && r.state != coverage.StateSkipped || isUnreported
-		v.needsDetails = v.needsDetails || s.needsDetail(&r)
-	}
-	if s.state != nil {
-		generation := f.status.Generation
-		if s.state.ReceivedAt.Before(f.generationSeenAt) { // The station may have followed the rotation since.
-			generation = s.state.Generation
-		}
-		if v.alarms = coverage.ListAlarms(&s.state.Receipt, generation, lacksConsumer, needsRanks); s.hasUnexpectedHead {
-			v.alarms = append(v.alarms, alarmUnexpectedOrder)
-		}
-	}
-	switch worst := v.worst.state; {
-	case s.isRevoked:
-		v.condition, v.alarms, v.mayChange = ConditionRevoked, nil, false
-	case worst == coverage.StateFailed || worst == coverage.StateSkipped || len(v.alarms) > 0:
-		v.condition = ConditionAttention
-	case s.isSilent:
-		v.condition = ConditionSilent
-	case s.state == nil:
-		v.condition = ConditionUnknown
-	case v.worst.order != nil && worst.NeedsAttention():
-		v.condition = ConditionWaiting
-	}
-	s.summary = v
-	return v
-}
-
-// needsDetail also selects a head that the station has lacked for a while, since its certificate may lack the group.
+// needsDetail reports whether only a survey of orders can tell the state of r.
 func (s *station) needsDetail(r *row) bool {
-	const minAbsence = 10 * time.Second
-	return r.isUnstated && !r.isEnded && (!s.isComplete || !r.isHead || s.state.ReceivedAt.Sub(r.DeliveredAt.Time) > minAbsence)
+	if s.state == nil {
+		return r.state == coverage.StateUnconfirmed
+	}
+	return r.isUnstated && (!s.isComplete || !r.isHead || s.state.ReceivedAt.Sub(r.DeliveredAt.Time) > minAbsence)
 }

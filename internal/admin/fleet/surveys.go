@@ -47,10 +47,10 @@ func (f *Fleet) setState(listed *client.StationState) {
 	if s.isSilent {
 		f.recordChange(changeKey{kind: ChangeReturned}, s)
 	}
-	f.updateStation(s, func(orders []*order) {
+	f.updateStation(s, func() {
 		s.state, s.isSilent, s.isRevoked = new(*listed), false, false
 		s.state.Signed = nil
-		s.resolveHeads(orders)
+		s.resolveHeads(&f.log)
 	})
 	s.hasNewState = true
 	if !s.askedAt.IsZero() && !listed.ReceivedAt.Before(s.askedAt.Truncate(time.Millisecond)) {
@@ -82,7 +82,7 @@ func (f *Fleet) askStations(ctx context.Context, stations []*station, duration t
 		f.mutex.Lock()
 		for _, serial := range update.RevokedSerials {
 			if s := f.bySerial[serial]; s != nil && slices.Contains(stations, s) {
-				f.updateStation(s, func([]*order) { s.isRevoked, s.isSilent = true, false })
+				f.updateStation(s, func() { s.isRevoked, s.isSilent = true, false })
 				f.finishRequest(s)
 			}
 		}
@@ -116,35 +116,26 @@ func (f *Fleet) expireRequests(now time.Time) {
 			continue
 		}
 		if !s.isSilent {
-			f.updateStation(s, func([]*order) { s.isSilent = true })
+			f.updateStation(s, func() { s.isSilent = true })
 			f.recordChange(changeKey{kind: ChangeDark}, s)
 		}
 		f.finishRequest(s)
 	}
 }
 
-// selectDetails returns the stations that isSelected accepts and that have rows which isNeeded accepts, and the IDs of those rows
-// in ascending order. If they exceed one survey, it prefers the orders of which least is known. It requires f.mutex.
-func (f *Fleet) selectDetails(isSelected func(*station) bool, isNeeded func(*station, *row) bool) (stations []*station, ids []string) {
-	oldest := map[*order]time.Time{}
+// selectDetails returns the stations that isSelected accepts and that need a survey of orders, and the IDs of the newest
+// of those orders, in ascending order. It requires f.mutex.
+func (f *Fleet) selectDetails(isSelected func(*station) bool) (stations []*station, ids []string) {
+	isNeeded := map[*order]bool{}
 	for _, s := range f.stations {
-		if !isSelected(s) {
-			continue
-		}
-		for _, r := range s.evaluateOrders(nil, f.log.listOrders(s)) {
-			if asOf, isListed := oldest[r.order]; !isNeeded(s, &r) {
-				continue
-			} else if !isListed || r.asOf.Before(asOf) {
-				oldest[r.order] = r.asOf
-			}
-			if len(stations) == 0 || stations[len(stations)-1] != s {
-				stations = append(stations, s)
+		if isSelected(s) && len(f.getSummary(s).details) > 0 {
+			stations = append(stations, s)
+			for _, o := range f.getSummary(s).details {
+				isNeeded[o] = true
 			}
 		}
 	}
-	orders := slices.SortedFunc(maps.Keys(oldest), func(a, b *order) int {
-		return cmp.Or(oldest[a].Compare(oldest[b]), cmp.Compare(b.Sequence, a.Sequence))
-	})
+	orders := slices.SortedFunc(maps.Keys(isNeeded), func(a, b *order) int { return cmp.Compare(b.Sequence, a.Sequence) })
 	for _, o := range orders[:min(len(orders), survey.MaxOrderCount)] {
 		ids = append(ids, o.ID)
 	}
@@ -152,23 +143,20 @@ func (f *Fleet) selectDetails(isSelected func(*station) bool, isNeeded func(*sta
 	return stations, ids
 }
 
-// recordResults takes the results of a survey of ids. It requires f.mutex.
+// recordResults takes the results of a survey of ids. If receivedAt is zero, they have their own times. It requires f.mutex.
 func (f *Fleet) recordResults(s *station, ids []string, results []client.OrderResult, receivedAt time.Time) {
-	f.updateStation(s, func(orders []*order) {
-		for _, o := range orders {
+	details := f.getSummary(s).details
+	f.updateStation(s, func() {
+		for _, o := range details {
 			index, isSurveyed := slices.BinarySearch(ids, o.ID)
-			for _, stated := range results {
-				if !isSurveyed {
-					break
-				} else if index -= stated.Count; index >= 0 {
-					continue
-				}
-				// The state receipt is newer than an earlier survey that common hides.
+			runIndex := slices.IndexFunc(results, func(run client.OrderResult) bool {
+				index -= run.Count
+				return index < 0
+			})
+			if isSurveyed && runIndex >= 0 && results[runIndex].State != "" {
+				stated := result{OrderResult: results[runIndex]}
 				stated.ReceivedAt.Time = cmp.Or(receivedAt, stated.ReceivedAt.Time)
-				if stated.State != "" && (o.Sequence > s.commonSequence || stated.ReceivedAt.After(s.common.ReceivedAt.Time) || !slices.Contains(selectHeads(orders, s.commonSequence), o)) {
-					s.recordResult(o.getPrefix(), result{OrderResult: stated})
-				}
-				break
+				s.recordResult(o.prefix, stated)
 			}
 		}
 	})
@@ -177,9 +165,7 @@ func (f *Fleet) recordResults(s *station, ids []string, results []client.OrderRe
 // readSavedResults adds what earlier surveys of orders know, where the state receipts do not tell.
 func (f *Fleet) readSavedResults(ctx context.Context) error {
 	f.mutex.Lock()
-	_, ids := f.selectDetails(func(*station) bool { return true }, func(s *station, r *row) bool {
-		return s.needsDetail(r) || s.state == nil && r.state.NeedsAttention()
-	})
+	_, ids := f.selectDetails(func(*station) bool { return true })
 	if f.mutex.Unlock(); len(ids) == 0 {
 		return nil
 	}
@@ -202,10 +188,10 @@ func (f *Fleet) readSavedResults(ctx context.Context) error {
 func (f *Fleet) askDetails(ctx context.Context, duration time.Duration) (hasAsked bool, err error) {
 	f.mutex.Lock()
 	stations, ids := f.selectDetails(func(s *station) bool {
-		isSelected := s.hasNewState && !s.isSilent && f.getSummary(s).needsDetails
+		isSelected := s.hasNewState && !s.isSilent
 		s.hasNewState = false
 		return isSelected
-	}, (*station).needsDetail)
+	})
 	request := buildRequest(stations, duration)
 	if f.mutex.Unlock(); len(ids) == 0 {
 		return false, nil

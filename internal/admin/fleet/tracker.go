@@ -174,49 +174,68 @@ type Change struct {
 	State   coverage.State `json:"state,omitempty"`
 	Detail  string         `json:"detail,omitempty"`
 	// IsWatched means that Options.Watch includes the stations.
-	IsWatched bool     `json:"watched"`
-	Stations  []string `json:"stations"`
+	IsWatched    bool `json:"watched"`
+	StationCount int  `json:"station_count"`
+	// Stations has up to maxChangeNameCount names.
+	Stations []string `json:"stations"`
 }
 
 type changeKey struct {
-	kind      ChangeKind
+	kind ChangeKind
+	// A ChangeResult has either an order, or the profiles whose differences it stands for.
 	order     *order
 	state     coverage.State
 	detail    string
+	from, to  *profile
 	isWatched bool
 }
 
 func (f *Fleet) recordChange(key changeKey, s *station) {
 	if key.isWatched = s.isWatched; f.changes != nil {
-		f.changes[key] = append(f.changes[key], s.Name)
+		addChange(f.changes, key, &Change{StationCount: 1, Stations: []string{s.Name}})
 	}
+}
+
+func addChange(changes map[changeKey]*Change, key changeKey, added *Change) {
+	change := changes[key]
+	if change == nil {
+		change = &Change{Kind: key.kind, State: key.state, Detail: key.detail, IsWatched: key.isWatched}
+		if changes[key] = change; key.order != nil {
+			change.OrderID, change.Subject = key.order.ID, key.order.Subject
+		}
+	}
+	change.StationCount += added.StationCount
+	change.Stations = append(change.Stations, added.Stations[:min(len(added.Stations), maxChangeNameCount-len(change.Stations))]...)
 }
 
 // reportChanges keeps the changes for the next call if report fails.
 func (f *Fleet) reportChanges(report func([]Change) error) error {
 	f.mutex.Lock()
-	taken := f.changes
-	f.changes = map[changeKey][]string{}
-	f.mutex.Unlock()
-	var changes []Change
-	for _, key := range slices.SortedFunc(maps.Keys(taken), func(a, b changeKey) int { return int(a.kind - b.kind) }) {
-		for names := range slices.Chunk(taken[key], maxChangeNameCount) {
-			change := Change{Kind: key.kind, State: key.state, Detail: key.detail, IsWatched: key.isWatched, Stations: names}
-			if key.order != nil {
-				change.OrderID, change.Subject = key.order.ID, key.order.Subject
-			}
-			changes = append(changes, change)
+	taken := map[changeKey]*Change{}
+	for key, change := range f.changes {
+		keys := []changeKey{key}
+		if key.to != nil {
+			keys = listChanges(f.evaluateProfile(key.from), f.evaluateProfile(key.to))
+		}
+		for _, expanded := range keys {
+			expanded.isWatched = key.isWatched
+			addChange(taken, expanded, change)
 		}
 	}
-	if len(changes) == 0 {
+	clear(f.changes)
+	if f.mutex.Unlock(); len(taken) == 0 {
 		return nil
+	}
+	var changes []Change
+	for _, key := range slices.SortedFunc(maps.Keys(taken), func(a, b changeKey) int { return int(a.kind - b.kind) }) {
+		changes = append(changes, *taken[key])
 	}
 	err := report(changes)
 	if err != nil {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		for key, names := range taken {
-			f.changes[key] = slices.Compact(slices.Sorted(slices.Values(append(names, f.changes[key]...))))
+		for key, change := range taken {
+			addChange(f.changes, key, change)
 		}
 	}
 	return err
@@ -248,7 +267,7 @@ func (f *Fleet) CheckOperator(ctx context.Context) error {
 // they have a result.
 func (f *Fleet) Run(ctx context.Context, options Options) {
 	f.mutex.Lock()
-	f.changes, f.watch = map[changeKey][]string{}, options.Watch
+	f.changes, f.watch = map[changeKey]*Change{}, options.Watch
 	f.mutex.Unlock()
 	var jobs sync.WaitGroup
 	repeatJob := func(name string, interval time.Duration, job func() error) {

@@ -12,12 +12,12 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/coverage"
 	"marrowbasin.example/quorumcast/internal/admin/sheet"
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -143,7 +143,14 @@ type WatchSummary struct {
 	MonthlyBytes    int64   `json:"monthly_bytes" jsonschema:"the most that a metered station spends in 30 days"`
 }
 
-func isText(payload []byte) bool { return utf8.Valid(payload) }
+func describeTargets(targets []string) []string {
+	texts := []string{}
+	for _, target := range targets {
+		kind, name := record.DescribeTarget(target)
+		texts = append(texts, kind+" "+name)
+	}
+	return texts
+}
 
 func (o *order) describe() Order {
 	described := Order{
@@ -179,7 +186,7 @@ func (f *Fleet) describeStation(s *station) Station {
 }
 
 func (f *Fleet) findOrder(id string) (*order, error) {
-	if o := f.log.byPrefix[id[:min(len(id), prefixLength)]]; o != nil && strings.HasPrefix(o.ID, id) {
+	if o := f.log.byPrefix[parsePrefix(id)]; o != nil && strings.HasPrefix(o.ID, id) {
 		return o, nil
 	}
 	return nil, client.NewError(client.CodeNotFound, "no order in force or recently replaced has the ID %.80q", id)
@@ -211,14 +218,20 @@ func (f *Fleet) selectStations(query Query) ([]*station, error) {
 	}), nil
 }
 
+func (f *Fleet) evaluateOrder(s *station, o *order) []row {
+	return slices.DeleteFunc(s.evaluateOrders(f.log.listSubjectOrders(s, o.Subject)), func(r row) bool { return r.order != o })
+}
+
 // listRows returns the row of query's order, or else the heads, and the replaced orders that need attention.
 func (f *Fleet) listRows(s *station, query Query) []row {
-	if o, err := f.findOrder(query.OrderID); err == nil {
-		return slices.DeleteFunc(s.evaluateOrders(nil, f.log.listSubjectOrders(s, o.Subject)), func(r row) bool { return r.order != o })
+	if o := f.log.byPrefix[parsePrefix(query.OrderID)]; o != nil {
+		return f.evaluateOrder(s, o)
 	}
-	return slices.DeleteFunc(s.evaluateOrders(nil, f.log.listOrders(s)), func(r row) bool {
-		return query.Subject != "" && r.Subject != query.Subject || !r.isHead && !r.state.NeedsAttention() || r.isEnded
-	})
+	orders := f.log.listSubjectOrders(s, query.Subject)
+	if query.Subject == "" {
+		orders = slices.SortedFunc(slices.Values(f.log.listOrders(s)), compareOrders)
+	}
+	return slices.DeleteFunc(s.evaluateOrders(orders), func(r row) bool { return !r.isHead && !r.state.NeedsAttention() || r.isEnded })
 }
 
 // ListStates iterates over the stations that query selects, in the sequence of the roster and each with all its results.
@@ -258,13 +271,15 @@ func (f *Fleet) SearchStations(query Query, search, filter string, offset int) (
 	page, byRank := StationPage{Stations: []Station{}}, map[int][]*station{}
 	search = strings.TrimSpace(search)
 	words := strings.Fields(strings.ToLower(search))
-	getShownRow := func(s *station) row {
-		if query.OrderID == "" && query.Subject == "" {
-			return f.getSummary(s).worst
-		} else if rows := f.listRows(s, query); len(rows) > 0 {
-			return slices.MinFunc(rows, func(a, b row) int { return a.state.Rank() - b.state.Rank() })
+	getShown := func(s *station) (*order, coverage.State) {
+		worst := &f.getSummary(s).tally
+		if query.OrderID != "" || query.Subject != "" {
+			worst = new(tally)
+			for _, r := range f.listRows(s, query) {
+				worst.addWorst(r.order, r.state)
+			}
 		}
-		return row{}
+		return worst.worst, worst.worstState
 	}
 	for _, s := range stations {
 		if search != "" && (strings.EqualFold(s.Name, search) || strconv.FormatUint(uint64(s.Serial), 10) == search) {
@@ -273,7 +288,8 @@ func (f *Fleet) SearchStations(query Query, search, filter string, offset int) (
 		} else if !s.matchesWords(words) {
 			continue
 		}
-		condition, state := f.getSummary(s).condition, getShownRow(s).state
+		condition := f.getSummary(s).condition
+		_, state := getShown(s)
 		if filter != "" && filter != string(condition) && filter != string(state) && (filter != string(ConditionSilent) || !s.isSilent) &&
 			(filter != "lacks_ranks" || s.state == nil || !s.state.LacksRanks) {
 			page.HiddenCount++
@@ -293,8 +309,8 @@ func (f *Fleet) SearchStations(query Query, search, filter string, offset int) (
 	page.MatchCount, page.Offset = len(matches), alignOffset(offset, len(matches), StationPageLength)
 	for _, s := range matches[page.Offset:min(page.Offset+StationPageLength, len(matches))] {
 		described := f.describeStation(s)
-		if shown := getShownRow(s); shown.order != nil {
-			described.Results = []Result{shown.describe()}
+		if shown, _ := getShown(s); shown != nil {
+			described.Results = []Result{f.evaluateOrder(s, shown)[0].describe()}
 		}
 		page.Stations = append(page.Stations, described)
 	}
@@ -347,17 +363,17 @@ func (o *order) describeStanding(isExpired bool) string {
 }
 
 // isExceptional extends order.needsAttention to the recent orders whose stations the roster does not tell.
-func (f *Fleet) isExceptional(o *order) bool {
-	return o.needsAttention() || o.isUnsealed || !o.isOld && (o.counts.Total == o.counts.Revoked || f.roster.CheckTargets(o.TargetGroups) != nil)
+func (o *order) isExceptional() bool {
+	return o.needsAttention() || o.isUnsealed || !o.isOld && (o.counts.Total == o.counts.Revoked || o.hasUnknownTarget)
 }
 
 func (f *Fleet) describeOrder(o *order) OrderState {
-	described := OrderState{Order: o.describe(), Counts: o.counts, NeedsAttention: f.isExceptional(o)}
+	described := OrderState{Order: o.describe(), Counts: o.counts, NeedsAttention: o.isExceptional()}
 	described.Standing = o.describeStanding(described.Expired)
 	switch unknownIndex := slices.IndexFunc(o.TargetGroups, func(target string) bool { return !f.roster.HasTarget(target) }); {
 	case o.isUnsealed:
 		described.Warning = "It missed the seal of a rotation, so stations that lack it refuse it. Adopt it with 'quorumcast supplement create'."
-	case f.roster.CheckTargets(o.TargetGroups) != nil && unknownIndex >= 0:
+	case o.hasUnknownTarget && unknownIndex >= 0:
 		described.Warning = "The roster has no " + described.Targets[unknownIndex] + "."
 	case o.counts.Total == o.counts.Revoked:
 		described.Warning = "It targets only revoked stations."
@@ -371,6 +387,7 @@ func (f *Fleet) describeOrder(o *order) OrderState {
 func (f *Fleet) GetOrder(id string) (OrderState, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.flushProfiles()
 	o, err := f.findOrder(id)
 	if err != nil {
 		return OrderState{}, err
@@ -394,8 +411,12 @@ func (f *Fleet) SearchOrders(search string, isOpenOnly bool, offset int) OrderPa
 	defer f.mutex.Unlock()
 	page, search := OrderPage{Orders: []OrderState{}}, strings.ToLower(strings.TrimSpace(search))
 	var matches []*order
-	for _, o := range f.log.byPrefix {
-		isOpen := f.isExceptional(o)
+	f.flushProfiles()
+	for _, o := range slices.Backward(f.log.orders) {
+		if o.isRemoved {
+			continue
+		}
+		isOpen := o.isExceptional()
 		if isOpen {
 			page.OpenCount, page.FailedCount = page.OpenCount+1, page.FailedCount+min(o.counts.Failed+o.counts.Skipped, 1)
 		}
@@ -403,7 +424,6 @@ func (f *Fleet) SearchOrders(search string, isOpenOnly bool, offset int) OrderPa
 			matches = append(matches, o)
 		}
 	}
-	slices.SortFunc(matches, func(a, b *order) int { return cmp.Compare(b.Sequence, a.Sequence) })
 	page.MatchCount, page.Offset = len(matches), alignOffset(offset, len(matches), OrderPageLength)
 	for _, o := range matches[page.Offset:min(page.Offset+OrderPageLength, len(matches))] {
 		page.Orders = append(page.Orders, f.describeOrder(o))

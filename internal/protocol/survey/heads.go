@@ -63,7 +63,7 @@ func (r *Receipt) setHeads(heads []Head) {
 	r.Heads, r.Features, r.Results = stated, r.Features|featureHeads, Results{{Count: 1, State: StateStored}}
 	for index, head := range heads {
 		if !head.State.isSettled() {
-			r.Results[0].State = StatePending
+			r.Results[0].State, r.unsettledID = StatePending, head.Rank.ID
 		}
 		if index < maxNamedHeadCount {
 			stated.Named = append(stated.Named, head.Rank.ID.Prefix())

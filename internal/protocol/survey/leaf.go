@@ -8,6 +8,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -53,6 +54,8 @@ type leafSurvey struct {
 	poller      *link.Link
 	prefixes    prefixList
 	followUntil time.Duration
+	// unsettledID is that of the latest statement.
+	unsettledID record.OrderID
 	hints
 }
 
@@ -143,7 +146,7 @@ func (s *Surveyor) sendBurst(now time.Duration, survey *leafSurvey) int {
 // followReceipt follows an answer to a poll.
 func (s *Surveyor) followReceipt(now time.Duration, poller *link.Link, nonce uint64, prefixes prefixList, receipt *Receipt) {
 	survey := s.getLeafSurvey(nonce)
-	if survey.poller, survey.prefixes, survey.followUntil = poller, prefixes, 0; !receipt.Results.isSettled() {
+	if survey.poller, survey.prefixes, survey.followUntil, survey.unsettledID = poller, prefixes, 0, receipt.unsettledID; !receipt.Results.isSettled() {
 		survey.followUntil, s.leafAt = now+followPeriod, min(s.leafAt, now+followInterval)
 	}
 }
@@ -153,8 +156,15 @@ func (s *Surveyor) sendSettledReceipt(now time.Duration, survey *leafSurvey) tim
 	if now >= survey.followUntil || s.findSession(survey.nonce) != nil {
 		return wire.Never
 	}
+	nextAt := now + max(followInterval, (now+followPeriod-survey.followUntil)/10)
+	if id := survey.unsettledID; id != StateID { // That spares the evaluation of all heads.
+		if state, _ := s.config.FindResult(now, id); !state.isSettled() {
+			return nextAt
+		}
+	}
 	if receipt, _ := s.buildStatement(now, survey.prefixes); !receipt.Results.isSettled() {
-		return now + max(followInterval, (now+followPeriod-survey.followUntil)/10)
+		survey.unsettledID = receipt.unsettledID
+		return nextAt
 	}
 	survey.answer, survey.followUntil = append(encodeNonce(survey.nonce), s.signReceipt(now, survey.nonce, survey.prefixes).Encoded...), 0
 	survey.copyCount, survey.lacksOrder, survey.feedbackDelay = 0, false, 0

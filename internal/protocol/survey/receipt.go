@@ -104,6 +104,8 @@ type Receipt struct {
 	Features Features
 	// Heads is nil except in a state survey, and there too if the device's release lacks them.
 	Heads *Heads
+	// unsettledID is one of the unsettled heads, or zero. Only the signer has it.
+	unsettledID record.OrderID
 	// Encoded is the statement and its signature.
 	Encoded []byte
 }

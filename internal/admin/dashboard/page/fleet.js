@@ -16,7 +16,7 @@ function renderTiles({ counts, silent_count: silentCount, oldest_contact: oldest
     ["filter=attention", "Need attention", counts.attention ?? 0, "attention", "stations with a failure or alarm"],
     ["filter=silent", "Not answering", silentCount, "silent", watch
       ? `${formatCount(watch.station_count)} watched every ${formatDuration(watch.interval_s)}, up to ${(watch.monthly_bytes / 1e6).toFixed(1)} MB a month each` : "at their latest survey"],
-    ["filter=ok", "As ordered", counts.ok ?? 0, "ok", `of ${formatQuantity(sumCounts(counts), "station")}${oldestContact ? `, asked up to ${formatAge(oldestContact)}` : ""}`],
+    ["filter=ok", "Up to date", counts.ok ?? 0, "ok", `of ${formatQuantity(sumCounts(counts), "station")}${oldestContact ? `, as of ${formatAge(oldestContact)}` : ""}`],
   ];
   renderList("tiles", tiles.filter(Boolean), ([key]) => key, ([, title, count, kind, note]) => createElement("button", "tile",
     createElement("span", "muted", title), createElement("strong", count > 0 ? kind : "", formatCount(count)), createElement("span", "muted", note)));
@@ -84,15 +84,14 @@ function listStationNotes(station) {
 function createStation(station) {
   const result = station.results?.[0];
   const isOrderShown = result && (view.has("order") || ["failed", "skipped"].includes(result.state) || station.condition === "waiting");
-  const isRegular = station.condition === "ok" && !view.has("order");
-  const notes = [...(result && !isRegular ? [!isOrderShown && result.state, ...listResultNotes(result)] : []), ...listStationNotes(station)].filter(Boolean);
+  const otherCount = view.has("order") ? 0 : station.order_count - 1;
+  const notes = [...(result ? [!isOrderShown && result.state, ...listResultNotes(result)] : []), ...listStationNotes(station)].filter(Boolean);
   return createElement("tr", station.silent && isOrderShown && result.as_of ? "earlier" : "",
     createElement("td", "", createElement("strong", "", station.name), createNote([station.region, `serial ${station.serial}`].filter(Boolean).join(" · "))),
     createElement("td", "", isOrderShown ? createPill(result.state) : createPill(station.condition, conditionNames[station.condition])),
     createElement("td", "",
-      !view.has("order") && createElement("div", "line", ...(result ? [result.subject, " ", createPayload(result)] : [createElement("span", "muted", "no order in force")])),
-      createElement("div", station.condition === "attention" ? "muted error" : "muted",
-        [isRegular && result && (station.order_count > 1 ? `${station.order_count} orders in force` : result.state), isRegular && result?.value && `reports ${result.value}`, ...notes].filter(Boolean).join("; "))),
+      !view.has("order") && createElement("div", "line", ...(result ? [result.subject, " ", createPayload(result), otherCount > 0 && createElement("span", "muted", ` and ${formatCount(otherCount)} more`)] : [createElement("span", "muted", "no order in force")])),
+      createElement("div", station.condition === "attention" ? "muted error" : "muted", notes.join("; "))),
     createElement("td", "muted", station.version),
     createElement("td", station.silent ? "muted silent" : "muted", station.last_contact ? createAge(station.last_contact) : "never"));
 }

@@ -3,7 +3,7 @@
 
 // Both lists start with the worst.
 const states = ["failed", "skipped", "unconfirmed", "held", "pending", "stored", "cancelled", "applied", "superseded", "revoked"];
-const conditionNames = { attention: "attention", silent: "not answering", unknown: "no receipt", waiting: "waiting", ok: "as ordered", revoked: "revoked" };
+const conditionNames = { attention: "attention", silent: "not answering", unknown: "no receipt", waiting: "waiting", ok: "up to date", revoked: "revoked" };
 
 // clockOffset is the console's time minus the browser's, in milliseconds.
 let clockOffset = 0;

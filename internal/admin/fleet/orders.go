@@ -1,0 +1,225 @@
+package fleet
+
+import (
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/admin/coverage"
+)
+
+const (
+	// maxTextSize is the length to which a payload is cut.
+	maxTextSize = 256
+	// Of one subject and target, keptOrderCount orders are kept, and up to maxKeptOrderCount if they need attention.
+	keptOrderCount    = 16
+	maxKeptOrderCount = 64
+	// recentPeriod is how long a replaced command or an expired order can need attention. A station reports it about as long.
+	recentPeriod = 24 * time.Hour
+	// everyDevice is the target of an order without targets.
+	everyDevice = ""
+	// prefixLength is the number of digits by which a receipt names an order.
+	prefixLength = 16
+)
+
+// order has at most maxTextSize bytes of its payload.
+type order struct {
+	client.Order
+	prefix      uint64
+	payloadSize int
+	isText      bool
+	// isUnsealed means that a seal omits the order. isOld is set recentPeriod after its arrival, and isEnded as long after its expiry.
+	isUnsealed, isOld, isEnded  bool
+	hasUnknownTarget, isRemoved bool
+	// counts covers the stations that it targets. It is a head at headCount of them, and at followedCount a command follows it.
+	counts                                    coverage.Counts
+	headCount, followedCount, noConsumerCount int
+}
+
+// parsePrefix returns 0, which no order has, unless id starts with prefixLength hexadecimal digits.
+func parsePrefix(id string) (prefix uint64) {
+	if len(id) >= prefixLength {
+		prefix, _ = strconv.ParseUint(id[:prefixLength], 16, 64)
+	}
+	return prefix
+}
+
+func newOrder(delivered client.Order) *order {
+	o := &order{Order: delivered, prefix: parsePrefix(delivered.ID), payloadSize: len(delivered.Payload), isText: utf8.Valid(delivered.Payload)}
+	o.Payload = slices.Clone(o.Payload[:min(o.payloadSize, maxTextSize)])
+	return o
+}
+
+func (o *order) listTargets() []string {
+	if len(o.TargetGroups) == 0 {
+		return []string{everyDevice}
+	}
+	return o.TargetGroups
+}
+
+func (o *order) needsAttention() bool {
+	return !o.isEnded && (o.counts.CountExceptions() > 0 || o.noConsumerCount > 0)
+}
+
+// needsOwnResult reports whether a successor cannot stand for the order: it is a recent command, or has missed its seal.
+func (o *order) needsOwnResult() bool { return o.isUnsealed || o.OneShot && !o.isOld && !o.Abandoned }
+
+// compareOrders sorts by subject, and then by descending rank.
+func compareOrders(a, b *order) int {
+	if a.Subject != b.Subject {
+		return strings.Compare(a.Subject, b.Subject)
+	}
+	return strings.Compare(b.Rank, a.Rank)
+}
+
+// headFilter selects the heads among the orders of one subject and station, which it gets by descending rank.
+type headFilter struct {
+	hasCommand bool
+	// setpoint is the lowest setpoint or tombstone so far.
+	setpoint *order
+}
+
+func (h *headFilter) acceptOrder(o *order) (isHead bool) {
+	if o.Abandoned || o.isUnsealed {
+		return false
+	}
+	if isHead = h.setpoint == nil && (!o.OneShot || !h.hasCommand); o.OneShot {
+		h.hasCommand = true
+	} else {
+		h.setpoint = o
+	}
+	return isHead
+}
+
+// selectHeads returns the heads among those of a station's orders that the log had at sequence.
+func selectHeads(orders []*order, sequence uint64) []*order {
+	var filter headFilter
+	heads := make([]*order, 0, len(orders))
+	for index, o := range orders {
+		if index > 0 && o.Subject != orders[index-1].Subject {
+			filter = headFilter{}
+		}
+		if o.Sequence <= sequence && filter.acceptOrder(o) {
+			heads = append(heads, o)
+		}
+	}
+	return heads
+}
+
+// orderLog indexes the orders of the peer's log. Each list of a station's orders has those of one subject together,
+// by descending rank. Callers must not modify the lists.
+type orderLog struct {
+	cursor string
+	// orders is in the sequence of the log, and includes some that are removed.
+	orders   []*order
+	byPrefix map[uint64]*order
+	byTarget map[string]map[string][]*order
+	// broadcasts has the orders to every device, sorted by compareOrders. The other two ascend, and include removed ones.
+	broadcasts         []*order
+	broadcastTimes     []time.Time
+	broadcastSequences []uint64
+}
+
+func newOrderLog() orderLog {
+	return orderLog{byPrefix: map[uint64]*order{}, byTarget: map[string]map[string][]*order{}}
+}
+
+// selectSurplus returns, for each target of added, the order to forget for it, or nil. That is never a head.
+func (l *orderLog) selectSurplus(added *order) (surplus []*order) {
+	for _, target := range added.listTargets() {
+		orders := l.byTarget[target][added.Subject]
+		var heads headFilter
+		var lowest *order
+		for index, o := range orders {
+			if !heads.acceptOrder(o) && index+1 >= keptOrderCount && (len(orders) >= maxKeptOrderCount || !o.needsAttention()) {
+				lowest = o
+			}
+		}
+		surplus = append(surplus, lowest)
+	}
+	return surplus
+}
+
+// replaceOrder returns orders with added, and without removed. added may replace an entry that a pin has abandoned.
+func replaceOrder(orders []*order, removed, added *order) []*order {
+	orders = slices.DeleteFunc(orders, func(o *order) bool { return o == removed || o.prefix == added.prefix })
+	index, _ := slices.BinarySearchFunc(orders, added, compareOrders)
+	return slices.Insert(orders, index, added)
+}
+
+// insertOrder takes the result of selectSurplus.
+func (l *orderLog) insertOrder(added *order, surplus []*order) {
+	if earlier := l.byPrefix[added.prefix]; earlier != nil {
+		earlier.isRemoved = true
+	}
+	l.cursor, l.byPrefix[added.prefix], l.orders = added.Cursor, added, append(l.orders, added)
+	for index, target := range added.listTargets() {
+		if l.byTarget[target] == nil {
+			l.byTarget[target] = map[string][]*order{}
+		}
+		removed := surplus[index]
+		l.byTarget[target][added.Subject] = replaceOrder(l.byTarget[target][added.Subject], removed, added)
+		if removed != nil && !slices.ContainsFunc(removed.listTargets(), func(other string) bool { return slices.Contains(l.byTarget[other][added.Subject], removed) }) {
+			removed.isRemoved = true
+			delete(l.byPrefix, removed.prefix)
+		}
+	}
+	if len(added.TargetGroups) == 0 {
+		l.broadcasts, l.broadcastSequences = replaceOrder(l.broadcasts, surplus[0], added), append(l.broadcastSequences, added.Sequence)
+		l.broadcastTimes = slices.Insert(l.broadcastTimes, l.countBroadcasts(added.DeliveredAt.Time), added.DeliveredAt.Time)
+	}
+	if len(l.orders) > 2*len(l.byPrefix) {
+		l.orders = slices.DeleteFunc(l.orders, func(o *order) bool { return o.isRemoved })
+	}
+}
+
+// countBroadcasts returns the number of orders to every device that arrived before end.
+func (l *orderLog) countBroadcasts(end time.Time) int {
+	return sort.Search(len(l.broadcastTimes), func(index int) bool { return !l.broadcastTimes[index].Before(end) })
+}
+
+// listSubjectOrders returns the orders of subject that target s.
+func (l *orderLog) listSubjectOrders(s *station, subject string) []*order {
+	orders := l.byTarget[everyDevice][subject]
+	for _, target := range s.targets {
+		if more := l.byTarget[target][subject]; len(orders) == 0 {
+			orders = more
+		} else if len(more) > 0 {
+			orders = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(orders, more)), compareOrders))
+		}
+	}
+	return orders
+}
+
+// listOwnOrders returns the orders of the subjects in which s is targeted by name or group.
+// overlaps lists, sorted, those of these subjects that also have an order to every device.
+func (l *orderLog) listOwnOrders(s *station) (orders []*order, overlaps []string) {
+	for _, target := range s.targets {
+		for subject, more := range l.byTarget[target] {
+			if orders = append(orders, more...); len(l.byTarget[everyDevice][subject]) > 0 {
+				orders, overlaps = append(orders, l.byTarget[everyDevice][subject]...), append(overlaps, subject)
+			}
+		}
+	}
+	slices.SortFunc(orders, compareOrders)
+	slices.Sort(overlaps)
+	return slices.Compact(orders), slices.Compact(overlaps)
+}
+
+// listBroadcasts returns the orders that listOwnOrders omits.
+func (l *orderLog) listBroadcasts(overlaps []string) []*order {
+	if len(overlaps) == 0 {
+		return l.broadcasts
+	}
+	return slices.DeleteFunc(slices.Clone(l.broadcasts), func(o *order) bool { return slices.Contains(overlaps, o.Subject) })
+}
+
+// listOrders returns every order that targets s.
+func (l *orderLog) listOrders(s *station) []*order {
+	orders, overlaps := l.listOwnOrders(s)
+	return append(orders, l.listBroadcasts(overlaps)...)
+}

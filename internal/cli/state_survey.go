@@ -192,11 +192,12 @@ func printResultTable(output io.Writer, states iter.Seq[fleet.Station], summary 
 
 func listResultCells(station *fleet.Station, result *fleet.Result, now time.Time) []string {
 	payload, asOf := fmt.Sprintf("%.40q", result.Text), "never"
-	if result.Tombstone || result.ID == "" {
+	switch {
+	case result.Tombstone || result.ID == "":
 		payload = "-"
-	} else if result.Text == "" {
+	case result.Text == "":
 		payload = cmp.Or(result.Unavailable, formatCount(result.PayloadSize, "byte"))
-	} else if len([]rune(result.Text)) > 40 {
+	case len([]rune(result.Text)) > 40:
 		payload += "..."
 	}
 	if !result.AsOf.IsZero() {

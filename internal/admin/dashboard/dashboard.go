@@ -13,6 +13,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/console"
@@ -24,8 +25,11 @@ import (
 // AnyPort is the loopback address with a port that the operating system selects.
 const AnyPort = "127.0.0.1:0"
 
-// maxSummaryNameCount limits the stations that the summary of an event names.
-const maxSummaryNameCount = 5
+const (
+	// maxSummaryNameCount limits the stations that the summary of an event names.
+	maxSummaryNameCount = 5
+	reportedUntilKey    = "results_reported_until"
+)
 
 //go:embed page
 var pageFiles embed.FS
@@ -71,7 +75,10 @@ func Serve(ctx context.Context, options Options, onReady func(*console.Server)) 
 	server.HandlePage(http.FileServerFS(page))
 	(&routes{stations, peer, options.isTemporary}).addRoutes(server)
 	tracking.OnProblem = server.SetProblem
-	tracking.OnChanges = func(changes []fleet.Change) error { return server.Emit(buildEvents(changes)...) }
+	_ = tracking.ReportedUntil.UnmarshalText(server.LoadState(reportedUntilKey)) // It is zero at the first start.
+	tracking.OnChanges = func(changes []fleet.Change, until time.Time) error {
+		return server.EmitWithState(reportedUntilKey, []byte(until.Format(time.RFC3339Nano)), buildEvents(changes)...)
+	}
 	var tracker sync.WaitGroup
 	defer tracker.Wait()
 	ctx, cancel := context.WithCancel(ctx)

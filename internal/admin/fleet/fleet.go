@@ -33,11 +33,13 @@ type Fleet struct {
 	// saveError is the peer's reason for not saving receipts, and lostUntil the time up to which it has lost some.
 	saveError string
 	lostUntil time.Time
+	// receivedUntil is the arrival of the latest receipt.
+	receivedUntil time.Time
 	// The remaining fields are zero until Run.
-	changes    map[changeKey]*Change
-	isPeerDown bool
-	watch      Watch
-	watchedAt  time.Time
+	changes                  map[changeKey]*Change
+	isPeerDown               bool
+	watch                    Watch
+	watchedAt, reportedUntil time.Time
 }
 
 // Load reads the peer's log and its saved receipts. It asks no station.

@@ -56,9 +56,10 @@ func (f *testFleet) publish(description string) *order {
 	delivered := client.Order{Sequence: f.sequence, ID: rank.ID.String(), Rank: rank.String(), Subject: words[0], DeliveredAt: f.advanceTime()}
 	for _, word := range words[1:] {
 		delivered.OneShot, delivered.Tombstone = delivered.OneShot || word == "command", delivered.Tombstone || word == "tombstone"
-		if word[0] == 's' {
+		switch word[0] {
+		case 's':
 			delivered.TargetGroups = append(delivered.TargetGroups, record.FormatDeviceTarget(word))
-		} else if word[0] == 'g' {
+		case 'g':
 			delivered.TargetGroups = append(delivered.TargetGroups, word)
 		}
 	}
@@ -295,20 +296,23 @@ func TestChangesNameTheStationsOfEachNewResultOnce(t *testing.T) {
 	f := newTestFleet(3)
 	all, own := f.publish("all"), f.publish("own s2")
 	var reported []string
-	for range 2 {
+	for round := range 3 {
 		f.answer(1, nil)
+		reportedUntil := f.now
 		f.answer(2, map[*order]string{own: "failed: dry"})
-		f.answer(3, map[*order]string{all: "pending"})
-		_ = f.reportChanges(func([]Change) error { return errors.ErrUnsupported })
-		_ = f.reportChanges(func(changes []Change) error {
+		if f.answer(3, map[*order]string{all: "pending"}); round == 2 { // A restart after the first receipt.
+			f.recordSavedChanges(reportedUntil)
+		}
+		_ = f.reportChanges(func([]Change, time.Time) error { return errors.ErrUnsupported })
+		_ = f.reportChanges(func(changes []Change, _ time.Time) error {
 			for _, change := range changes {
 				reported = append(reported, fmt.Sprintln(change.Subject, change.State, change.StationCount, slices.Sorted(slices.Values(change.Stations))))
 			}
 			return nil
 		})
 	}
-	if slices.Sort(reported); !slices.Equal(reported, []string{"all applied 2 [s1 s2]\n", "own failed 1 [s2]\n"}) {
-		t.Errorf("the changes are %q, expected one for each order", reported)
+	if slices.Sort(reported); !slices.Equal(reported, []string{"all applied 1 [s2]\n", "all applied 2 [s1 s2]\n", "own failed 1 [s2]\n", "own failed 1 [s2]\n"}) {
+		t.Errorf("the changes are %q, expected one for each order, and those of s2 again", reported)
 	}
 }
 

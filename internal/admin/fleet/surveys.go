@@ -52,7 +52,7 @@ func (f *Fleet) setState(listed *client.StationState) {
 		s.state.Signed = nil
 		s.resolveHeads(&f.log)
 	})
-	s.hasNewState = true
+	s.hasNewState, f.receivedUntil = true, listed.ReceivedAt.Time
 	if !s.askedAt.IsZero() && !listed.ReceivedAt.Before(s.askedAt.Truncate(time.Millisecond)) {
 		f.finishRequest(s)
 	}

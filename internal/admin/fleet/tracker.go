@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -208,10 +209,26 @@ func addChange(changes map[changeKey]*Change, key changeKey, added *Change) {
 	change.Stations = append(change.Stations, added.Stations[:min(len(added.Stations), maxChangeNameCount-len(change.Stations))]...)
 }
 
+// recordSavedChanges records the results of the stations whose receipts arrived after reportedUntil.
+func (f *Fleet) recordSavedChanges(reportedUntil time.Time) {
+	emptyProfiles := map[*profile]*profile{}
+	for _, s := range f.stations {
+		if s.state == nil || !s.state.ReceivedAt.After(reportedUntil) {
+			continue
+		}
+		orders, overlaps := f.log.listOwnOrders(s)
+		emptyProfiles[s.profile] = cmp.Or(emptyProfiles[s.profile], &profile{sample: station{Device: s.Device}, overlaps: overlaps})
+		for _, key := range listChanges(emptyProfiles[s.profile].sample.evaluateOrders(orders), s.evaluateOrders(orders)) {
+			f.recordChange(key, s)
+		}
+		f.recordChange(changeKey{kind: ChangeResult, from: emptyProfiles[s.profile], to: s.profile}, s)
+	}
+}
+
 // reportChanges keeps the changes for the next call if report fails.
-func (f *Fleet) reportChanges(report func([]Change) error) error {
+func (f *Fleet) reportChanges(report func([]Change, time.Time) error) error {
 	f.mutex.Lock()
-	taken := map[changeKey]*Change{}
+	taken, until := map[changeKey]*Change{}, f.receivedUntil
 	for key, change := range f.changes {
 		keys := []changeKey{key}
 		if key.to != nil {
@@ -223,15 +240,17 @@ func (f *Fleet) reportChanges(report func([]Change) error) error {
 		}
 	}
 	clear(f.changes)
-	if f.mutex.Unlock(); len(taken) == 0 {
+	if f.mutex.Unlock(); len(taken) == 0 && until.Equal(f.reportedUntil) {
 		return nil
 	}
 	var changes []Change
 	for _, key := range slices.SortedFunc(maps.Keys(taken), func(a, b changeKey) int { return int(a.kind - b.kind) }) {
 		changes = append(changes, *taken[key])
 	}
-	err := report(changes)
-	if err != nil {
+	err := report(changes, until)
+	if err == nil {
+		f.reportedUntil = until // Only this goroutine uses it.
+	} else {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		for key, change := range taken {
@@ -247,8 +266,10 @@ type Options struct {
 	RosterPath string
 	RosterFile os.FileInfo
 	Watch      Watch
-	// OnChanges is called from one goroutine. After an error it gets the same changes again.
-	OnChanges func([]Change) error
+	// OnChanges gets the changes by the receipts that arrived until some time, from one goroutine. After an error it gets them again.
+	OnChanges func(changes []Change, until time.Time) error
+	// ReportedUntil is that time in an earlier process. Every result of a later receipt counts as a change.
+	ReportedUntil time.Time
 	// OnProblem gets the result of each run of a job, which may be nil.
 	OnProblem func(job string, err error)
 }
@@ -268,7 +289,9 @@ func (f *Fleet) CheckOperator(ctx context.Context) error {
 func (f *Fleet) Run(ctx context.Context, options Options) {
 	f.mutex.Lock()
 	f.changes, f.watch = map[changeKey]*Change{}, options.Watch
+	f.recordSavedChanges(options.ReportedUntil)
 	f.mutex.Unlock()
+	_ = f.scheduleWatched() // Its job reports the error.
 	var jobs sync.WaitGroup
 	repeatJob := func(name string, interval time.Duration, job func() error) {
 		jobs.Go(func() {

@@ -22,8 +22,8 @@ import (
 
 const (
 	// These limit the elements of one answer.
-	StationPageLength = 100
-	OrderPageLength   = 50
+	stationPageLength = 100
+	orderPageLength   = 50
 	maxRegionCount    = 1000
 	maxVersionCount   = 10
 
@@ -306,8 +306,8 @@ func (f *Fleet) SearchStations(query Query, search, filter string, offset int) (
 	for _, rank := range slices.Sorted(maps.Keys(byRank)) {
 		matches = append(matches, byRank[rank]...)
 	}
-	page.MatchCount, page.Offset = len(matches), alignOffset(offset, len(matches), StationPageLength)
-	for _, s := range matches[page.Offset:min(page.Offset+StationPageLength, len(matches))] {
+	page.MatchCount, page.Offset = len(matches), alignOffset(offset, len(matches), stationPageLength)
+	for _, s := range matches[page.Offset:min(page.Offset+stationPageLength, len(matches))] {
 		described := f.describeStation(s)
 		if shown, _ := getShown(s); shown != nil {
 			described.Results = []Result{f.evaluateOrder(s, shown)[0].describe()}
@@ -424,8 +424,8 @@ func (f *Fleet) SearchOrders(search string, isOpenOnly bool, offset int) OrderPa
 			matches = append(matches, o)
 		}
 	}
-	page.MatchCount, page.Offset = len(matches), alignOffset(offset, len(matches), OrderPageLength)
-	for _, o := range matches[page.Offset:min(page.Offset+OrderPageLength, len(matches))] {
+	page.MatchCount, page.Offset = len(matches), alignOffset(offset, len(matches), orderPageLength)
+	for _, o := range matches[page.Offset:min(page.Offset+orderPageLength, len(matches))] {
 		page.Orders = append(page.Orders, f.describeOrder(o))
 	}
 	return page

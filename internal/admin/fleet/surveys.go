@@ -185,12 +185,19 @@ func (f *Fleet) readSavedResults(ctx context.Context) error {
 
 // askDetails surveys the orders that the latest state receipts have left open: all of them at a station whose release lacks
 // state surveys, or whose heads differ from those of the log. It reports whether there were any.
-func (f *Fleet) askDetails(ctx context.Context, duration time.Duration) (hasAsked bool, err error) {
+func (f *Fleet) askDetails(ctx context.Context, duration time.Duration, awaitsConsumers bool) (hasAsked bool, err error) {
 	f.mutex.Lock()
 	stations, ids := f.selectDetails(func(s *station) bool {
-		isSelected := s.hasNewState && !s.isSilent
-		s.hasNewState = false
-		return isSelected
+		if !s.hasNewState || s.isSilent {
+			return false
+		}
+		details := f.getSummary(s).details
+		if len(details) > 0 && details[0] == s.detailedOrder && time.Since(s.detailedAt) < detailRepeatInterval {
+			return false
+		} else if s.hasNewState = false; len(details) > 0 {
+			s.detailedOrder, s.detailedAt = details[0], time.Now()
+		}
+		return true
 	})
 	request := buildRequest(stations, duration)
 	if f.mutex.Unlock(); len(ids) == 0 {
@@ -199,7 +206,7 @@ func (f *Fleet) askDetails(ctx context.Context, duration time.Duration) (hasAske
 	request.OrderIDs = ids
 	asked := map[uint32]*station{}
 	for index, s := range stations {
-		asked[request.Stations[index].Serial] = s
+		asked[request.Stations[index].Serial], request.Stations[index].AwaitsConsumers = s, awaitsConsumers
 	}
 	for update, err := range f.peer.Survey(ctx, request) {
 		f.mutex.Lock()
@@ -210,7 +217,7 @@ func (f *Fleet) askDetails(ctx context.Context, duration time.Duration) (hasAske
 		}
 		if err != nil {
 			for _, s := range stations {
-				s.hasNewState = true
+				s.hasNewState, s.detailedOrder = true, nil
 			}
 		}
 		if f.mutex.Unlock(); err != nil {
@@ -243,10 +250,10 @@ func (f *Fleet) Survey(ctx context.Context, query Query, timeout time.Duration) 
 	case <-time.After(timeout / 2):
 	}
 	readErr := readStates()
-	_, detailErr := f.askDetails(ctx, max(time.Until(endsAt), minDetailDuration))
+	_, detailErr := f.askDetails(ctx, max(time.Until(endsAt), minDetailDuration), false)
 	<-done
 	if err = cmp.Or(err, detailErr, errors.Join(readErr, readStates())); err == nil {
-		_, err = f.askDetails(ctx, minDetailDuration)
+		_, err = f.askDetails(ctx, minDetailDuration, false)
 		f.expireRequests(time.Now())
 	}
 	return err

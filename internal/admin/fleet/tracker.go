@@ -29,10 +29,11 @@ const (
 	// Up to maxSharedCount stations are asked within a running survey. More get their own, one in each largeSurveyInterval.
 	maxSharedCount      = 2000
 	largeSurveyInterval = time.Minute
-	// Surveys of orders take at most half of the peer's starts.
-	detailBurst    = survey.StartBurst / 2
-	detailInterval = 2 * survey.StartInterval
-	detailDuration = 30 * time.Second
+	// Surveys of orders take about half of the peer's starts. Without a new order, a station is in one in each detailRepeatInterval.
+	detailRepeatInterval = time.Minute
+	detailBurst          = survey.StartBurst * 2 / 3
+	detailInterval       = 2 * survey.StartInterval
+	detailDuration       = 20 * time.Second
 	// A metered station is asked meteredBurst times, and then once in each meteredInterval, unless a user requests it.
 	// It skips meteredStepCount of repeatDelays, and a silent one silentStepCount.
 	meteredBurst     = 12
@@ -61,6 +62,9 @@ type schedule struct {
 	askedAt, timeoutAt time.Time
 	// hasNewState is set until askDetails has considered the latest state.
 	isRequested, hasNewState, isWatched bool
+	// detailedOrder is the newest order of its latest survey of orders, which began at detailedAt.
+	detailedOrder *order
+	detailedAt    time.Time
 	// isUrgent is set for the stations of a small order or request, which do not wait for a survey of the fleet.
 	isUrgent bool
 	budget   wire.Budget
@@ -124,6 +128,7 @@ func (f *Fleet) RequestSurvey(query Query) (stationCount int, err error) {
 	defer f.mutex.Unlock()
 	stations, err := f.selectStations(query)
 	for _, s := range stations {
+		s.detailedOrder = nil
 		s.dueAt, s.isRequested, s.isUrgent = time.Now(), true, s.isUrgent || len(stations) <= maxSharedCount
 	}
 	return len(stations), err
@@ -348,7 +353,7 @@ func (f *Fleet) Run(ctx context.Context, options Options) {
 		})
 	})
 	repeatJob("survey single orders", slowInterval/4, func() error {
-		return runWithinBudget(&detailBudget, func() (bool, error) { return f.askDetails(ctx, detailDuration) })
+		return runWithinBudget(&detailBudget, func() (bool, error) { return f.askDetails(ctx, detailDuration, true) })
 	})
 	repeatJob("watch the stations", slowInterval, f.scheduleWatched)
 	repeatJob("date the orders", recountInterval, func() error {

@@ -38,6 +38,6 @@ func newDemoCommand() *cobra.Command {
 	}
 	command.Flags().IntVar(&options.PeerCount, "peers", 20, "number `N` of peer processes")
 	command.Flags().Float64Var(&options.LossPercent, "loss", 20, "`PERCENT` of packets lost in each direction")
-	command.Flags().BoolVar(&options.ServesDashboard, "dashboard", false, "keep running afterwards, and open the dashboard")
+	command.Flags().BoolVar(&options.ServesDashboard, "dashboard", false, "keep running afterwards, and open a console with scripted administrators")
 	return command
 }

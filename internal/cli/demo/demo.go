@@ -47,7 +47,7 @@ type Options struct {
 	Output      io.Writer
 	// IsTerminal allows progress to be redrawn in place.
 	IsTerminal bool
-	// ServesDashboard keeps the network running, with the dashboard, until the context ends.
+	// ServesDashboard keeps the network running, with a console, until the context ends.
 	ServesDashboard bool
 }
 
@@ -107,7 +107,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}
 	if d.ServesDashboard {
-		if err := d.serveDashboard(ctx); err != nil {
+		if err := d.serveConsole(ctx); err != nil {
 			return err
 		}
 	}

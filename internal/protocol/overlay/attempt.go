@@ -149,7 +149,7 @@ func IsDialDatagram(datagram []byte) bool {
 }
 
 // describeSelf returns what this peer claims when it applies to c: its first unused slot of c's stratum,
-// which is urgent if it is one of the first two and other candidates have failed, or the peer is starving. A peer that
+// which is urgent if it is one of the first two and other candidates have failed. A peer that
 // lacks relays is urgent for further slots, except for public ones that a peer behind symmetric NAT needs more.
 func (o *Overlay) describeSelf(c *candidate, linkRole role) applicant {
 	who := applicant{serial: o.config.Certificate.Serial, class: getApplicantClass(o.access), isUrgent: true, isBootstrapping: linkRole == roleBootstrap}
@@ -176,7 +176,7 @@ func (o *Overlay) describeSelf(c *candidate, linkRole role) applicant {
 		who.slotIndex = max(who.slotIndex, uint8(min(o.countChosen().getTotal(), maxSlotIndex)))
 		return who
 	}
-	who.isUrgent = (who.slotIndex < 2 || (c.stratum == stratumNAT || !o.canPunch()) && o.countRelayLinks() < minLinkCount) && (failedCount >= 2 || c.failureCount > 0 || o.quality.isStarving())
+	who.isUrgent = (who.slotIndex < 2 || (c.stratum == stratumNAT || !o.canPunch()) && o.countRelayLinks() < minLinkCount) && (failedCount >= 2 || c.failureCount > 0)
 	return who
 }
 

@@ -125,7 +125,7 @@ func (o *Overlay) checkHealth(now time.Duration) {
 	case h.stage == stageProbedOne:
 		h.stage = stageProbedThree
 		o.probeRandomNeighbors(2)
-		o.testUsefulLinks(now)
+		o.doubtNeighbors(now, o.quality.orderCount > 0)
 	default:
 		o.probeNeighbors(now)
 	}

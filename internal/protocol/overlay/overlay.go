@@ -146,7 +146,7 @@ func New(now time.Duration, config Config) *Overlay {
 		config: config, maintainAt: now, startedAt: now, linksByAddress: map[netip.AddrPort]*linkState{},
 		admission: admission{sweepAt: wire.Never, shedAt: wire.Never, scanBudget: wire.NewBudget(500, 100)},
 		saver:     newSaver(), health: newHealth(now), reachability: reachability{testAt: now},
-		search: search{speedUpAt: now + maxProofAge},
+		search: search{speedUpAt: now + maxProofAge, doubtedAt: wire.Past},
 	}
 	o.applyAccess(now)
 	o.roundTrip = min(100*time.Millisecond+o.access.Uplink.ComputeTransmitTime(4000), maxInitialRoundTrip)
@@ -158,8 +158,8 @@ func New(now time.Duration, config Config) *Overlay {
 		o.book.rankKey[index] = byte(config.Random.Uint32())
 	}
 	o.quality = quality{
-		checkAt: wire.Never, verdictAt: wire.Never, rotateAt: now + o.addJitter(o.pace.refresh),
-		budget: newReplacementBudget(o.pace), starvationBudget: newReplacementBudget(o.pace),
+		checkAt: wire.Never, rotateAt: now + o.addJitter(o.pace.refresh),
+		budget:     newReplacementBudget(o.pace),
 		testBudget: wire.NewBudget(1/(4*o.pace.deficitAttempt).Seconds(), 16),
 	}
 	if err := o.restoreState(now, config.SavedState); err != nil {

@@ -225,38 +225,6 @@ func TestSilentLinksAreReplacedOnlyWhileFewLinksOffer(t *testing.T) {
 	}
 }
 
-// Neighbors that answer probes and announce orders can hide that all links which served orders have died.
-// While those links answer, a false announcement must replace nothing.
-func TestWithheldOrderReplacesSilentLinksOnlyIfUsefulOnesAreDead(t *testing.T) {
-	t.Parallel()
-	for _, isDead := range []bool{false, true} {
-		f := newFleet(t, newScenario(60, newGroup("router", 24, 1, cellularLink), newGroup("leaf", 1, 0, lteMLink, "symmetric")))
-		f.runUntil(time.Minute)
-		receiver := f.listGroup("leaf")[0]
-		var original []*link.Link
-		for _, state := range receiver.chosen {
-			original = append(original, state.link)
-		}
-		useful, silent := original[:minLeafUsefulLinkCount], original[minLeafUsefulLinkCount:]
-		for index, l := range useful {
-			receiver.HandleOrderOffered(f.getTime(), l, index == 0)
-			for _, router := range f.listGroup("router") {
-				if isDead && router.device.Certificate.Serial == l.Certificate().Serial {
-					router.Overlay = nil
-				}
-			}
-		}
-		receiver.HandleOrderWithheld(f.getTime(), silent[0])
-		receiver.flush()
-		f.runUntil(f.now + 5*time.Second)
-		for _, l := range silent {
-			if isReplaced := !l.IsOpen() || receiver.links.Get(l).isRetiring; isReplaced != isDead {
-				t.Errorf("useful links dead: %v; silent link replaced: %v", isDead, isReplaced)
-			}
-		}
-	}
-}
-
 // An attacker with many identities applies first and takes every inbound slot.
 func TestFullRelayAdmitsOtherClassesAndRecommendedApplicants(t *testing.T) {
 	t.Parallel()

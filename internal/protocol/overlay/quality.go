@@ -1,7 +1,6 @@
 package overlay
 
 import (
-	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -21,14 +20,10 @@ const (
 	// A leaf forwards nothing, so every honest relay offers to it and silence is evidence. It also has no inbound
 	// links to fall back on when its few useful ones fail together.
 	minLeafUsefulLinkCount = 7
-	// A peer with fewer than minLiveUsefulCount useful links that answer, and an order that nobody serves, is starving.
-	// It searches as an urgent peer does, for starvationDuration after the last such order.
+	// minLiveUsefulCount links are the least that a peer depends on.
 	minLiveUsefulCount = 2
-	starvationDuration = 20 * time.Second
-	// For distrustDuration after a link has withheld an order, it is no proof against starvation: a staller's late envelopes are offers too.
+	// For distrustDuration after a link has withheld an order, it is not proven: a staller's late envelopes are offers too.
 	distrustDuration = 20 * time.Second
-	// maxUsefulProbeCount useful links are probed to find out.
-	maxUsefulProbeCount = 8
 	// maxSilentOrderCount orders that a link has not offered are always enough evidence.
 	maxSilentOrderCount = 12
 	// offerTimeout, plus some round trips, is the time that the other links have to offer an order.
@@ -44,22 +39,22 @@ type quality struct {
 	checkAt    time.Duration
 	rotateAt   time.Duration
 	budget     wire.Budget // replacements
-	// probedAt is when the useful links were probed because an order was not served, and verdictAt when that test ends.
-	probedAt, verdictAt time.Duration
-	testBudget          wire.Budget   // tests that an announcement starts, since it may be false
-	hasWithheldOrder    bool          // since the last verdict
-	starvingUntil       time.Duration // 0 unless the peer is starving
-	starvationBudget    wire.Budget   // replacements, apart from budget so that ordinary ones leave them
+	testBudget wire.Budget // doubts that an announcement starts, since it may be false
 }
 
 func newReplacementBudget(p pace) wire.Budget {
 	return wire.NewBudget(1/p.visit.Seconds(), 16)
 }
 
-func (q *quality) isStarving() bool { return q.starvingUntil != 0 }
-
 func (q *quality) isUseful(state *linkState) bool {
 	return state.offeredAtOrder > 0 && q.orderCount-state.offeredAtOrder < usefulOrderCount
+}
+
+func (o *Overlay) countUsefulChosen() (count int) {
+	for _, state := range o.chosen {
+		count += int(encodeBool(o.quality.isUseful(state)))
+	}
+	return count
 }
 
 // HandleOrderOffered records that l pushed or announced a verified order before this peer told l about it.
@@ -85,7 +80,7 @@ func (o *Overlay) HandleOrderAccepted(now time.Duration, live bool) {
 }
 
 // HandleOrderWithheld records that l did not serve an order that it announced, and that no other neighbor is left
-// to ask. The order may not exist, so this only starts a test of the useful links.
+// to ask. The order may not exist, so this closes no link.
 func (o *Overlay) HandleOrderWithheld(now time.Duration, l *link.Link) {
 	if state := o.links.Get(l); state != nil {
 		state.offeredAtOrder = 0
@@ -93,70 +88,9 @@ func (o *Overlay) HandleOrderWithheld(now time.Duration, l *link.Link) {
 			state.distrustedUntil = now + distrustDuration
 		}
 	}
-	q := &o.quality
-	if q.hasWithheldOrder = true; q.verdictAt == wire.Never && q.testBudget.Take(now, 1) {
-		o.testUsefulLinks(now)
+	if now > o.search.doubtedAt+offerTimeout && o.quality.testBudget.Take(now, 1) {
+		o.doubtNeighbors(now, true)
 	}
-}
-
-// testUsefulLinks probes the links that have lately offered orders, and the silent chosen ones. checkStarvation evaluates the answers.
-func (o *Overlay) testUsefulLinks(now time.Duration) {
-	q := &o.quality
-	if q.verdictAt != wire.Never {
-		return
-	}
-	q.probedAt, q.verdictAt = now, now+time.Second+2*o.roundTrip
-	o.wakeAt(q.verdictAt)
-	probeCount := 0
-	for other, state := range o.links.All() {
-		if q.isUseful(state) && probeCount < maxUsefulProbeCount {
-			other.Probe()
-			probeCount++
-		} else if state.role == roleChosen && !q.isUseful(state) {
-			other.Probe()
-		}
-	}
-}
-
-// checkStarvation ends the test of the useful links. If too few have been heard, it retires the silent links,
-// which answer probes and so hide the loss from the health check.
-func (o *Overlay) checkStarvation(now time.Duration) {
-	q, liveCount := &o.quality, 0
-	if q.isStarving() && o.isDue(now, q.starvingUntil) {
-		q.starvingUntil = 0
-	}
-	if !o.isDue(now, q.verdictAt) {
-		return
-	}
-	// Before the first order every link is silent, so only an announcement is evidence that one should have offered.
-	hasEvidence := q.orderCount > 0 || q.hasWithheldOrder
-	q.verdictAt, q.hasWithheldOrder = wire.Never, false
-	for l, state := range o.links.All() {
-		liveCount += int(encodeBool(q.isUseful(state) && l.LastHeard() >= q.probedAt && now >= state.distrustedUntil))
-	}
-	if liveCount >= minLiveUsefulCount || !hasEvidence {
-		q.starvingUntil = 0
-		return
-	}
-	// If no link answers, the outage is this peer's own, and every neighbor keeps its claim to its slot.
-	if !slices.ContainsFunc(o.chosen, func(state *linkState) bool { return state.link.LastHeard() >= q.probedAt }) {
-		return
-	}
-	if !q.isStarving() {
-		o.restartSearch(now)
-	}
-	q.starvingUntil = now + starvationDuration
-	// Links that have not answered give up their slots too, without waiting for their timeouts.
-	o.health.suspectBefore = max(o.health.suspectBefore, q.probedAt)
-	for _, state := range o.chosen {
-		if !state.isRetiring && !q.isUseful(state) && o.hasHadTimeToOffer(now, state) && q.starvationBudget.Take(now, 1) {
-			state.isRetiring = true
-		}
-	}
-}
-
-func (o *Overlay) hasHadTimeToOffer(now time.Duration, state *linkState) bool {
-	return now-state.link.OpenedAt() > 2*offerTimeout+4*o.roundTrip
 }
 
 func (o *Overlay) countOrder(now time.Duration) {
@@ -169,7 +103,6 @@ func (o *Overlay) countOrder(now time.Duration) {
 // Without the latter, attackers who never fail would in time hold every slot.
 func (o *Overlay) checkQuality(now time.Duration) {
 	q := &o.quality
-	o.checkStarvation(now)
 	if o.isDue(now, q.rotateAt) {
 		q.rotateAt = now + o.addJitter(o.pace.refresh)
 		o.wakeAt(q.rotateAt)

@@ -50,50 +50,6 @@ func (n *node) countReplaced(links []*link.Link) (count int) {
 	return count
 }
 
-// A peer whose neighbors were all hostile waited for a staller to release the first order.
-func TestWithheldFirstOrderReplacesSilentLinks(t *testing.T) {
-	t.Parallel()
-	receiver, chosen := startReceiver(t, 0, newGroup("leaf", 1, 0, lteMLink, "symmetric", "metered"))
-	receiver.testUsefulLinks(receiver.fleet.getTime())
-	if receiver.runFor(5 * time.Second); receiver.countReplaced(chosen) != 0 {
-		t.Fatalf("replaced link count %d without an announcement, expected 0", receiver.countReplaced(chosen))
-	}
-	receiver.HandleOrderWithheld(receiver.fleet.getTime(), chosen[0])
-	if receiver.runFor(3 * time.Second); receiver.countReplaced(chosen) != len(chosen) {
-		t.Errorf("replaced link count %d, expected %d", receiver.countReplaced(chosen), len(chosen))
-	}
-}
-
-// Two stallers released old envelopes during the test of the useful links, and so passed it.
-func TestLateOffersOfStallersDoNotHideStarvation(t *testing.T) {
-	t.Parallel()
-	receiver, chosen := startReceiver(t, 0, newGroup("leaf", 1, 0, lteMLink, "symmetric"))
-	stallers, honest, droppers := chosen[:2], chosen[2:7], chosen[7:]
-	receiver.offerOrder(chosen[:7])
-	receiver.stopNeighbors(honest)
-	for _, l := range stallers {
-		receiver.HandleOrderWithheld(receiver.fleet.getTime(), l)
-		receiver.HandleOrderOffered(receiver.fleet.getTime(), l, false)
-	}
-	if receiver.runFor(3 * time.Second); receiver.countReplaced(droppers) != len(droppers) {
-		t.Errorf("replaced dropper count %d, expected %d", receiver.countReplaced(droppers), len(droppers))
-	}
-}
-
-// False announcements could spend the budget of the test that also follows an unanswered probe.
-func TestFalseAnnouncementsDoNotDisableTheTestAfterSilence(t *testing.T) {
-	t.Parallel()
-	receiver, chosen := startReceiver(t, 0, newGroup("leaf", 1, 0, lteMLink, "symmetric", "metered"))
-	honest, droppers := chosen[:minLeafUsefulLinkCount], chosen[minLeafUsefulLinkCount:]
-	receiver.quality.testBudget = wire.NewBudget(1e-6, 0)
-	receiver.offerOrder(honest)
-	receiver.HandleOrderAccepted(receiver.fleet.getTime(), true)
-	receiver.stopNeighbors(honest)
-	if receiver.runFor(maxTotalSilence + 5*time.Second); receiver.countReplaced(droppers) != len(droppers) {
-		t.Errorf("replaced dropper count %d, expected %d", receiver.countReplaced(droppers), len(droppers))
-	}
-}
-
 // A relay was content with three useful links of any class, and a power cut ended them all.
 func TestRelayReplacesSilentLinksBeforeAnOutage(t *testing.T) {
 	t.Parallel()
@@ -121,25 +77,6 @@ func TestRelayReplacesSilentLinksBeforeAnOutage(t *testing.T) {
 				t.Errorf("replaced link count %d, of which %d offered; expected replacement: %v", count, receiver.countReplaced(offering), test.expected)
 			}
 		})
-	}
-}
-
-// Silent and dead links kept their slot indexes, so full honest relays refused a starving peer. Attackers never refuse.
-func TestStarvingPeerAppliesUrgentlyForItsFirstSlots(t *testing.T) {
-	t.Parallel()
-	receiver, chosen := startReceiver(t, 0, newGroup("leaf", 1, 0, lteMLink, "symmetric"))
-	for len(receiver.book.candidates) < 2*len(chosen) && receiver.fleet.now < 10*time.Minute { // a candidate for each slot
-		receiver.runFor(time.Second)
-	}
-	honest := chosen[:minLeafUsefulLinkCount]
-	receiver.offerOrder(honest)
-	receiver.stopNeighbors(honest)
-	receiver.runFor(time.Second)
-	receiver.HandleOrderWithheld(receiver.fleet.getTime(), chosen[len(chosen)-1])
-	receiver.runFor(receiver.quality.verdictAt - receiver.fleet.getTime())
-	isFirstUrgent := func(a *attempt) bool { return a.applicant.slotIndex == 0 && a.applicant.isUrgent }
-	if len(receiver.attempts) < len(chosen) || !slices.ContainsFunc(receiver.attempts, isFirstUrgent) {
-		t.Errorf("attempt count %d, expected at least %d, with an urgent one for slot 0", len(receiver.attempts), len(chosen))
 	}
 }
 

@@ -36,7 +36,6 @@ func (o *Overlay) applyAccess(now time.Duration) {
 		o.selection.resetBudgets(pace)
 		o.restartPollTimer(now)
 		o.quality.budget.SetLimits(now, newReplacementBudget(pace))
-		o.quality.starvationBudget.SetLimits(now, newReplacementBudget(pace))
 	}
 	o.admission.setLimits(o.access)
 	if o.book.limits = poolLimits; o.access.IsHub {

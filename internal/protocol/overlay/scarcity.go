@@ -41,7 +41,7 @@ func (o *Overlay) hasFewRelays() bool {
 }
 
 func (o *Overlay) lacksLinks(counts stratumCounts) bool {
-	return counts.getTotal() < minLinkCount && (o.countRelayLinks() < minLiveUsefulCount || o.quality.isStarving())
+	return counts.getTotal() < minLinkCount && o.countRelayLinks() < minLiveUsefulCount
 }
 
 // needsLeaves reports whether too few relays serve this peer, and they have had time to answer after its start.

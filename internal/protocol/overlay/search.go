@@ -21,6 +21,10 @@ const (
 	// A candidate whose hint has led to no order is not polled for falseHintDelay, which each repetition multiplies by 4.
 	falseHintDelay    = time.Minute
 	maxFalseHintCount = 6
+	// liveDeadline is that of a new order.
+	liveDeadline = 30 * time.Second
+	// maxDoubtProbeCount limits the probes of doubtNeighbors.
+	maxDoubtProbeCount = 8
 	// maxHintCount limits search.hints.
 	maxHintCount = 4
 )
@@ -29,8 +33,10 @@ const (
 type pollSchedule struct{ divisor, minInterval, maxInterval time.Duration }
 
 var (
-	// unprovenSchedule finds an honest relay within a deadline. provenSchedule keeps a metered peer within its budget.
+	// unprovenSchedule finds an honest relay within a deadline, and alertSchedule within seconds.
+	// provenSchedule keeps a metered peer within its budget.
 	unprovenSchedule = pollSchedule{256, 600 * time.Millisecond, 4 * time.Second}
+	alertSchedule    = pollSchedule{16, 150 * time.Millisecond, 600 * time.Millisecond}
 	provenSchedule   = pollSchedule{8, 5 * time.Second, 5 * time.Minute}
 )
 
@@ -38,8 +44,12 @@ var (
 type search struct {
 	polledAt time.Duration
 	jitter   float64 // factor on the interval after polledAt
-	// speedUpAt is getUnverifiedTime until that has passed, and then wire.Never.
+	// speedUpAt is maxProofAge after the latest checkpoint or the start, or wire.Never once that has passed.
 	speedUpAt time.Duration
+	// doubtedAt is the time of the latest doubtNeighbors, and alertUntil the deadline of an order that may be missing since.
+	doubtedAt, alertUntil time.Duration
+	// spreadUntil is the deadline of the latest order that was published here.
+	spreadUntil time.Duration
 	// hints wait for the neighbors to deliver their orders, oldest first.
 	hints []hint
 }
@@ -54,21 +64,46 @@ type hint struct {
 
 // getUnverifiedTime returns the time from which the neighbors count as unverified, unless they relay a checkpoint.
 func (o *Overlay) getUnverifiedTime() time.Duration {
-	return max(o.health.proofAt, o.startedAt) + maxProofAge
+	expiresAt := max(o.health.proofAt, o.startedAt) + maxProofAge
+	if o.search.doubtedAt > o.health.proofAt {
+		return min(expiresAt, o.search.doubtedAt)
+	}
+	return expiresAt
 }
 
 func (o *Overlay) isVerified(now time.Duration) bool {
 	return o.health.proofAt != 0 && now < o.getUnverifiedTime()
 }
 
-// hasProvenLink reports whether a link that has offered a recent order, or relayed the latest checkpoint, still answers.
-func (o *Overlay) hasProvenLink() bool {
+// hasDelivered reports whether a link has offered a recent order, or relayed the latest checkpoint.
+func (o *Overlay) hasDelivered(now time.Duration, state *linkState) bool {
+	return (o.quality.isUseful(state) || state.link == o.health.proofLink) && now >= state.distrustedUntil
+}
+
+// hasProvenLink reports whether such a link has answered since the latest doubt.
+func (o *Overlay) hasProvenLink(now time.Duration) bool {
 	for l, state := range o.links.All() {
-		if (o.quality.isUseful(state) || l == o.health.proofLink && l.LastHeard() > o.health.proofAt+offerTimeout) && l.IsResponsive() {
+		if o.hasDelivered(now, state) && l.LastHeard() >= o.search.doubtedAt && l.IsResponsive() {
 			return true
 		}
 	}
 	return false
+}
+
+// doubtNeighbors follows a withheld order, a silence, or the end of the checkpoints. The search is fast until a link
+// that has delivered answers a probe. Droppers answer probes too, and so hide the loss of those from the health check.
+func (o *Overlay) doubtNeighbors(now time.Duration, mayLackOrder bool) {
+	if o.search.doubtedAt = now; mayLackOrder {
+		o.search.alertUntil = now + liveDeadline
+	}
+	probeCount := 0
+	for l, state := range o.links.All() {
+		if o.hasDelivered(now, state) && probeCount < maxDoubtProbeCount {
+			l.Probe()
+			probeCount++
+		}
+	}
+	o.wakeAt(now)
 }
 
 // getSearchInterval returns the mean interval between polls, which is idleInterval while checkpoints arrive.
@@ -78,8 +113,13 @@ func (o *Overlay) getSearchInterval(now, idleInterval time.Duration) time.Durati
 		return idleInterval
 	}
 	schedule := unprovenSchedule
-	if o.hasProvenLink() {
+	switch {
+	case o.hasProvenLink(now):
 		schedule = provenSchedule
+	case now < o.search.alertUntil:
+		unverifiedAt, schedule = o.search.doubtedAt, alertSchedule
+	case now < o.search.spreadUntil:
+		schedule.maxInterval = schedule.minInterval
 	}
 	interval := min(max((now-unverifiedAt)/schedule.divisor, schedule.minInterval), schedule.maxInterval)
 	return min(max(interval, min(o.access.Uplink, o.access.Downlink).ComputeTransmitTime(pollIntervalBytes)), idleInterval)
@@ -94,11 +134,13 @@ func (o *Overlay) runSearch(now time.Duration) {
 	s := &o.search
 	if now >= s.speedUpAt {
 		s.speedUpAt = wire.Never
+		o.doubtNeighbors(now, false)
 	}
 	for len(s.hints) > 0 && o.isDue(now, s.hints[0].dueAt) {
-		h := s.hints[0]
+		if h := s.hints[0]; h.candidate.serial == h.serial && !o.config.KnowsOrder(h.prefix) {
+			o.startHintedTrial(now, h.candidate)
+		}
 		s.hints = slices.Delete(s.hints, 0, 1)
-		o.followHint(now, h)
 	}
 	interval := o.getSearchInterval(now, o.pace.visit)
 	if !o.isDue(now, s.polledAt+time.Duration(s.jitter*float64(interval))) || o.isDownlinkNeeded(now) {
@@ -109,12 +151,10 @@ func (o *Overlay) runSearch(now time.Duration) {
 	if o.isUrgent() || len(o.attempts) >= maxAttemptCount {
 		return
 	}
-	if l := o.health.proofLink; l != nil && !o.isVerified(now) && l.LastHeard() <= o.health.proofAt+offerTimeout {
-		l.Probe() // It may have been a witness itself.
-	}
 	var selected *candidate
 	for _, c := range o.book.candidates {
-		if now >= c.pollAt && (selected == nil || c.pollAt < selected.pollAt || c.pollAt == selected.pollAt && c.rank < selected.rank) && o.isPollable(now, c) {
+		isNext := selected == nil || c.pollAt < selected.pollAt || c.pollAt == selected.pollAt && c.rank < selected.rank
+		if isNext && now >= c.pollAt && o.isPollable(now, c) {
 			selected = c
 		}
 	}
@@ -136,29 +176,35 @@ func (o *Overlay) handlePollAnswer(now time.Duration, a *attempt, hasSlot bool, 
 	if hasSlot && c.heardAt < c.failedAt { // It has returned, and is as good as those that answered first.
 		c.failureCount = 0
 	}
-	if c.heardAt = now; prefix == 0 || o.config.KnowsOrder(prefix) {
-		return
-	}
-	h := hint{c, c.serial, prefix, now + offerTimeout + 4*o.roundTrip}
-	if o.isVerified(now) || o.quality.orderCount > 0 && o.hasProvenLink() { // The order is probably on its way.
-		if len(o.search.hints) < maxHintCount {
-			o.search.hints = append(o.search.hints, h)
+	c.heardAt = now
+	isProven := o.isVerified(now) || o.hasProvenLink(now)
+	switch {
+	case prefix == 0 || o.config.KnowsOrder(prefix):
+		if !isProven && now < o.search.spreadUntil && prefix != o.config.GetLatestOrder() { // Nobody can poll a publisher behind NAT.
+			o.startHintedTrial(now, c)
 		}
-		return
+	case !isProven:
+		o.startHintedTrial(now, c)
+	case len(o.search.hints) < maxHintCount: // The order is probably on its way.
+		o.search.hints = append(o.search.hints, hint{c, c.serial, prefix, now + offerTimeout + 4*o.roundTrip})
 	}
-	o.followHint(now, h)
 }
 
-// followHint opens a link on trial, which stays if it supplies a missing order.
-func (o *Overlay) followHint(now time.Duration, h hint) {
-	c := h.candidate
-	if c.serial != h.serial || o.config.KnowsOrder(h.prefix) || !o.isPollable(now, c) || len(o.attempts) >= maxAttemptCount {
-		return
+// HandleOrderPublished makes a peer whose neighbors are unproven link to the candidates that lack its order.
+func (o *Overlay) HandleOrderPublished(now time.Duration) {
+	if o.search.spreadUntil = now + liveDeadline; !o.isVerified(now) {
+		o.wakeAt(now)
 	}
-	c.isOnTrial = true
-	a := o.addAttempt(now, c, roleChosen)
-	a.isHinted = true
-	o.handlePong(now, c.address, a, true)
+}
+
+// startHintedTrial opens a link that stays if it supplies a missing order.
+func (o *Overlay) startHintedTrial(now time.Duration, c *candidate) {
+	if o.isPollable(now, c) && len(o.attempts) < maxAttemptCount {
+		c.isOnTrial = true
+		a := o.addAttempt(now, c, roleChosen)
+		a.isHinted = true
+		o.handlePong(now, c.address, a, true)
+	}
 }
 
 // recordFalseHint bounds what a lying candidate costs, and lets the others be polled more often.

@@ -49,7 +49,7 @@ func (o *Overlay) isUrgent() bool {
 	for _, state := range o.chosen {
 		liveCount += int(encodeBool(!o.health.isSuspect(state.link)))
 	}
-	return liveCount < minLinkCount || o.quality.isStarving()
+	return liveCount < minLinkCount
 }
 
 func (o *Overlay) getQuotas() stratumCounts { return getLinkQuotas(o.access, o.canPunch()) }
@@ -239,16 +239,20 @@ func (o *Overlay) closeSurplus(now time.Duration, newcomer *linkState) {
 	for quotas := o.getQuotas(); ; {
 		var victim *linkState
 		counts, welcomedCount, largestSurplus := o.countChosen(), 0, 0
+		hasFewUseful := o.countUsefulChosen() <= minUsefulLinkCount
 		for _, state := range o.chosen {
 			if !state.isWelcomed || state.isOnTrial || o.health.isSuspect(state.link) {
 				continue
 			}
 			welcomedCount++
 			surplus := 2*(counts[state.candidate.stratum]-quotas[state.candidate.stratum]) + int(encodeBool(state.isSubstitute))
-			if state.isRetiring {
+			switch {
+			case state.isRetiring:
 				surplus = maxInboundCount
-			} else if state.isSubstitute && newcomer != nil && !newcomer.isSubstitute {
+			case state.isSubstitute && newcomer != nil && !newcomer.isSubstitute:
 				surplus += maxInboundCount / 2
+			case hasFewUseful && o.quality.isUseful(state): // It is usually the newest, and the result of a search.
+				surplus -= maxInboundCount
 			}
 			isNeeded := o.access.IsSlow() && (o.isWitnessing(now, state.link) || !state.isRetiring && !state.isSubstitute && o.config.IsSubscribed(state.link))
 			if state != newcomer && !isNeeded && (victim == nil || surplus >= largestSurplus) {

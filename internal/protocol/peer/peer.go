@@ -313,7 +313,7 @@ func (p *Peer) handleNeighbor(now time.Duration, l *link.Link) {
 func (p *Peer) handleAccepted(now time.Duration, write orderset.Write) {
 	p.counters.AcceptedOrders[write.Origin]++
 	p.chain.HandleOrderAccepted(now, write.Order.ID())
-	p.recordLatestOrder(write)
+	p.recordLatestOrder(now, write)
 	if write.Origin != orderset.OriginPublish {
 		p.overlay.HandleOrderAccepted(now, write.Origin == orderset.OriginLive)
 	}

@@ -1,9 +1,16 @@
 package peer
 
-import "marrowbasin.example/quorumcast/internal/protocol/orderset"
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+)
 
 // recordLatestOrder follows each accepted order. Catch-up brings the oldest one last.
-func (p *Peer) recordLatestOrder(write orderset.Write) {
+func (p *Peer) recordLatestOrder(now time.Duration, write orderset.Write) {
+	if write.Origin == orderset.OriginPublish {
+		p.overlay.HandleOrderPublished(now)
+	}
 	if p.latestPrefix = 0; write.Origin != orderset.OriginCatchUp {
 		p.latestPrefix = write.Order.ID().Prefix()
 	}

@@ -5,8 +5,12 @@
 - **Cause.** A station whose neighbors are all hostile has no evidence of what it lacks.
 - **Test.** `TestHostileHubsDelayNoOrderWhileAllWitnessesAreDown`.
 
-## Why it stays open
+## Earlier attempts
 
 Failed attempt: searching without evidence of a missing order. In a trace, the station's last honest link ended with its witness, and nothing prompted another search.
 On 20 seeds with 1,499 misses (simulated), a leaf that replaces a random link every 2 s had 9,339, and one that runs the starvation test every 10 s had 4,075.
 Probably both give up honest links for hostile ones, which are six times as many. Both were reverted.
+
+## Fix
+
+[Polls](../search-without-witnesses.md) supply the missing evidence. In 2 of 30 seeds, stations still miss orders because their address books predate all three honest relays, which is K42.

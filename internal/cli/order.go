@@ -254,7 +254,7 @@ func parseTimeFlag(command *cobra.Command, name string) (int64, error) {
 	return parsed, nil
 }
 
-// printTransferWarning says when orders need longer than the delivery deadline on the slowest link. fleet may be nil.
+// printTransferWarning says when orders need longer than the delivery deadline on the links of their targets. fleet may be nil.
 func printTransferWarning(output io.Writer, orders []*record.File, fleet *roster.Roster) {
 	estimate := drafting.EstimateTransfer(orders, fleet)
 	if estimate.Duration <= drafting.DeliveryDeadline {
@@ -264,6 +264,6 @@ func printTransferWarning(output io.Writer, orders []*record.File, fleet *roster
 	if estimate.DeviceName != "" {
 		source = "device " + quoteText(estimate.DeviceName)
 	}
-	printField(output, "WARNING", "too large to reach the slowest links in %s: %d bytes need about %s at %g kbit/s (%s); issue the urgent orders separately, and first",
+	printField(output, "WARNING", "too large to reach the slowest targets in %s: %d bytes need about %s at %g kbit/s (%s); issue the urgent orders separately, and first",
 		drafting.DeliveryDeadline, estimate.Size, estimate.Duration.Round(time.Second), estimate.DownlinkKbit, source)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -38,7 +39,7 @@ type publication struct {
 }
 
 func newPublishCommand() *cobra.Command {
-	var dataDirectory string
+	var dataDirectory, rosterPath string
 	var isJSON, isLocal, abandonsOrders bool
 	command := &cobra.Command{
 		Use:   "publish --data DIR RECORD...",
@@ -53,6 +54,10 @@ func newPublishCommand() *cobra.Command {
 			"(possibly_superseded). With 8, stations cannot get the order from this peer (unavailable).",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
+			fleet, err := readOptionalRoster(rosterPath)
+			if err != nil {
+				return err
+			}
 			peer := client.New(dataDirectory)
 			peer.SkipsConfirmation = true
 			publications, err := storeRecords(command, peer, paths, abandonsOrders, isLocal)
@@ -66,16 +71,32 @@ func newPublishCommand() *cobra.Command {
 			if slices.ContainsFunc(publications, func(published *publication) bool { return published.TimeUnknown }) {
 				fmt.Fprintln(command.ErrOrStderr(), "Warning: this peer does not know the time, so it did not check that no issue time is in the future.")
 			}
+			reportSlowTargets(command, publications, fleet)
 			saveConfirmedRevocations(publications)
 			reportUnsealedOrders(command, peer, publications, abandonsOrders)
 			return summarizePublications(publications, err)
 		},
 	}
 	addDataFlag(command, &dataDirectory)
+	command.Flags().StringVar(&rosterPath, "roster", "", "warn if the links in this roster `FILE` cannot carry the orders to their targets in 30 s")
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object for each published record")
 	command.Flags().BoolVar(&isLocal, "local", false, "succeed once the records are on this peer's disk, although its loss would lose them")
 	command.Flags().BoolVar(&abandonsOrders, "abandon-orders", false, "publish a rotation although it omits orders that the peer holds and no given supplement adopts")
 	return command
+}
+
+// reportSlowTargets says nothing without a roster, since a peer does not know the links of the fleet.
+func reportSlowTargets(command *cobra.Command, publications []*publication, fleet *roster.Roster) {
+	if fleet == nil {
+		return
+	}
+	var orders []*record.File
+	for _, published := range publications {
+		if published.file.Header() != nil && !published.Duplicate {
+			orders = append(orders, published.file)
+		}
+	}
+	printTransferWarning(command.ErrOrStderr(), orders, fleet)
 }
 
 // storeRecords puts the records of paths on the peer's disk. It waits for other peers only before a rotation,

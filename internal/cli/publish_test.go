@@ -14,8 +14,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // startStubPeer returns the data directory of a peer that answers every request with response.
@@ -65,6 +67,23 @@ func TestPublishNamesWhatKeepsAnOrderFromTakingEffect(t *testing.T) {
 		failure, _ := errors.AsType[exitStatusError](err)
 		if text := fmt.Sprint(&stderr, err); failure.exitStatus != testCase.expectedExitStatus || !strings.Contains(text, testCase.expectedText) {
 			t.Errorf("%+v: exit status %d and text %q", testCase, failure.exitStatus, text)
+		}
+	}
+}
+
+func TestPublishWarnsOnlyIfATargetsLinkIsTooSlow(t *testing.T) {
+	fleet, err := roster.Parse(strings.NewReader("name,serial,groups,downlink_kbit\ngate-1,1,north,9.6\ngate-2,2,south,300"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for group, expected := range map[string]string{"north": `need about 56s at 9.6 kbit/s (device "gate-1")`, "south": ""} {
+		header := record.Header{Subject: "table", IssuedAt: credentials.Epoch, TargetGroups: []string{group}}
+		var stderr strings.Builder
+		var command cobra.Command
+		command.SetErr(&stderr)
+		reportSlowTargets(&command, []*publication{{file: credentials.New(1).SignOrder(header, make([]byte, 33000)).File}}, fleet)
+		if text := stderr.String(); !strings.Contains(text, expected) || (text == "") != (expected == "") {
+			t.Errorf("group %s: text %q, expected %q", group, text, expected)
 		}
 	}
 }

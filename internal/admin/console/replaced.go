@@ -155,7 +155,7 @@ func (s *Server) describeOrders(document *record.Document, replaced replacedOrde
 func (s *Server) listWarnings(document *record.Document, replaced replacedOrders) (warnings []string) {
 	fleet := s.options.GetRoster()
 	if estimate := drafting.EstimateTransfer(document.Files(), fleet); estimate.Duration > drafting.DeliveryDeadline {
-		warnings = append(warnings, fmt.Sprintf("the slowest links need about %s for these %d bytes", estimate.Duration.Round(time.Second), estimate.Size))
+		warnings = append(warnings, fmt.Sprintf("the slowest targets need about %s for these %d bytes", estimate.Duration.Round(time.Second), estimate.Size))
 	}
 	for index, file := range document.Files() {
 		if err := fleet.CheckTargets(file.Header().TargetGroups); err != nil {

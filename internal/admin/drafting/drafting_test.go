@@ -143,6 +143,27 @@ func TestTransferEstimateAssumesSlowestLinkWithoutStatedRates(t *testing.T) {
 	}
 }
 
+func TestTransferEstimateCountsOnlyTheOrdersThatTargetAStation(t *testing.T) {
+	payload := strings.Repeat("x", 900)
+	batch, err := draftBatch(fmt.Sprintf("subject,groups,payload\na,north,%[1]s\nb,north,%[1]s\nc,south,%[1]s\nd,*,%[1]s", payload), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if estimate := EstimateTransfer(batch.Files(), nil); estimate.Size != 3600 {
+		t.Errorf("without a roster: estimate %+v, expected 3600 bytes", estimate)
+	}
+	for rows, expected := range map[string]TransferEstimate{
+		"a,1,north,192\nb,2,south,96\nc,3,west,96": {2400, 96, "b", 400 * time.Millisecond},
+		"a,1,north,96\nb,2,south,96":               {3600, 96, "a", 600 * time.Millisecond},
+		"a,1,south,\nb,2,west,":                    {2400, 9.6, "", 4 * time.Second},
+	} {
+		fleet, err := roster.Parse(strings.NewReader("name,serial,groups,downlink_kbit\n" + rows))
+		if estimate := EstimateTransfer(batch.Files(), fleet); err != nil || estimate != expected {
+			t.Errorf("roster %q: estimate %+v, error %v, expected %+v", rows, estimate, err, expected)
+		}
+	}
+}
+
 func FuzzDraftedBatchSurvivesArmor(f *testing.F) {
 	f.Add("title\nsubject;payload;group;device;one_shot;expires\na;b;c;d;yes;2 h\n")
 	f.Add("subject\tpayload\na\t{\"b\":1}\nc\t\"d\ne\"\n")

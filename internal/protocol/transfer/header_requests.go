@@ -59,7 +59,7 @@ type headerLoad struct {
 }
 
 func (t *Transfer) measureHeaderLoad(now time.Duration) (load headerLoad) {
-	for _, it := range t.missing.queues[stageLiveHeader] {
+	for _, it := range t.missing.getQueue(stageLiveHeader, false) {
 		size := it.estimateEnvelopeSize()
 		load.awaitedBytes += size * it.countDueRequests()
 		if it.evidence == evidenceSufficient && !it.isSuspect(now) && t.isCredible(now, it) {
@@ -134,8 +134,12 @@ func (p *pass) getHedgeBurst() time.Duration {
 
 // computeMaxRequestCount returns the number of requests for the envelope of it that may be due at once.
 func (p *pass) computeMaxRequestCount(it *item) int {
+	missingBytes := p.headers.missingBytes
+	if it.isOther {
+		missingBytes += len(p.missing.getQueue(stageLiveHeader, true)) * typicalEnvelopeSize
+	}
 	countCopiesIn := func(duration time.Duration) int {
-		return p.getAvailableRate().ComputeBytesIn(duration) / max(p.headers.missingBytes, typicalEnvelopeSize)
+		return p.getAvailableRate().ComputeBytesIn(duration) / max(missingBytes, typicalEnvelopeSize)
 	}
 	budgetCount := max(countCopiesIn(p.getHedgeBurst()-p.window.hedges.getDebt(p.now)), minHedgedCount*(1+it.failureCount))
 	return max(min(countCopiesIn(p.getHedgeBurst()), budgetCount), min(it.failureCount, maxFailureHedgeCount))

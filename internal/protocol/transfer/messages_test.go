@@ -27,6 +27,23 @@ func TestRequestRoundTrip(t *testing.T) {
 	}
 }
 
+// An unset flag takes no byte, so such a message is also valid for peers that do not support marks.
+func TestMarkAndSpareFlagExtendAMessageOnlyIfSet(t *testing.T) {
+	for offer, size := range map[Offer]int{{Prefix: 1, Age: time.Second}: 9, {Prefix: 1, IsPartial: true, Mark: MarkOther}: 10} {
+		if decoded, err := DecodeOffer(offer.Encode()); err != nil || decoded != offer || len(offer.Encode()) != size {
+			t.Errorf("decoded %+v and error %v from %x, expected %+v from %d bytes", decoded, err, offer.Encode(), offer, size)
+		}
+	}
+	for expected, size := range map[Subscription]int{{Version: 1, CopyCount: 2}: 2, {Version: 1, IsSpare: true}: 3} {
+		if decoded, err := DecodeSubscription(expected.Encode()); err != nil || decoded != expected || len(expected.Encode()) != size {
+			t.Errorf("decoded %+v and error %v from %x, expected %+v from %d bytes", decoded, err, expected.Encode(), expected, size)
+		}
+	}
+	if _, err := DecodeOffer(append(Offer{}.Encode(), 2)); err == nil {
+		t.Error("decoded an offer with the extension 2, expected an error")
+	}
+}
+
 func TestAnyCompactShardsRestoreThePayload(t *testing.T) {
 	for _, size := range []int{record.MaxInlinePayloadSize + 1, 4096, 10 * compactSize, record.MaxPayloadSize} {
 		payload := newOrder(0, size).Payload
@@ -54,6 +71,7 @@ func FuzzMessages(fuzz *testing.F) {
 		for _, message := range []link.Message{
 			{Kind: KindSubscription, Body: Subscription{Version: prefix, CopyCount: 1}.Encode()},
 			{Kind: KindOffer, Body: Offer{Prefix: prefix}.Encode()},
+			{Kind: KindOffer, Body: Offer{Prefix: prefix, Mark: MarkOther}.Encode()},
 			EnvelopePart{Offer: Offer{Prefix: prefix}, Data: missing.Verified.Encode()}.BuildMessage(),
 			EnvelopePart{Offer: Offer{Prefix: prefix}, LastIndex: 1}.BuildMessage(),
 			Piece{Prefix: prefix, Tag: 1, Data: make([]byte, missing.Verified.Header().Body.ShardLength())}.BuildMessage(),

@@ -40,7 +40,8 @@ func TestOrderOfFirstRequests(t *testing.T) {
 				indexes[order.ID.Prefix()] = index
 				switch header := order.Verified.Header(); {
 				case missing.age == 0:
-					f.AddListing(f.network.Now(), f.links[0], Listing{order.ID, header.IssuedAt, header.PayloadSize}, false)
+					listing := Listing{ID: order.ID, IssuedAt: header.IssuedAt, PayloadSize: header.PayloadSize}
+					f.AddListing(f.network.Now(), f.links[0], listing, false)
 				case header.Body != nil:
 					f.receivePush(0, order, missing.age)
 				default:

@@ -61,6 +61,8 @@ type Config struct {
 	SendDigest func(now time.Duration, l *link.Link)
 	// GetHeldRange returns the range in which a client on a link claims to hold every order of this peer.
 	GetHeldRange func(*link.Link) orderset.Range
+	// ListTargets returns the targets that address this peer. If it is nil, all do.
+	ListTargets func() []string
 	// SupportsRanks reports whether the remote peer of a link accepts tombstones. It may be nil.
 	SupportsRanks func(*link.Link) bool
 
@@ -93,6 +95,8 @@ type Transfer struct {
 	ranking ranking
 	window  window
 	server  server
+
+	otherHistory otherHistory
 
 	// unsentSources have requests that the current pass of the scheduler has yet to send.
 	unsentSources []*neighbor
@@ -128,6 +132,7 @@ func New(now time.Duration, config Config) *Transfer {
 		missing: missingSet{reviewedAt: now}, offersDueAt: wire.Never,
 		startedAt: now, disputedUntil: now, heardAt: now, resumedAt: now, scheduleAt: wire.Never, expireAt: wire.Never,
 	}
+	t.loadOtherHistory()
 	config.OrderSet.Subscribe(t.handleAccepted)
 	config.Endpoint.ReserveUplink(t.hasEntries)
 	return t
@@ -160,6 +165,7 @@ func (t *Transfer) AddNeighbor(now time.Duration, l *link.Link) {
 func (t *Transfer) RemoveNeighbor(now time.Duration, l *link.Link) {
 	if n := t.byLink.Get(l); n != nil {
 		n.isSubscribable, n.subscribedCopies, n.subscription.CopyCount = false, 0, 0
+		n.isSparePusher, n.subscription.IsSpare = false, false
 		n.pushesEndAt, t.ranking.reviewAt = now+2*t.GetAttemptTime(), now
 	}
 }

@@ -105,6 +105,17 @@ func (r *OrderResult) GetAppliedAt() Timestamp {
 	return r.AppliedAt
 }
 
+// MergeResults returns the result with the later ReceivedAt, or b, with the time at which either has last stated ReceiptApplied.
+func MergeResults(a, b OrderResult) OrderResult {
+	if a.ReceivedAt.After(b.ReceivedAt.Time) {
+		a, b = b, a
+	}
+	if appliedAt := a.GetAppliedAt(); b.State != ReceiptApplied && appliedAt.After(b.AppliedAt.Time) {
+		b.AppliedAt = appliedAt
+	}
+	return b
+}
+
 // ExpandResults returns one element for each order, with a Count of 1.
 func ExpandResults(results []OrderResult) (expanded []OrderResult) {
 	for _, result := range results {

@@ -179,6 +179,16 @@ func TestWipedStationKeepsTheTimeOfItsResult(t *testing.T) {
 	f.requireStation(t, "s1", "attention; dose skipped (fenced) after applied")
 }
 
+func TestNewReceiptPrevailsAfterTheClockIsSetBack(t *testing.T) {
+	f := newTestFleet(1)
+	gate := f.publish("gate")
+	f.now = f.now.Add(time.Hour)
+	f.answer(1, nil)
+	f.now = f.now.Add(-time.Hour)
+	f.answer(1, map[*order]string{gate: "failed: jammed"})
+	f.requireStation(t, "s1", "attention; gate failed (jammed)")
+}
+
 func TestSilenceKeepsAResultAndASpareInheritsNothing(t *testing.T) {
 	f := newTestFleet(2)
 	gate := f.publish("gate")

@@ -65,15 +65,12 @@ func (r *row) lacksConsumer() bool {
 	return r.state == coverage.StateStored && r.detail == client.ReasonNoConsumer && len(r.TargetGroups) > 0
 }
 
-// mergeResults keeps the later of two results, and the time at which the order was last reported as applied.
-func mergeResults(older, newer result) result {
-	if older.ReceivedAt.After(newer.ReceivedAt.Time) {
-		older, newer = newer, older
+// mergeResults is client.MergeResults, with the value of the later result.
+func mergeResults(a, b result) result {
+	if a.ReceivedAt.After(b.ReceivedAt.Time) {
+		b.value = a.value
 	}
-	if appliedAt := older.GetAppliedAt(); newer.State != client.ReceiptApplied && appliedAt.After(newer.AppliedAt.Time) {
-		newer.AppliedAt = appliedAt
-	}
-	return newer
+	return result{client.MergeResults(a.OrderResult, b.OrderResult), b.value}
 }
 
 func (s *station) recordResult(prefix uint64, added result) {

@@ -48,6 +48,9 @@ func (f *Fleet) setState(listed *client.StationState) {
 		f.recordChange(changeKey{kind: ChangeReturned}, s)
 	}
 	f.updateStation(s, func() {
+		if s.state != nil && s.state.ReceivedAt.After(listed.ReceivedAt.Time) { // The clock was set back, so older results would prevail.
+			s.results, s.common, s.commonSequence = nil, result{}, 0
+		}
 		s.state, s.isSilent, s.isRevoked = new(*listed), false, false
 		s.state.Signed = nil
 		s.resolveHeads(&f.log)

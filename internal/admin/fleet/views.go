@@ -471,7 +471,12 @@ func (f *Fleet) Summarize(query Query) (Summary, error) {
 		v.Regions = append(v.Regions, Region{name, counts})
 	}
 	slices.SortFunc(v.Regions, func(a, b Region) int {
-		return cmp.Or(b.Counts[ConditionAttention]-a.Counts[ConditionAttention], b.Counts[ConditionSilent]-a.Counts[ConditionSilent], strings.Compare(a.Name, b.Name))
+		for _, condition := range Conditions[:slices.Index(Conditions, ConditionOK)] {
+			if difference := b.Counts[condition] - a.Counts[condition]; difference != 0 {
+				return difference
+			}
+		}
+		return strings.Compare(a.Name, b.Name)
 	})
 	v.RegionCount, v.Regions = len(v.Regions), v.Regions[:min(len(v.Regions), maxRegionCount)]
 	versions := slices.SortedFunc(maps.Keys(v.Versions), func(a, b string) int { return cmp.Or(v.Versions[b]-v.Versions[a], strings.Compare(a, b)) })

@@ -108,7 +108,7 @@ func (c *caller) addReceipts(update *client.SurveyUpdate, serials []uint32) {
 			} else if !survey.IsStateSurvey(c.OrderIDs) {
 				results = c.orders.selectResults(receipt.Results)
 			}
-			update.Receipts = append(update.Receipts, describeReceipt(serial, receipt, results, core.Chain()))
+			update.Receipts = append(update.Receipts, describeReceipt(serial, receipt, results, receipt.ContradictsChain(core.Chain())))
 			if c.hasReachedGoal[index] {
 				c.openCount++
 			}

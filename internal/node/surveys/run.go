@@ -7,7 +7,6 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
-	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -121,24 +120,26 @@ func (r *run) collectReceipts(startTime time.Time) {
 	writer, ticks, isStateSurvey := store.NewWriter(r.request.OrderIDs), time.Tick(interval), survey.IsStateSurvey(r.request.OrderIDs)
 	for next := r.getProgress(); !next.isFinished; {
 		var entries []Entry
-		var keys []record.DeviceKey
-		var states []*client.StationState
+		var states []State
+		previousCount := len(next.changedSerials)
 		r.scheduler.Call(func(_ time.Duration, core *peer.Peer) {
 			for _, serial := range r.collection.TakeChangedSerials(maxUpdateReceiptCount) {
 				key, receipt := r.collection.FindKey(serial), r.collection.FindReceipt(serial)
-				if keys, next.changedSerials = append(keys, key), append(next.changedSerials, serial); !isStateSurvey {
+				if next.changedSerials = append(next.changedSerials, serial); !isStateSurvey {
 					entries = append(entries, Entry{serial, key, convertSavedResults(receipt)})
 					continue
 				}
-				states = append(states, &client.StationState{
-					Receipt: describeReceipt(serial, receipt, nil, core.Chain()), Nonce: formatPrefix(r.collection.Nonce()),
-					SurveyedAt: client.Timestamp{Time: startTime}, ReceivedAt: client.Timestamp{Time: startTime.Add(time.Since(startedAt))},
+				states = append(states, State{
+					Serial: serial, Key: key, Signed: receipt.Encoded, Nonce: r.collection.Nonce(), IsOtherBranch: receipt.ContradictsChain(core.Chain()),
+					SurveyedAt: startTime.UnixMilli(), ReceivedAt: r.scheduler.Now().UnixMilli(),
 				})
 			}
-			r.takenCount, next.isFinished = len(next.changedSerials), r.collection.IsFinished() && len(keys) < maxUpdateReceiptCount
+			r.takenCount, next.isFinished = len(next.changedSerials), r.collection.IsFinished()
 		})
+		isFull := len(next.changedSerials)-previousCount == maxUpdateReceiptCount
+		next.isFinished = next.isFinished && !isFull
 		if isStateSurvey {
-			next.saveError = store.SaveStates(keys, states)
+			next.saveError = store.SaveStates(states)
 		} else {
 			next.saveError = writer.Append(startTime.Truncate(time.Second).Add(time.Since(startedAt).Truncate(timeResolution)), entries)
 		}
@@ -147,7 +148,7 @@ func (r *run) collectReceipts(startTime time.Time) {
 		r.mutex.Lock()
 		r.progress = next
 		r.mutex.Unlock()
-		if close(previous); !next.isFinished && len(keys) < maxUpdateReceiptCount {
+		if close(previous); !next.isFinished && !isFull {
 			select {
 			case <-r.abandoned:
 			case <-r.scheduler.Stopped:
@@ -199,13 +200,13 @@ func describeHeads(heads *survey.Heads) *client.Heads {
 }
 
 // describeReceipt reports results, which are a part of those of receipt, or nil in a state survey.
-func describeReceipt(serial uint32, receipt *survey.Receipt, results survey.Results, chain *record.Chain) client.Receipt {
+func describeReceipt(serial uint32, receipt *survey.Receipt, results survey.Results, isOtherBranch bool) client.Receipt {
 	isRaised := func(alarm survey.Alarms) bool { return receipt.Alarms&alarm != 0 }
 	described := client.Receipt{
 		Serial: serial, Results: convertResults(results), Generation: receipt.Generation, Version: receipt.Version,
 		Signed: receipt.Encoded, Heads: describeHeads(receipt.Heads), LacksRanks: receipt.Features&survey.FeatureRanks == 0,
 		Earlier: client.EarlierOrders(receipt.Earlier), EarlierUnknown: receipt.Results.Contains(survey.StateMissing),
-		ForkAlarm: isRaised(survey.AlarmFork), OtherBranch: receipt.ContradictsChain(chain),
+		ForkAlarm: isRaised(survey.AlarmFork), OtherBranch: isOtherBranch,
 		UnsealedAlarm: isRaised(survey.AlarmUnsealed), DiskAlarm: isRaised(survey.AlarmDisk),
 		RecoveringAlarm: isRaised(survey.AlarmRecovering), SuccessorOverdueAlarm: isRaised(survey.AlarmSuccessorOverdue),
 		ClonedAlarm: isRaised(survey.AlarmCloned), NotCurrentAlarm: isRaised(survey.AlarmNotCurrent),

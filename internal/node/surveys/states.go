@@ -2,12 +2,10 @@ package surveys
 
 import (
 	"cmp"
-	"encoding/json"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,6 +28,56 @@ const (
 	maxStatePageLength = 2000
 )
 
+// State is a verified receipt of a state survey.
+type State struct {
+	Serial uint32
+	Key    record.DeviceKey
+	Signed []byte
+	Nonce  uint64
+	// SurveyedAt and ReceivedAt are in Unix milliseconds.
+	SurveyedAt, ReceivedAt int64
+	IsOtherBranch          bool
+	// history starts with the newest result.
+	history []namedResult
+}
+
+type namedResult struct {
+	prefix uint64
+	client.OrderResult
+}
+
+func appendFlag(encoded []byte, isSet bool) []byte {
+	if isSet {
+		return append(encoded, 1)
+	}
+	return append(encoded, 0)
+}
+
+// encode omits Serial and Key, which are in the journal's key.
+func (s *State) encode() []byte {
+	encoded := binary.AppendUvarint(binary.AppendUvarint(binary.BigEndian.AppendUint64(nil, s.Nonce), uint64(s.SurveyedAt)), uint64(s.ReceivedAt))
+	encoded = wire.AppendLengthPrefixed(appendFlag(encoded, s.IsOtherBranch), s.Signed)
+	for _, result := range s.history {
+		encoded = append(binary.BigEndian.AppendUint64(encoded, result.prefix), byte(slices.Index(receiptStates[:], result.State)))
+		encoded = wire.AppendLengthPrefixed(appendFlag(encoded, result.Cloned), []byte(result.Reason))
+		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(result.ReceivedAt.UnixMilli())), uint64(max(result.AppliedAt.UnixMilli(), 0)))
+	}
+	return slices.Clip(encoded)
+}
+
+// decodeState returns a State without Signed for nil. The journal's checksums have covered encoded.
+func decodeState(encoded []byte) State {
+	reader := wire.NewReader(encoded)
+	s := State{Nonce: reader.Uint64(), SurveyedAt: int64(reader.Uvarint()), ReceivedAt: int64(reader.Uvarint()), IsOtherBranch: reader.Byte() == 1, Signed: reader.LengthPrefixed()}
+	for reader.Len() > 0 && reader.Err() == nil {
+		s.history = append(s.history, namedResult{reader.Uint64(), client.OrderResult{
+			Count: 1, State: receiptStates[reader.Count(len(receiptStates)-1)], Cloned: reader.Byte() == 1, Reason: string(reader.LengthPrefixed()),
+			ReceivedAt: client.NewTimestamp(int64(reader.Uvarint())), AppliedAt: client.NewTimestamp(int64(reader.Uvarint())),
+		}})
+	}
+	return s
+}
+
 // stateTable has the latest receipt of each device in a state survey. Its file is a journal, whose size limit bounds it.
 type stateTable struct {
 	mutex sync.Mutex
@@ -42,8 +90,9 @@ type stateTable struct {
 }
 
 type savedState struct {
-	*client.StationState
-	cursor uint64
+	id      stationID
+	encoded []byte
+	cursor  uint64
 }
 
 type journalFile struct{ *os.File }
@@ -56,7 +105,7 @@ func (s *Store) loadStates() error {
 	if table.contents != nil {
 		return nil
 	}
-	content, err := safefile.ParseStream(filepath.Join(s.Directory, statesFileName), journal.MaxFileSize, io.ReadAll)
+	content, err := os.ReadFile(filepath.Join(s.Directory, statesFileName))
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		table.contents, err = journal.Load(content)
 	}
@@ -70,17 +119,20 @@ func (s *Store) loadStates() error {
 	}
 	table.states, table.lastCursor = map[stationID]savedState{}, uint64(time.Now().UnixNano())
 	for key, value := range table.contents.CopyValues() {
-		if state := new(client.StationState); len(key) == stationIDSize && json.Unmarshal(value, state) == nil {
-			table.lastCursor++
-			table.states[stationID([]byte(key))] = savedState{state, table.lastCursor}
+		if len(key) == stationIDSize {
+			table.setState(stationID([]byte(key)), value)
 		}
 	}
 	return nil
 }
 
-// SaveStates sets the KeyPrefix and History of states, which keys have signed, and retains and syncs them.
-// After an error of the disk they are still listed, and the next call writes them.
-func (s *Store) SaveStates(keys []record.DeviceKey, states []*client.StationState) error {
+func (t *stateTable) setState(id stationID, encoded []byte) {
+	t.lastCursor++
+	t.states[id] = savedState{id, encoded, t.lastCursor}
+}
+
+// SaveStates syncs states. After an error of the disk they are still listed, and the next call with any writes them.
+func (s *Store) SaveStates(states []State) error {
 	table := &s.table
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
@@ -88,17 +140,15 @@ func (s *Store) SaveStates(keys []record.DeviceKey, states []*client.StationStat
 		return cmp.Or(err, table.saveError)
 	}
 	var writes []wire.JournalWrite
-	for index, state := range states {
-		id := newStationID(state.Serial, keys[index])
-		previous := table.states[id].StationState
-		if previous != nil && previous.ReceivedAt.After(state.SurveyedAt.Time) && survey.IsSignedAfter(previous.Signed, state.Signed) {
+	for _, state := range states {
+		id := newStationID(state.Serial, state.Key)
+		previous := decodeState(table.states[id].encoded)
+		if previous.ReceivedAt > state.SurveyedAt && survey.IsSignedAfter(previous.Signed, state.Signed) {
 			continue // Two surveys overlap, and this receipt was delayed.
 		}
-		state.KeyPrefix, state.History = id.describe().KeyPrefix, extendHistory(previous, state)
-		table.lastCursor++
-		table.states[id] = savedState{state, table.lastCursor}
-		value, _ := json.Marshal(state) // No field can fail.
-		writes = append(writes, wire.JournalWrite{Key: string(id[:]), Value: value})
+		state.extendHistory(previous.history)
+		table.setState(id, state.encode())
+		writes = append(writes, wire.JournalWrite{Key: string(id[:]), Value: table.states[id].encoded})
 	}
 	err := safefile.MakeDirectory(s.Directory, directoryMode)
 	output, openErr := os.OpenFile(filepath.Join(s.Directory, statesFileName), os.O_WRONLY|os.O_CREATE, fileMode)
@@ -114,30 +164,25 @@ func (s *Store) SaveStates(keys []record.DeviceKey, states []*client.StationStat
 	return err
 }
 
-// extendHistory takes nil for a device's first state.
-func extendHistory(previous, state *client.StationState) map[string]client.OrderResult {
-	history := map[string]client.OrderResult{}
-	if previous != nil {
-		maps.Copy(history, previous.History)
+func (s *State) extendHistory(earlier []namedResult) {
+	for index := range earlier { // The clock may have been set back.
+		earlier[index].ReceivedAt = client.NewTimestamp(min(earlier[index].ReceivedAt.UnixMilli(), s.ReceivedAt-1))
 	}
-	if state.Heads == nil {
-		return history
-	}
-	for index, result := range client.ExpandResults(state.Heads.Results) {
-		if index == len(state.Heads.Named) {
-			break
+	if receipt, err := survey.DecodeReceipt(s.Signed, 1); err == nil && receipt.Heads != nil {
+		prefixes := receipt.Heads.Named
+		for _, run := range convertResults(receipt.Heads.Results) {
+			count := min(run.Count, len(prefixes))
+			run.Count, run.ReceivedAt, run.Cloned = 1, client.NewTimestamp(s.ReceivedAt), receipt.Alarms&survey.AlarmCloned != 0
+			for ; count > 0; count, prefixes = count-1, prefixes[1:] {
+				added := namedResult{prefixes[0], run}
+				if index := slices.IndexFunc(earlier, func(other namedResult) bool { return other.prefix == added.prefix }); index >= 0 {
+					added.OrderResult, earlier = client.MergeResults(earlier[index].OrderResult, run), slices.Delete(earlier, index, index+1)
+				}
+				s.history = append(s.history, added)
+			}
 		}
-		if earlier := history[state.Heads.Named[index]]; result.State != client.ReceiptApplied {
-			result.AppliedAt = earlier.GetAppliedAt()
-		}
-		result.ReceivedAt, result.Cloned = state.ReceivedAt, state.ClonedAlarm
-		history[state.Heads.Named[index]] = result
 	}
-	prefixes := slices.SortedFunc(maps.Keys(history), func(a, b string) int { return history[b].ReceivedAt.Compare(history[a].ReceivedAt.Time) })
-	for _, prefix := range prefixes[min(len(prefixes), maxHistoryLength):] {
-		delete(history, prefix)
-	}
-	return history
+	s.history = append(s.history, earlier[:min(len(earlier), maxHistoryLength-len(s.history))]...)
 }
 
 // ListStates returns the first page of the states that have changed after cursor.
@@ -166,7 +211,19 @@ func (s *Store) ListStates(cursor uint64) (client.StationStateList, error) {
 	}
 	slices.SortFunc(changed, func(a, b savedState) int { return cmp.Compare(a.cursor, b.cursor) })
 	for _, saved := range changed[:min(len(changed), maxStatePageLength)] {
-		listed.States, listed.Cursor = append(listed.States, *saved.StationState), saved.cursor
+		state, signer := decodeState(saved.encoded), saved.id.describe()
+		receipt, err := survey.DecodeReceipt(state.Signed, 1)
+		if err != nil {
+			return listed, fmt.Errorf("the saved state of serial number %d: %w", signer.Serial, err)
+		}
+		described := client.StationState{
+			Receipt: describeReceipt(signer.Serial, receipt, nil, state.IsOtherBranch), KeyPrefix: signer.KeyPrefix, Nonce: formatPrefix(state.Nonce),
+			SurveyedAt: client.NewTimestamp(state.SurveyedAt), ReceivedAt: client.NewTimestamp(state.ReceivedAt), History: map[string]client.OrderResult{},
+		}
+		for _, result := range state.history {
+			described.History[formatPrefix(result.prefix)] = result.OrderResult
+		}
+		listed.States, listed.Cursor = append(listed.States, described), saved.cursor
 	}
 	return listed, nil
 }
@@ -178,34 +235,22 @@ func (s *Store) addStateResults(latest map[stationID]*client.SavedResults, order
 	if err := s.loadStates(); err != nil {
 		return err
 	}
-	indexes := map[string]int{}
-	for index, id := range orderIDs {
-		indexes[formatPrefix(id.Prefix())] = index
-	}
 	type transition struct {
 		previous *client.SavedResults
-		index    int
-		result   client.OrderResult
+		result   namedResult
 	}
-	successors := map[transition]*client.SavedResults{}
+	prefixes, successors := listPrefixes(orderIDs), map[transition]*client.SavedResults{}
 	for id, saved := range s.table.states {
-		for prefix, result := range saved.History {
-			index, isRequested := indexes[prefix]
+		for _, result := range decodeState(saved.encoded).history {
+			index, isRequested := slices.BinarySearch(prefixes, result.prefix)
 			if !isRequested {
 				continue
 			}
 			result.ReceivedAt.Time = result.ReceivedAt.Truncate(time.Second)
-			key := transition{latest[id], index, result}
+			key := transition{latest[id], result}
 			if successors[key] == nil {
 				byOrder := expandSavedResults(key.previous, len(orderIDs))
-				older, newer := byOrder[index], result
-				if older.ReceivedAt.After(newer.ReceivedAt.Time) {
-					older, newer = newer, older
-				}
-				if appliedAt := older.GetAppliedAt(); newer.State != client.ReceiptApplied && appliedAt.After(newer.AppliedAt.Time) {
-					newer.AppliedAt = appliedAt
-				}
-				byOrder[index] = newer
+				byOrder[index] = client.MergeResults(byOrder[index], result.OrderResult)
 				successors[key] = compressResults(byOrder)
 			}
 			latest[id] = successors[key]

@@ -145,7 +145,7 @@ func (c *Collection) FindKey(serial uint32) (key record.DeviceKey) {
 // FindReceipt returns the verified receipt of a station, or nil.
 func (c *Collection) FindReceipt(serial uint32) *Receipt {
 	if index, isFound := c.findStation(serial); isFound {
-		receipt, _ := decodeReceipt(c.stations[index].receipt, len(c.challenge.Orders.prefixes)) // It fails only if there is none.
+		receipt, _ := DecodeReceipt(c.stations[index].receipt, len(c.challenge.Orders.prefixes)) // It fails only if there is none.
 		return receipt
 	}
 	return nil

@@ -135,8 +135,8 @@ func (r *Receipt) fitsLimit() bool {
 	return len(r.encodeStatement())+binary.MaxVarintLen32+ed25519.SignatureSize <= computeMaxReceiptSize(1)
 }
 
-// decodeReceipt retains encoded, and checks no signature.
-func decodeReceipt(encoded []byte, orderCount int) (*Receipt, error) {
+// DecodeReceipt retains encoded, and checks no signature.
+func DecodeReceipt(encoded []byte, orderCount int) (*Receipt, error) {
 	if len(encoded) <= ed25519.SignatureSize || len(encoded) > computeMaxReceiptSize(orderCount) {
 		return nil, ErrInvalidReceipt
 	}
@@ -179,7 +179,7 @@ func (c *Challenge) Sign(receipt *Receipt, key ed25519.PrivateKey) []byte {
 
 // Verify decodes a receipt of the device with key. The result retains encoded.
 func (c *Challenge) Verify(encoded []byte, key record.DeviceKey, verify record.SignatureVerifier) (*Receipt, error) {
-	receipt, err := decodeReceipt(encoded, len(c.Orders.prefixes))
+	receipt, err := DecodeReceipt(encoded, len(c.Orders.prefixes))
 	if err != nil {
 		return nil, ErrInvalidReceipt
 	}

@@ -24,7 +24,7 @@ func TestFullReceiptKeepsTheReasonOfAStoredOrder(t *testing.T) {
 	signed := &Receipt{Results: Results{
 		{1, StateSkipped, strings.Repeat("a", maxReasonSize)}, {1, StateHeld, strings.Repeat("b", maxReasonSize)}, {1, StateStored, "no consumer"},
 	}}
-	if receipt, err := decodeReceipt(testChallenge.Sign(signed, testKey), len(signed.Results)); err != nil || receipt.Results[2] != signed.Results[2] {
+	if receipt, err := DecodeReceipt(testChallenge.Sign(signed, testKey), len(signed.Results)); err != nil || receipt.Results[2] != signed.Results[2] {
 		t.Errorf("decoded %+v with error %v, expected the last result %+v", receipt, err, signed.Results[2])
 	}
 }

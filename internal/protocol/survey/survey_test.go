@@ -72,7 +72,7 @@ func TestReceiptKeepsEveryStateWithinItsSizeLimit(t *testing.T) {
 				remainingCount--
 			}
 		}
-		receipt, err := decodeReceipt(testChallenge.Sign(signed, testKey), orderCount)
+		receipt, err := DecodeReceipt(testChallenge.Sign(signed, testKey), orderCount)
 		if err != nil || !slices.EqualFunc(receipt.Results, signed.Results, func(decoded, expected Result) bool {
 			return decoded == expected || decoded == Result{expected.Count, expected.State, ""}
 		}) {

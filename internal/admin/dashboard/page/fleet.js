@@ -12,11 +12,13 @@ function renderTiles({ counts, silent_count: silentCount, oldest_contact: oldest
   const openCount = proposals.filter(({ state }) => state === "open").length;
   const tiles = [
     hasProposals && ["inbox=open", "Awaiting signatures", openCount, "open", openCount === 1 ? "proposal" : "proposals"],
-    ["orders-filter=open", "Orders in flight", orders.open_count, "waiting", orders.failed_count > 0 ? `${formatCount(orders.failed_count)} of them failed or skipped` : "without a result everywhere"],
-    ["filter=attention", "Need attention", counts.attention ?? 0, "attention", "stations with a failure or alarm"],
+    ["orders-filter=open", "Orders in flight", orders.open_count, "waiting", orders.failed_count > 0 ? `${formatCount(orders.failed_count)} failed or skipped` : "still lack results"],
+    ["filter=attention", "Need attention", counts.attention ?? 0, "attention", "failures and alarms"],
     ["filter=silent", "Not answering", silentCount, "silent", watch
       ? `${formatCount(watch.station_count)} watched every ${formatDuration(watch.interval_s)}, up to ${(watch.monthly_bytes / 1e6).toFixed(1)} MB a month each` : "at their latest survey"],
-    ["filter=ok", "Up to date", counts.ok ?? 0, "ok", `of ${formatQuantity(sumCounts(counts), "station")}${oldestContact ? `, as of ${formatAge(oldestContact)}` : ""}`],
+    counts.unknown > 0 && ["filter=unknown", "No receipt", counts.unknown, "unknown", "have never answered"],
+    counts.waiting > 0 && ["filter=waiting", "Waiting", counts.waiting, "waiting", "for an order's result"],
+    ["filter=ok", "Up to date", counts.ok ?? 0, "ok", `of ${formatCount(sumCounts(counts))}${oldestContact ? `, as of ${formatAge(oldestContact)}` : ""}`],
   ];
   renderList("tiles", tiles.filter(Boolean), ([key]) => key, ([, title, count, kind, note]) => createElement("button", "tile",
     createElement("span", "muted", title), createElement("strong", count > 0 ? kind : "", formatCount(count)), createElement("span", "muted", note)));
@@ -105,7 +107,7 @@ function renderSelectedOrder(order) {
     order.signers?.length > 0 && `signed by ${order.signers.join(", ")}`,
   ];
   renderElement("selected-order", !order ? createNote("This order is no longer listed.") : createElement("div", "",
-    createElement("strong", "", order.subject),
+    createElement("div", "line", createElement("strong", "", order.subject)),
     order.text ? createElement("pre", { tabindex: 0 }, ...order.text.split(/\r?\n/).map((line) => createElement("div", "", line || " "))) : createElement("div", "", createPayload(order)),
     createNote(facts.filter(Boolean).join(" · "))));
 }

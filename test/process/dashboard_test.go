@@ -160,6 +160,7 @@ func TestDashboardShowsALateFailureANewStationAndAStoppedPeer(t *testing.T) {
 
 	requireSuccess(t, c.Peers[0].Stop())
 	page.waitForText(".stale #alarms", "The operator's peer does not answer")
+	page.waitForCondition(`(scrollTo(0, 1000), scrollY > 0 && getElement("alarms").getBoundingClientRect().top > 0)`)
 	requireSuccess(t, c.Peers[0].Start(newContext(t, liveDeadline)))
 	page.waitForPattern("body:not(.stale) #alarms", "^$")
 	c.publishText("intake/15", "open")
@@ -318,6 +319,9 @@ func TestConsolePageLogsInDraftsAndWithdraws(t *testing.T) {
 	page.waitForText("#preview", "open 60% → cancellation")
 	page.clickElement("#submit")
 	page.waitForText("#tiles", "Awaiting signatures2")
+	page.waitForCondition(`(URL.createObjectURL = (blob) => void blob.text().then((text) => (window.table = text)), HTMLAnchorElement.prototype.click = () => {})`)
+	page.clickElement("#download")
+	page.waitForCondition(`/^station-3,3,.*,gate,\w{64},open 60%,/m.test(window.table)`)
 	page.waitForCondition(`!window.injected && !document.querySelector("img")`)
 }
 

@@ -17,10 +17,11 @@ function renderTiles({ counts, silent_count: silentCount, oldest_contact: oldest
     ["filter=silent", "Not answering", silentCount, "silent", watch
       ? `${formatCount(watch.station_count)} watched every ${formatDuration(watch.interval_s)}, up to ${(watch.monthly_bytes / 1e6).toFixed(1)} MB a month each` : "at their latest survey"],
     counts.unknown > 0 && ["filter=unknown", "No receipt", counts.unknown, "unknown", "have never answered"],
-    counts.waiting > 0 && ["filter=waiting", "Waiting", counts.waiting, "waiting", "for an order's result"],
+    ["filter=waiting", "Waiting", counts.waiting ?? 0, "waiting", "for an order's result"],
     ["filter=ok", "Up to date", counts.ok ?? 0, "ok", `of ${formatCount(sumCounts(counts))}${oldestContact ? `, as of ${formatAge(oldestContact)}` : ""}`],
   ];
-  renderList("tiles", tiles.filter(Boolean), ([key]) => key, ([, title, count, kind, note]) => createElement("button", "tile",
+  renderList("tiles", tiles.filter(Boolean), ([key]) => key, ([key, title, count, kind, note]) => createElement("button",
+    { class: "tile", "aria-pressed": view.get(key.split("=")[0]) === key.split("=")[1] },
     createElement("span", "muted", title), createElement("strong", count > 0 ? kind : "", formatCount(count)), createElement("span", "muted", note)));
 }
 

@@ -19,6 +19,7 @@ const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, mil
 function readLocation() {
   view = new URLSearchParams(location.hash.slice(1));
   if (view.has("token")) sessionStorage.token = view.get("token");
+  document.body.classList.toggle("anonymous", !sessionStorage.token);
   changeView({ token: "" });
 }
 
@@ -162,7 +163,10 @@ getElement("login").addEventListener("submit", (event) => {
   getElement("token").value = "";
   refreshPage();
 });
-onClick("log-out", () => logOut(""));
+onClick("log-out", () => {
+  logOut("");
+  location.reload(); // The hidden panels still have the data.
+});
 addEventListener("hashchange", readLocation);
 readLocation();
 refreshPeriodically();

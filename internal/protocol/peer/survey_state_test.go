@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -58,6 +59,30 @@ func TestStateSurveyStatesTheHeadsOfEachStation(t *testing.T) {
 	if !slices.Equal(heads.Named, prefixes[:4]) || heads.OtherCount != 2 || heads.OtherChecksum != prefixes[4]+prefixes[5] ||
 		!slices.Equal(heads.Results, survey.Results{{Count: 6, State: survey.StateApplied}}) {
 		t.Errorf("the heads are %+v, expected the applied orders %v", heads, prefixes)
+	}
+}
+
+// Each poll of a neighbor could otherwise make the station evaluate all its subjects.
+func TestStationListsItsHeadsAtMostOnceInTheirLifetime(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	operator := f.addOperator(wiredClass)
+	station, listCount := f.addPeer(wiredClass, operator), 0
+	config := station.buildSurveyConfig(rand.New(f.random))
+	config.ListHeads = func(time.Duration) []survey.Head {
+		listCount++
+		return make([]survey.Head, 30_000)
+	}
+	*station.surveyor = *survey.New(config)
+	f.settle()
+	startedAt := f.Now()
+	for range 3 {
+		if receipt := f.runStateSurvey(operator, station).FindReceipt(station.getSerial()); receipt == nil || receipt.Heads.OtherCount != 29_996 {
+			t.Fatalf("the receipt is %+v, expected one with every head", receipt)
+		}
+	}
+	if limit := 1 + int((f.Now()-startedAt)/(30*time.Second)); listCount > limit {
+		t.Errorf("the station listed its heads %d times, expected at most %d", listCount, limit)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
@@ -14,6 +15,8 @@ const (
 	maxNamedHeadCount = 4
 	// maxHeadCount limits the heads that a receipt states.
 	maxHeadCount = 1 << 16
+	// lifetimePerHead bounds the share of the processor that polls can take for listing the heads again.
+	lifetimePerHead = time.Millisecond
 	// MaxValueSize is the length of the longest reported value. A longer one is omitted, since a part could mean something else.
 	MaxValueSize = 24
 )

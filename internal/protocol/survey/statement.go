@@ -51,10 +51,14 @@ func (s *Surveyor) buildStatement(now time.Duration, prefixes prefixList) (recei
 	head := chain.HeadHash()
 	receipt = &Receipt{Generation: chain.Generation(), HeadPrefix: [8]byte(head[:]), Version: s.config.Version, Features: FeatureRanks}
 	if prefixes.isStateSurvey() {
-		heads := s.config.ListHeads(now)
-		s.cpuBudget.Charge(now, s.config.PublicKeyCost.Seconds()*float64(len(heads))/skipsPerOperation)
-		receipt.Alarms = s.config.GetAlarms(now, nil)
-		receipt.setHeads(heads)
+		if receipt.Alarms = s.config.GetAlarms(now, nil); now >= s.headsExpireAt {
+			heads := s.config.ListHeads(now)
+			s.cpuBudget.Charge(now, s.config.PublicKeyCost.Seconds()*float64(len(heads))/skipsPerOperation)
+			s.statedHeads, s.headsExpireAt = new(*receipt), now+time.Duration(len(heads))*lifetimePerHead
+			s.statedHeads.setHeads(heads)
+		}
+		stated := s.statedHeads
+		receipt.Heads, receipt.Results, receipt.Features, receipt.unsettledID = stated.Heads, stated.Results, stated.Features, stated.unsettledID
 		return receipt, []record.OrderID{StateID}
 	}
 	listAbandoned := sync.OnceValue(s.indexAbandonedOrders)

@@ -97,6 +97,9 @@ type Surveyor struct {
 	leafSurveys []*leafSurvey
 	ownReceipts []ownReceipt
 	revision    revision
+	// statedHeads serves the state surveys until headsExpireAt.
+	statedHeads   *Receipt
+	headsExpireAt time.Duration
 
 	cpuBudget, downlinkBudget, startBudget wire.Budget
 	inboxBytes                             int
@@ -127,6 +130,7 @@ func New(config Config) *Surveyor {
 		revision: revision{process: uint16(config.Random.Uint32())},
 		config:   config, cpuBudget: wire.NewBudget(cpuShare, cpuSlice.Seconds()), startBudget: wire.NewBudget(1/StartInterval.Seconds(), StartBurst),
 		downlinkBudget: newDownlinkBudget(config.Endpoint.GetAccessEstimate()),
+		headsExpireAt:  wire.Past,
 		fetchAt:        wire.Never, verifyAt: wire.Never, sendAt: wire.Never, tickAt: wire.Never, leafAt: wire.Never,
 	}
 }

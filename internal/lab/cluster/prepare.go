@@ -24,6 +24,9 @@ import (
 )
 
 func (r *runner) prepare() error {
+	if r.plan.Scenario.HasUDPBlockedGroup() {
+		return fmt.Errorf("scenario %s has udp_blocked; run it with 'simulate'", r.plan.Scenario.Name)
+	}
 	if err := r.buildLayout(); err != nil {
 		return err
 	}

@@ -40,6 +40,7 @@ type Group struct {
 	NATSymmetric       bool     `json:"nat_symmetric,omitempty"`
 	NATTimeoutSeconds  float64  `json:"nat_timeout_s"`
 	LossBeforeNAT      bool     `json:"loss_before_nat,omitempty"`
+	UDPBlocked         bool     `json:"udp_blocked,omitempty"`
 	Undeclared         bool     `json:"undeclared,omitempty"`
 	DeclaredRateFactor float64  `json:"declared_rate_factor"`
 	Metered            bool     `json:"metered,omitempty"`
@@ -236,6 +237,11 @@ func NewPublishEvent(atSeconds float64, from string, perMinute float64, stream S
 // FindGroup returns the index of the named group, or -1.
 func (s *Scenario) FindGroup(name string) int {
 	return slices.IndexFunc(s.Groups, func(group Group) bool { return group.Name == name })
+}
+
+// HasUDPBlockedGroup reports whether any peer can use only TCP.
+func (s *Scenario) HasUDPBlockedGroup() bool {
+	return slices.ContainsFunc(s.Groups, func(group Group) bool { return group.UDPBlocked })
 }
 
 // Scale returns a copy whose group sizes, zone counts and forged rates are multiplied by factor.

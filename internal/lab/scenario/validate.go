@@ -85,6 +85,7 @@ func (v *validator) checkGroup(index int) {
 	v.checkRange(path+".hostile_from_s", group.HostileFromSeconds, 0, maxSeconds)
 	v.require(group.HostileFromSeconds == 0 || !group.IsHonest(), path+".hostile_from_s", "requires a hostile behavior")
 	v.require(group.NAT || !group.NATSymmetric, path+".nat_symmetric", "requires nat")
+	v.require(!group.UDPBlocked || group.IsHonest() && group.SeedCount == 0, path+".udp_blocked", "requires an honest group without seeds")
 	v.checkRange(path+".verify_ms", group.VerifyMilliseconds, 0, maxMilliseconds)
 	v.checkRange(path+".fsync_ms", group.FsyncMilliseconds, 0, maxMilliseconds)
 	v.checkRange(path+".seed_count", float64(group.SeedCount), 0, float64(group.Count))

@@ -22,6 +22,8 @@ type datagram struct {
 	rank          uint64
 	receiverIndex int
 	next          *datagram
+	// segment is nil for UDP.
+	segment *segment
 	// passage is valid between peers that have a probe.
 	passage passage
 }

@@ -32,6 +32,8 @@ type node struct {
 	downlink  datagramQueue
 	access    *netmodel.Access
 	sentCount uint64
+	// tunnelCount counts the dials of all runs.
+	tunnelCount int
 
 	cpu     processor
 	disk    disk
@@ -107,6 +109,8 @@ func (n *node) admitDatagram(d *datagram) {
 	switch {
 	case n.process == nil:
 		n.dropDatagram(d, "stopped")
+	case n.group.UDPBlocked && d.segment == nil:
+		n.dropDatagram(d, "firewall")
 	case !n.access.Admit(n.now, d.Packet):
 		n.dropDatagram(d, "nat")
 	case n.process.socket.length == maxSocketQueueLength:
@@ -125,7 +129,7 @@ func (n *node) dropDatagram(d *datagram, cause string) {
 }
 
 // sendPacket sends a packet as soon as the CPU has produced it.
-func (n *node) sendPacket(packet peer.Packet, w *worker) {
+func (n *node) sendPacket(packet peer.Packet, tcpSegment *segment, w *worker) {
 	n.cpu.chargePacket(len(packet.Data))
 	n.witnessLoad.countPacket(n.now, packet.To, len(packet.Data)+netmodel.HeaderSize)
 	route, arrival, isCarried := n.access.Send(n.cpu.idleAt, packet.To, len(packet.Data))
@@ -138,6 +142,7 @@ func (n *node) sendPacket(packet peer.Packet, w *worker) {
 	}
 	d := newDatagram(packet.Data)
 	n.sentCount++
+	d.segment = tcpSegment
 	d.Packet, d.at, d.rank = route, arrival, uint64(n.index)<<sequenceBits|n.sentCount
 	d.receiverIndex, _ = netmodel.FindPeer(n.simulation.plan, packet.To)
 	n.probe.recordSend(len(packet.Data), d)

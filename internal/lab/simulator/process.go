@@ -41,6 +41,7 @@ type process struct {
 	startedAt time.Duration
 	isPaused  bool
 	socket    datagramQueue
+	tunnels   *tunnels // nil in a fleet without udp_blocked
 
 	timerAt           time.Duration
 	overdueTimerCount int
@@ -61,7 +62,7 @@ type process struct {
 }
 
 func (p *process) getNextTime() time.Duration {
-	return min(p.socket.getNextTime(), p.timerAt, p.orderSyncAt, p.stateSyncAt, p.journalSyncAt)
+	return min(p.socket.getNextTime(), p.timerAt, p.orderSyncAt, p.stateSyncAt, p.journalSyncAt, p.tunnels.getDeadline())
 }
 
 func (n *node) startProcess(diskKind scenario.Disk, w *worker) {
@@ -85,6 +86,7 @@ func (n *node) startProcess(diskKind scenario.Disk, w *worker) {
 		panic(fmt.Sprintf("start %d failed: %v", n.startCount, err))
 	}
 	n.process = p
+	n.startTunnels(p)
 	n.flushCore(0, w)
 }
 
@@ -192,9 +194,16 @@ func (n *node) runProcess(w *worker) {
 		n.cpu.chargePacket(d.Size)
 		n.witnessLoad.countPacket(n.now, d.From, 0)
 		n.probe.setCurrentPacket(d)
-		p.core.HandlePacket(now, d.From, d.data)
+		if p.tunnels == nil {
+			p.core.HandlePacket(now, d.From, d.data)
+		} else {
+			p.tunnels.receive(now, d, w)
+		}
 		n.probe.setCurrentPacket(nil)
 		d.release()
+	}
+	if p.tunnels.getDeadline() <= n.now {
+		p.tunnels.runTimers(now, w)
 	}
 	if p.timerAt <= n.now {
 		p.core.HandleTimer(now)
@@ -216,7 +225,11 @@ func (n *node) flushCore(now time.Duration, w *worker) {
 		p.core.Flush(now, effects)
 	}
 	for _, packet := range effects.Packets {
-		n.sendPacket(packet, w)
+		if p.tunnels == nil {
+			n.sendPacket(packet, nil, w)
+		} else {
+			p.tunnels.send(now, packet, w)
+		}
 	}
 	n.probe.recordFlush(effects.OrderWrites)
 	syncTime := scenario.ConvertMilliseconds(n.group.FsyncMilliseconds)

@@ -30,6 +30,7 @@ type access struct {
 	estimate, announced AccessEstimate
 	announcedAt         time.Duration
 	isPublic            bool
+	isTunneled          bool // see SetTunneled
 
 	uplink, downlink rateMeter
 	arrivals         throughputMeter
@@ -126,6 +127,9 @@ func (e *Endpoint) computeAccess() AccessEstimate {
 	// The configuration may state more than the certificate, but neighbors grant only the roles of the latter.
 	granted := encodeClaim(estimate).decode(certified)
 	estimate.IsRelay, estimate.IsHub = granted.IsRelay, granted.IsHub
+	if a.isTunneled {
+		estimate.IsPublic, estimate.IsRelay, estimate.IsHub = false, false, false
+	}
 	return estimate
 }
 

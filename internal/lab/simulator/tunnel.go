@@ -1,0 +1,230 @@
+package simulator
+
+import (
+	"iter"
+	"net/netip"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/netmodel"
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/route"
+)
+
+const (
+	// framingSize is the TLS record's and the WebSocket frame's share of a message.
+	framingSize = 22 + 8
+	// The source ports of tunnels.
+	firstTunnelPort, tunnelPortCount = 57_400, 8000
+	// handshakeOperationCount is the public-key work of each of the two flights that an end receives.
+	handshakeOperationCount = 2
+)
+
+// handshakeSizes holds the flights that alternate between client and listener: two of TLS 1.3, the upgrade and its answer.
+var handshakeSizes = [...]int{300, 750, 330, 300}
+
+// segment is the TCP part of a datagram.
+type segment struct {
+	netmodel.Segment
+	// port is the client's.
+	port                  uint16
+	isFromClient, isReset bool
+}
+
+// connection is one end of a tunnel.
+type connection struct {
+	tcp *netmodel.TCP
+	// address is the remote peer as the core knows it, and destination where its packets go.
+	address, destination netip.AddrPort
+	port                 uint16
+	isClient             bool
+	// flightIndex is the next element of handshakeSizes that this end receives.
+	flightIndex int
+	// expiresAt ends the handshake, and is scenario.Forever once the tunnel is open.
+	expiresAt time.Duration
+}
+
+// tunnels is the route.Driver of a process.
+type tunnels struct {
+	node        *node
+	worker      *worker // the one that is running the node
+	router      *route.Router
+	connections []*connection
+	deadline    time.Duration
+}
+
+// startTunnels gives a process its router. Only fleets with udp_blocked have listeners, and so only they model TCP.
+func (n *node) startTunnels(p *process) {
+	if !n.simulation.plan.Scenario.HasUDPBlockedGroup() {
+		return
+	}
+	p.tunnels = &tunnels{node: n, deadline: scenario.Forever}
+	var core route.Core = hostileCore{tunnels: p.tunnels}
+	var canDial func(netip.AddrPort) bool
+	if p.honestCore != nil {
+		if core = p.honestCore; !slices.Contains(n.simulation.plan.BootstrapPeers, n.index) {
+			canDial = func(netip.AddrPort) bool { return true }
+		}
+	}
+	p.tunnels.router = route.New(core, p.tunnels, canDial)
+	p.tunnels.router.SetContacts(n.simulation.bootstrap)
+}
+
+// hostileCore is the route.Core of a hostile peer, which dials no tunnel and closes none that is open.
+type hostileCore struct {
+	route.Core
+	tunnels *tunnels
+}
+
+func (h hostileCore) ListLinkAddresses() iter.Seq2[netip.AddrPort, bool] {
+	return func(yield func(netip.AddrPort, bool) bool) {
+		for _, c := range h.tunnels.connections {
+			if !yield(c.address, true) {
+				return
+			}
+		}
+	}
+}
+
+func (t *tunnels) getDeadline() time.Duration {
+	if t == nil {
+		return scenario.Forever
+	}
+	return t.deadline
+}
+
+func (t *tunnels) findIndex(address netip.AddrPort) int {
+	return slices.IndexFunc(t.connections, func(c *connection) bool { return c.address == address })
+}
+
+func (t *tunnels) SendUDP(to netip.AddrPort, data []byte) {
+	if !t.node.group.UDPBlocked {
+		t.node.sendPacket(peer.Packet{To: to, Data: data}, nil, t.worker)
+	}
+}
+
+func (t *tunnels) SendTunneled(to netip.AddrPort, data []byte) {
+	if c := t.connections[t.findIndex(to)]; c.tcp.CountQueuedBytes()+len(data) <= route.MaxQueuedBytes {
+		c.tcp.Write(netmodel.Message{Size: len(data) + framingSize, Data: slices.Clone(data)})
+		t.pollConnection(c)
+	}
+}
+
+func (t *tunnels) DialTunnel(to netip.AddrPort) {
+	t.node.tunnelCount++
+	c := t.addConnection(to, to, uint16(firstTunnelPort+t.node.tunnelCount%tunnelPortCount))
+	c.isClient, c.flightIndex = true, 1
+	c.tcp.Write(netmodel.Message{Size: handshakeSizes[0]})
+	t.pollConnection(c)
+}
+
+func (t *tunnels) CloseTunnel(address netip.AddrPort) {
+	index := t.findIndex(address)
+	c := t.connections[index]
+	t.sendSegment(c.destination, &segment{port: c.port, isFromClient: c.isClient, isReset: true})
+	t.connections = slices.Delete(t.connections, index, index+1)
+}
+
+func (t *tunnels) addConnection(address, destination netip.AddrPort, port uint16) *connection {
+	n := t.node
+	mtu := n.simulation.plan.GetLink(n.index, n.now).MTU
+	if remoteIndex, isFound := netmodel.FindPeer(n.simulation.plan, destination); isFound {
+		mtu = min(mtu, n.simulation.plan.GetLink(remoteIndex, n.now).MTU)
+	}
+	c := &connection{
+		tcp: netmodel.NewTCP(mtu, route.StallTimeout), address: address, destination: destination, port: port,
+		expiresAt: n.now + route.HandshakeTimeout,
+	}
+	t.connections = append(t.connections, c)
+	return c
+}
+
+func (t *tunnels) sendSegment(to netip.AddrPort, s *segment) {
+	t.node.sendPacket(peer.Packet{To: to, Data: make([]byte, s.Size+netmodel.TCPHeaderExcess)}, s, t.worker)
+}
+
+// pollConnection leaves a failed connection to runTimers.
+func (t *tunnels) pollConnection(c *connection) (isAlive bool) {
+	isAlive = t.node.now < c.expiresAt && c.tcp.Poll(t.node.now, func(s netmodel.Segment) {
+		t.sendSegment(c.destination, &segment{Segment: s, port: c.port, isFromClient: c.isClient})
+	})
+	t.deadline = min(t.deadline, c.tcp.NextDeadline(), c.expiresAt)
+	return isAlive
+}
+
+// send takes the time of the core's clock, as do the following methods.
+func (t *tunnels) send(now time.Duration, packet peer.Packet, w *worker) {
+	t.worker = w
+	t.router.Send(now, packet.To, packet.Data)
+}
+
+func (t *tunnels) runTimers(now time.Duration, w *worker) {
+	t.worker, t.deadline = w, scenario.Forever
+	for _, c := range slices.Clone(t.connections) {
+		if !t.pollConnection(c) {
+			t.endConnection(now, c)
+		}
+	}
+}
+
+func (t *tunnels) endConnection(now time.Duration, c *connection) {
+	t.connections = slices.DeleteFunc(t.connections, func(other *connection) bool { return other == c })
+	t.router.HandleClosed(now, c.address)
+}
+
+// receive passes the core what a packet carries.
+func (t *tunnels) receive(now time.Duration, d *datagram, w *worker) {
+	core, s, address := t.node.process.core, d.segment, d.From
+	if t.worker = w; s == nil {
+		t.router.HandleUDP(now, d.From, d.data)
+		core.HandlePacket(now, d.From, d.data)
+		return
+	}
+	if s.isFromClient {
+		address = netip.AddrPortFrom(d.From.Addr(), s.port)
+	}
+	var c *connection
+	switch index := t.findIndex(address); {
+	case index >= 0 && t.connections[index].port == s.port:
+		c = t.connections[index]
+	case s.isReset:
+		return
+	case s.isFromClient && s.Number == 1 && !t.node.group.NAT:
+		c = t.addConnection(address, d.From, s.port)
+	default:
+		t.sendSegment(d.From, &segment{port: s.port, isFromClient: !s.isFromClient, isReset: true})
+		return
+	}
+	if c.destination = d.From; s.isReset {
+		t.endConnection(now, c)
+		return
+	}
+	for _, message := range c.tcp.Receive(t.node.now, s.Segment) {
+		if c.flightIndex >= len(handshakeSizes) {
+			t.router.HandleTunneled(now, address)
+			core.HandlePacket(now, address, message.Data)
+		} else if !t.advanceHandshake(now, c) {
+			t.CloseTunnel(address)
+			return
+		}
+	}
+	t.pollConnection(c)
+}
+
+func (t *tunnels) advanceHandshake(now time.Duration, c *connection) (isAccepted bool) {
+	for range handshakeOperationCount {
+		t.node.cpu.chargeOperation()
+	}
+	if c.flightIndex+1 < len(handshakeSizes) {
+		c.tcp.Write(netmodel.Message{Size: handshakeSizes[c.flightIndex+1]})
+	}
+	if c.flightIndex += 2; c.flightIndex < len(handshakeSizes) {
+		return true
+	}
+	if c.expiresAt = scenario.Forever; c.isClient {
+		t.router.HandleOpened(now, c.address)
+		return true
+	}
+	return t.router.HandleAccepted(now, c.address)
+}

@@ -1,0 +1,375 @@
+// Package route decides whether a datagram travels by UDP or through a tunnel, a WebSocket connection, and when tunnels
+// open and close. The core knows a peer by one address on both paths.
+//
+// A Router stands between the core and the driver's sockets. It does no I/O and has no timer, since the core repeats
+// whatever gets no answer. It is not safe for concurrent use.
+package route
+
+import (
+	"iter"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/session"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+// The limits that a Driver applies to each tunnel.
+const (
+	// HandshakeTimeout covers TCP, a proxy, TLS and the WebSocket upgrade.
+	HandshakeTimeout = 15 * time.Second
+	// StallTimeout without an acknowledgement ends a TCP connection, whose backoff would otherwise grow to minutes.
+	StallTimeout = 10 * time.Second
+	// MaxQueuedBytes may wait for TCP. Further datagrams are dropped, and the core repeats what it still needs.
+	MaxQueuedBytes = 16 << 10
+)
+
+const (
+	// Tunnels are dialed after UDP has been silent for minFallbackDelay plus the uplink's time for fallbackBytes.
+	minFallbackDelay = 2 * time.Second
+	fallbackBytes    = 16000
+
+	// The mean intervals between dials after a burst. Until a tunnel has worked, the likely cause is an outage.
+	outageDialInterval, outageDialBurst     = 10 * time.Second, 8
+	tunneledDialInterval, tunneledDialBurst = time.Second, 32
+	meteredDialFactor                       = 12
+
+	// maxOutboundCount limits the open and dialing tunnels, and maxDialingCount the dialing ones, except to contacts.
+	maxOutboundCount = 24
+	maxDialingCount  = 8
+	// maxEntryCount limits those tunnels and the addresses in backoff, except for contacts.
+	maxEntryCount = 256
+	// maxPendingCount datagrams, the newest, wait for a dial.
+	maxPendingCount = 2
+
+	// The backoff of an address doubles from minRetryDelay. Most addresses other than contacts have no listener.
+	minRetryDelay        = time.Second
+	maxContactRetryDelay = 8 * time.Second
+	maxRetryDelay        = 30 * time.Minute
+
+	// A tunnel without an authenticated link is closed after unusedTimeout.
+	unusedTimeout = time.Minute
+	sweepInterval = 2 * time.Second
+
+	// The interval between UDP probes of a tunneled peer doubles from minProbeInterval.
+	minProbeInterval = time.Second
+	maxProbeInterval = time.Minute
+)
+
+// Driver performs a Router's I/O. Its methods must not block or call the Router.
+type Driver interface {
+	// SendUDP may retain datagram as long as the caller of Router.Send allows.
+	SendUDP(to netip.AddrPort, datagram []byte)
+	// SendTunneled must copy datagram.
+	SendTunneled(to netip.AddrPort, datagram []byte)
+	// DialTunnel is followed by Router.HandleOpened or Router.HandleClosed.
+	DialTunnel(to netip.AddrPort)
+	// CloseTunnel ends a dial or a tunnel. No event of it follows.
+	CloseTunnel(address netip.AddrPort)
+}
+
+// Core is the part of peer.Peer that a Router uses. Router.Send changes nothing in it.
+type Core interface {
+	GetAccessEstimate() link.AccessEstimate
+	ListLinkAddresses() iter.Seq2[netip.AddrPort, bool]
+	SetTunneled(now time.Duration, isTunneled bool)
+	RetryAddress(now time.Duration, address netip.AddrPort)
+	SendProbe(now time.Duration, to netip.AddrPort)
+}
+
+type state uint8
+
+const (
+	stateClosed state = iota
+	stateDialing
+	stateOpen
+)
+
+// outbound is a tunnel that this peer dials, or the backoff of its address.
+type outbound struct {
+	state        state
+	failureCount int
+	// isInterrupted makes any datagram dial again, so that the link survives its connection.
+	isInterrupted bool
+	// usedAt is when the tunnel opened or was last seen with a link.
+	usedAt, retryAt time.Duration
+	pending         [][]byte
+}
+
+// Router holds the tunnels of one peer.
+type Router struct {
+	core   Core
+	driver Driver
+	// canDial is nil if the peer dials no tunnels.
+	canDial func(netip.AddrPort) bool
+
+	contacts         []netip.AddrPort
+	hasGlobalContact bool
+	// askedAt is the time of the first signal or initiation to a contact since one has answered by UDP, or wire.Never.
+	askedAt    time.Duration
+	isTunneled bool
+	dialBudget wire.Budget
+
+	outbound map[netip.AddrPort]*outbound
+	// inbound holds, for each accepted tunnel, when it opened or was last seen with a link.
+	inbound map[netip.AddrPort]time.Duration
+	sweepAt time.Duration
+
+	probeAt, probeInterval time.Duration
+	probeCount             int
+	// probeAddress gets its next ping by UDP.
+	probeAddress netip.AddrPort
+}
+
+// New returns a Router that uses UDP. canDial selects the addresses to which it may dial tunnels, and is nil for none.
+func New(core Core, driver Driver, canDial func(netip.AddrPort) bool) *Router {
+	return &Router{core: core, driver: driver, canDial: canDial, askedAt: wire.Never}
+}
+
+// SetContacts replaces the bootstrap and pinned addresses.
+func (r *Router) SetContacts(contacts []netip.AddrPort) {
+	r.hasGlobalContact = slices.ContainsFunc(contacts, isGlobal)
+	r.contacts = slices.DeleteFunc(slices.Clone(contacts), r.isBeforeFirewall)
+}
+
+func isGlobal(address netip.AddrPort) bool {
+	return address.Addr().IsGlobalUnicast() && !address.Addr().IsPrivate()
+}
+
+// isBeforeFirewall reports whether UDP that reaches address says nothing about the path to the contacts.
+func (r *Router) isBeforeFirewall(address netip.AddrPort) bool {
+	return r.hasGlobalContact && !isGlobal(address)
+}
+
+// IsTunneled reports whether a tunnel that this peer dialed has worked since a contact last answered by UDP.
+func (r *Router) IsTunneled() bool { return r.isTunneled }
+
+// HasTunnel reports whether datagrams to address pass a tunnel.
+func (r *Router) HasTunnel(address netip.AddrPort) bool {
+	if _, isInbound := r.inbound[address]; isInbound {
+		return true
+	}
+	tunnel := r.outbound[address]
+	return tunnel != nil && tunnel.state == stateOpen
+}
+
+// Send passes one of the core's packets to the Driver.
+func (r *Router) Send(now time.Duration, to netip.AddrPort, datagram []byte) {
+	if now >= r.sweepAt && len(r.outbound)+len(r.inbound) > 0 {
+		r.closeUnusedTunnels(now)
+	}
+	switch {
+	case to == r.probeAddress && overlay.IsDialDatagram(datagram):
+		r.probeAddress = netip.AddrPort{}
+		r.driver.SendUDP(to, datagram)
+	case r.HasTunnel(to):
+		r.driver.SendTunneled(to, datagram)
+	default:
+		r.driver.SendUDP(to, datagram)
+		if r.canDial != nil && r.needsTunnel(now, to, datagram) && r.canDial(to) {
+			r.queueForDial(now, to, datagram)
+		}
+	}
+}
+
+func (r *Router) needsTunnel(now time.Duration, to netip.AddrPort, datagram []byte) bool {
+	if r.isTunneled {
+		tunnel := r.outbound[to]
+		return slices.Contains(r.contacts, to) || tunnel != nil && tunnel.isInterrupted ||
+			overlay.IsDialDatagram(datagram) && !r.isBeforeFirewall(to)
+	}
+	if !session.IsSessionless(datagram) || !slices.Contains(r.contacts, to) {
+		return false
+	}
+	r.askedAt = min(r.askedAt, now)
+	if now-r.askedAt < minFallbackDelay+r.core.GetAccessEstimate().Uplink.ComputeTransmitTime(fallbackBytes) {
+		return false
+	}
+	for address, isWorking := range r.core.ListLinkAddresses() {
+		if isWorking && !r.isBeforeFirewall(address) { // Only the contacts are down.
+			r.askedAt = now
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Router) queueForDial(now time.Duration, to netip.AddrPort, datagram []byte) {
+	tunnel := r.outbound[to]
+	if tunnel == nil || tunnel.state == stateClosed {
+		if tunnel != nil && now < tunnel.retryAt || !r.hasDialRoom(to) || !r.takeDialBudget(now) {
+			return
+		}
+		if tunnel == nil {
+			if tunnel = new(outbound); r.outbound == nil {
+				r.outbound = map[netip.AddrPort]*outbound{}
+			}
+			r.outbound[to] = tunnel
+		}
+		tunnel.state = stateDialing
+		r.driver.DialTunnel(to)
+	}
+	tunnel.pending = append(slices.Delete(tunnel.pending, 0, len(tunnel.pending)/maxPendingCount), slices.Clone(datagram))
+}
+
+func (r *Router) countOutbound() (counts [stateOpen + 1]int) {
+	for _, tunnel := range r.outbound {
+		counts[tunnel.state]++
+	}
+	return counts
+}
+
+func (r *Router) hasDialRoom(to netip.AddrPort) bool {
+	counts := r.countOutbound()
+	return slices.Contains(r.contacts, to) || counts[stateDialing] < maxDialingCount &&
+		counts[stateDialing]+counts[stateOpen] < maxOutboundCount && (r.outbound[to] != nil || len(r.outbound) < maxEntryCount)
+}
+
+func (r *Router) takeDialBudget(now time.Duration) bool {
+	interval, burst := outageDialInterval, outageDialBurst
+	if r.isTunneled {
+		interval, burst = tunneledDialInterval, tunneledDialBurst
+	}
+	if r.core.GetAccessEstimate().IsMetered {
+		interval *= meteredDialFactor
+	}
+	if limits := wire.NewBudget(1/interval.Seconds(), float64(burst)); r.dialBudget == (wire.Budget{}) {
+		r.dialBudget = limits
+	}
+	return r.dialBudget.Take(now, 1)
+}
+
+// HandleUDP precedes the core's handling of a UDP datagram.
+func (r *Router) HandleUDP(now time.Duration, from netip.AddrPort, datagram []byte) {
+	if r.askedAt == wire.Never && len(r.outbound)+len(r.inbound) == 0 && !r.isTunneled {
+		return
+	}
+	if _, isInbound := r.inbound[from]; isInbound { // The TCP port equals a UDP port of that host, and would take its replies.
+		delete(r.inbound, from)
+		r.driver.CloseTunnel(from)
+	}
+	switch tunnel := r.outbound[from]; {
+	case overlay.IsDialDatagram(datagram): // It shows only that the inbound direction works.
+	case slices.Contains(r.contacts, from):
+		r.returnToUDP(now)
+	case tunnel != nil: // A peer on this side of the firewall.
+		r.closeOutbound(from)
+		tunnel.retryAt = now + maxRetryDelay
+	}
+}
+
+func (r *Router) returnToUDP(now time.Duration) {
+	for _, address := range slices.SortedFunc(maps.Keys(r.outbound), netip.AddrPort.Compare) {
+		r.closeOutbound(address)
+	}
+	r.outbound, r.askedAt = nil, wire.Never
+	r.setTunneled(now, false)
+}
+
+func (r *Router) setTunneled(now time.Duration, isTunneled bool) {
+	if isTunneled != r.isTunneled {
+		r.isTunneled, r.dialBudget, r.probeAt, r.probeInterval = isTunneled, wire.Budget{}, now, minProbeInterval
+		r.core.SetTunneled(now, isTunneled)
+	}
+}
+
+func (r *Router) closeOutbound(address netip.AddrPort) {
+	tunnel := r.outbound[address]
+	if tunnel.state != stateClosed {
+		r.driver.CloseTunnel(address)
+	}
+	tunnel.state, tunnel.pending, tunnel.isInterrupted = stateClosed, nil, false
+}
+
+// HandleAccepted reports a tunnel that a remote peer has opened from its TCP address. If the result is false,
+// the driver must close it.
+func (r *Router) HandleAccepted(now time.Duration, from netip.AddrPort) bool {
+	if r.HasTunnel(from) || r.outbound[from] != nil || slices.Contains(r.contacts, from) {
+		return false
+	}
+	if r.inbound == nil {
+		r.inbound = map[netip.AddrPort]time.Duration{}
+	}
+	r.inbound[from] = now
+	return true
+}
+
+// HandleOpened reports the success of Driver.DialTunnel.
+func (r *Router) HandleOpened(now time.Duration, address netip.AddrPort) {
+	if r.countOutbound()[stateOpen] == 0 { // The failures of an outage say nothing about their addresses.
+		maps.DeleteFunc(r.outbound, func(_ netip.AddrPort, tunnel *outbound) bool { return tunnel.state == stateClosed })
+	}
+	tunnel := r.outbound[address]
+	for _, datagram := range tunnel.pending {
+		r.driver.SendTunneled(address, datagram)
+	}
+	tunnel.state, tunnel.pending, tunnel.usedAt = stateOpen, nil, now
+	r.core.RetryAddress(now, address)
+}
+
+// HandleTunneled precedes the core's handling of a datagram from a tunnel.
+func (r *Router) HandleTunneled(now time.Duration, from netip.AddrPort) {
+	tunnel := r.outbound[from]
+	if tunnel == nil {
+		return
+	}
+	tunnel.failureCount = 0
+	if r.setTunneled(now, true); now >= r.probeAt && len(r.contacts) > 0 {
+		r.probeAt, r.probeInterval = now+r.probeInterval, min(2*r.probeInterval, maxProbeInterval)
+		if r.probeAddress = from; !slices.Contains(r.contacts, from) {
+			r.probeAddress = r.contacts[r.probeCount%len(r.contacts)]
+			r.probeCount++
+		}
+		r.core.SendProbe(now, r.probeAddress)
+	}
+}
+
+// HandleClosed reports the failure of a dial, or the end of a tunnel.
+func (r *Router) HandleClosed(now time.Duration, address netip.AddrPort) {
+	delete(r.inbound, address)
+	tunnel, maxDelay := r.outbound[address], maxRetryDelay
+	if tunnel == nil {
+		return
+	}
+	if slices.Contains(r.contacts, address) {
+		maxDelay = maxContactRetryDelay
+	}
+	tunnel.retryAt = now + min(minRetryDelay<<min(tunnel.failureCount, 20)-minRetryDelay, maxDelay)
+	tunnel.isInterrupted = tunnel.state == stateOpen
+	tunnel.state, tunnel.pending = stateClosed, nil
+	tunnel.failureCount++
+}
+
+func (r *Router) closeUnusedTunnels(now time.Duration) {
+	r.sweepAt = now + sweepInterval
+	for address := range r.core.ListLinkAddresses() {
+		if tunnel := r.outbound[address]; tunnel != nil {
+			tunnel.usedAt = now
+		} else if _, isInbound := r.inbound[address]; isInbound {
+			r.inbound[address] = now
+		}
+	}
+	var unused []netip.AddrPort
+	for address, tunnel := range r.outbound {
+		if tunnel.state == stateOpen && now-tunnel.usedAt > unusedTimeout {
+			unused = append(unused, address)
+		} else if tunnel.state == stateClosed && now-tunnel.retryAt > maxRetryDelay {
+			delete(r.outbound, address)
+		}
+	}
+	for address, usedAt := range r.inbound {
+		if now-usedAt > unusedTimeout+HandshakeTimeout { // The peer that dialed closes first.
+			unused = append(unused, address)
+		}
+	}
+	slices.SortFunc(unused, netip.AddrPort.Compare)
+	for _, address := range unused {
+		delete(r.outbound, address)
+		delete(r.inbound, address)
+		r.driver.CloseTunnel(address)
+	}
+}

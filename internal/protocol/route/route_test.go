@@ -1,0 +1,185 @@
+package route
+
+import (
+	"iter"
+	"maps"
+	"net/netip"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+)
+
+var (
+	contact  = netip.MustParseAddrPort("192.0.2.1:7450")
+	hub      = netip.MustParseAddrPort("192.0.2.2:7450")
+	sitePeer = netip.MustParseAddrPort("10.1.0.2:7450")
+
+	ping, pong, data = []byte{0x06, 0x01}, []byte{0x06, 0xff}, []byte{0x10, 0, 0, 1}
+)
+
+// fixture is the Core and the Driver of its Router.
+type fixture struct {
+	*Router
+	now       time.Duration
+	isMetered bool
+	isLeaf    bool
+	links     map[netip.AddrPort]bool
+	// tunnels holds the dials and connections of the driver.
+	tunnels                            map[netip.AddrPort]bool
+	dialCount, udpCount, tunneledCount int
+	probes                             []netip.AddrPort
+}
+
+func newFixture() *fixture {
+	f := &fixture{links: map[netip.AddrPort]bool{}, tunnels: map[netip.AddrPort]bool{}}
+	f.Router = New(f, f, func(netip.AddrPort) bool { return true })
+	f.SetContacts([]netip.AddrPort{contact, sitePeer})
+	return f
+}
+
+func (f *fixture) GetAccessEstimate() link.AccessEstimate {
+	return link.AccessEstimate{Uplink: link.ConvertKbit(2000), IsMetered: f.isMetered}
+}
+func (f *fixture) ListLinkAddresses() iter.Seq2[netip.AddrPort, bool] { return maps.All(f.links) }
+func (f *fixture) SetTunneled(_ time.Duration, isTunneled bool)       { f.isLeaf = isTunneled }
+func (f *fixture) RetryAddress(time.Duration, netip.AddrPort)         {}
+func (f *fixture) SendProbe(_ time.Duration, to netip.AddrPort)       { f.probes = append(f.probes, to) }
+func (f *fixture) SendUDP(netip.AddrPort, []byte)                     { f.udpCount++ }
+func (f *fixture) SendTunneled(netip.AddrPort, []byte)                { f.tunneledCount++ }
+func (f *fixture) CloseTunnel(address netip.AddrPort)                 { delete(f.tunnels, address) }
+
+func (f *fixture) DialTunnel(to netip.AddrPort) {
+	f.tunnels[to] = true
+	f.dialCount++
+}
+
+// repeatPings sends a ping every second, and then calls afterPing, which may be nil.
+func (f *fixture) repeatPings(to netip.AddrPort, duration time.Duration, afterPing func()) {
+	for end := f.now + duration; f.now < end; f.now += time.Second {
+		if f.Send(f.now, to, ping); afterPing != nil {
+			afterPing()
+		}
+	}
+}
+
+func (f *fixture) failDials() {
+	for address := range f.tunnels {
+		f.HandleClosed(f.now, address)
+	}
+	clear(f.tunnels)
+}
+
+func newTunneledFixture(t *testing.T) *fixture {
+	t.Helper()
+	f := newFixture()
+	if f.repeatPings(contact, 4*time.Second, nil); f.dialCount != 1 {
+		t.Fatalf("dial count %d after 4 s without an answer, expected 1", f.dialCount)
+	}
+	f.HandleOpened(f.now, contact)
+	f.HandleTunneled(f.now, contact)
+	if !f.isLeaf || !f.IsTunneled() || f.tunneledCount != 1 {
+		t.Fatalf("leaf %t, tunneled %t, %d pending datagrams sent, expected a tunneled leaf and 1", f.isLeaf, f.IsTunneled(), f.tunneledCount)
+	}
+	f.Send(f.now, contact, ping) // The first probe.
+	f.udpCount, f.tunneledCount, f.probes = 0, 0, nil
+	return f
+}
+
+func TestOnlyUDPFromOutsideTheSitePreventsDials(t *testing.T) {
+	for name, test := range map[string]struct {
+		afterPing      func(*fixture)
+		isDialExpected bool
+	}{
+		"a contact answers":       {func(f *fixture) { f.HandleUDP(f.now, contact, pong) }, false},
+		"only contacts are down":  {func(f *fixture) { f.links[hub] = true }, false},
+		"links are unresponsive":  {func(f *fixture) { f.links[hub] = false }, true},
+		"only inbound UDP passes": {func(f *fixture) { f.HandleUDP(f.now, contact, ping) }, true},
+		"a stranger sends":        {func(f *fixture) { f.HandleUDP(f.now, hub, pong) }, true},
+		"a pinned peer of the site answers": {func(f *fixture) {
+			f.links[sitePeer] = true
+			f.HandleUDP(f.now, sitePeer, pong)
+		}, true},
+	} {
+		f := newFixture()
+		if f.repeatPings(contact, time.Minute, func() { test.afterPing(f) }); f.dialCount > 0 != test.isDialExpected {
+			t.Errorf("%s: dial count %d, expected dials: %t", name, f.dialCount, test.isDialExpected)
+		}
+	}
+}
+
+func TestOutageCausesFewDials(t *testing.T) {
+	for isMetered, limit := range map[bool]int{false: 368, true: 38} {
+		f := newFixture()
+		f.isMetered = isMetered
+		f.repeatPings(contact, time.Hour, func() {
+			if f.Send(f.now, hub, ping); f.tunnels[hub] {
+				t.Fatal("an address other than a contact was dialed before any tunnel worked")
+			}
+			f.failDials()
+		})
+		if f.dialCount > limit || f.dialCount < limit/2 || f.isLeaf {
+			t.Errorf("metered %t: %d dials in an hour, leaf %t, expected %d to %d and no change of role", isMetered, f.dialCount, f.isLeaf, limit/2, limit)
+		}
+	}
+}
+
+func TestPeerReturnsToUDPWhenAProbeIsAnswered(t *testing.T) {
+	f := newTunneledFixture(t)
+	f.Send(f.now, hub, ping)
+	f.HandleOpened(f.now, hub)
+	f.now, f.udpCount = f.now+minProbeInterval, 0
+	f.HandleTunneled(f.now, hub)
+	if f.Send(f.now, contact, ping); len(f.probes) != 1 || f.probes[0] != contact || f.udpCount != 1 {
+		t.Fatalf("probes %v, %d UDP datagrams, expected one probe of the contact by UDP", f.probes, f.udpCount)
+	}
+	if f.HandleUDP(f.now, contact, pong); f.isLeaf || len(f.tunnels) > 0 || f.HasTunnel(hub) {
+		t.Errorf("leaf %t, tunnels %v, expected neither", f.isLeaf, f.tunnels)
+	}
+}
+
+func TestLinkSurvivesItsConnection(t *testing.T) {
+	f := newTunneledFixture(t)
+	if f.Send(f.now, hub, data); f.tunnels[hub] {
+		t.Fatal("data for an address that never had a tunnel caused a dial")
+	}
+	f.Send(f.now, hub, ping)
+	f.HandleOpened(f.now, hub)
+	f.HandleTunneled(f.now, hub)
+	f.failDials()
+	if f.Send(f.now, hub, data); !f.tunnels[hub] {
+		t.Error("data for the address of a closed tunnel caused no dial")
+	}
+}
+
+func TestTunnelsAreLimitedAndUnusedOnesClose(t *testing.T) {
+	f := newTunneledFixture(t)
+	for port := range uint16(100) {
+		address := netip.AddrPortFrom(hub.Addr(), 1+port)
+		if f.Send(f.now, address, ping); f.tunnels[address] {
+			f.HandleOpened(f.now, address)
+		}
+	}
+	if len(f.tunnels) != maxOutboundCount {
+		t.Errorf("tunnel count %d, expected %d", len(f.tunnels), maxOutboundCount)
+	}
+	authenticated, anonymous := netip.MustParseAddrPort("198.51.100.1:50000"), netip.MustParseAddrPort("198.51.100.1:50001")
+	f.tunnels[authenticated], f.tunnels[anonymous] = f.HandleAccepted(f.now, authenticated), f.HandleAccepted(f.now, anonymous)
+	f.links[contact], f.links[authenticated] = true, true
+	f.repeatPings(contact, 2*unusedTimeout, func() { f.HandleTunneled(f.now, anonymous) })
+	if expected := map[netip.AddrPort]bool{contact: true, authenticated: true}; !maps.Equal(f.tunnels, expected) {
+		t.Errorf("tunnels %v, expected %v", f.tunnels, expected)
+	}
+}
+
+func TestAcceptedTunnelTakesNoUDPAddress(t *testing.T) {
+	f := newFixture()
+	if f.HandleAccepted(f.now, contact) {
+		t.Error("a tunnel from the address of a contact was accepted")
+	}
+	f.tunnels[hub] = f.HandleAccepted(f.now, hub)
+	f.HandleUDP(f.now, hub, data)
+	if f.Send(f.now, hub, data); f.udpCount != 1 || len(f.tunnels) > 0 {
+		t.Errorf("%d UDP datagrams, tunnels %v, expected 1 and none", f.udpCount, f.tunnels)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -82,7 +83,8 @@ func (p *SheetParser) Parse(content []byte) (drafts []Draft, ignoredColumns []st
 		}
 		draft, err := p.parseRow(cells, hasTargetColumn)
 		if err == nil {
-			err = cmp.Or(p.checkTargetLists(rows, cells, draft.Targets), checkTextCells(rows, cells))
+			err = cmp.Or(p.checkTargetLists(rows, cells, draft.Targets),
+				rows.CheckTextCell(subjectColumn, nil), rows.CheckTextCell(payloadColumn, splitPayloadPattern))
 		}
 		if payloadSize += len(draft.Payload); payloadSize > record.MaxBatchPayloadSize {
 			return fmt.Errorf("the payloads exceed %d bytes in total; divide the sheet", record.MaxBatchPayloadSize)
@@ -159,18 +161,9 @@ func (p *SheetParser) checkTargetLists(rows *sheet.Sheet, cells, targets []strin
 	return nil
 }
 
-// checkTextCells refuses a row in which an unused cell may be the rest of an unquoted subject or payload. A typed row that
-// omits its empty note has the same bytes as a saved row with a note.
-func checkTextCells(rows *sheet.Sheet, cells []string) error {
-	for _, columnIndex := range []int{subjectColumn, payloadColumn} {
-		next, isUnused := rows.GetPossibleContinuation(columnIndex)
-		if isUnused && next != "" && cells[columnIndex] != "" && rows.MayBeSplit(columnIndex) {
-			return fmt.Errorf("the note %.80q may be the rest of the %s %.80q; enclose the whole %[2]s in quotes, or make the notes the first column",
-				next, orderSchema.Columns[columnIndex][0], cells[columnIndex])
-		}
-	}
-	return nil
-}
+// splitPayloadPattern matches a payload and a note, joined by a line break, that may be one text with a comma:
+// a number with decimals and a unit, a list in brackets, or assignments.
+var splitPayloadPattern = regexp.MustCompile(`\d\n\d+\pZ?[^\d\pZ]*$|[(\[{][^)\]}]*\n|=.*\n[^=\pZ]+=`)
 
 func (p *SheetParser) parsePayload(text, path string) ([]byte, error) {
 	switch {

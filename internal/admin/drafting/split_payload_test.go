@@ -1,19 +1,25 @@
 package drafting
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 func TestNoteThatMayBeTheRestOfAnUnquotedCellIsRefused(t *testing.T) {
 	for _, text := range []string{
 		"subject,payload,notes\nsign,boil water, except in zone 3",
-		"subject,payload,notes\nlights,red,green",
-		"subject;payload;notes;devices\nsign;stop;wait;a",
+		"subject,payload,notes\nlights,red,green\ngate,close",
+		"subject,payload,notes\ngate,close\nlights,red,green",
+		"subject,payload,notes\nlights,rgb(a,b)",
+		"subject,payload,notes\nlights,red=on,green=off",
+		"subject;payload;notes;devices\nsign;stop; wait;a",
 		"subject,devices,payload,author\nsign,a,boil water, except in zone 3",
 		"payload,subject,notes\nclose,gate, north",
-		"subject,payload,notes\ngate, north,close",
-		"notes,subject,payload,author,devices\n\n\n\"two\nlines\",sign,stop,wait,a",
+		"subject,payload,notes\ngate, north, close",
+		"notes,subject,payload,author,devices\n\n\n\"two\nlines\",sign,stop, wait,a",
 	} {
 		if drafts, err := parseSheet(text, nil); err == nil || !strings.Contains(err.Error(), "may be the rest of the") {
 			t.Errorf("sheet %q: drafts %+v and error %v, expected a refusal of the note", text, drafts, err)
@@ -25,10 +31,21 @@ func TestNoteThatCannotBeTheRestOfThePayloadIsAccepted(t *testing.T) {
 	for _, text := range []string{
 		"subject,payload,notes\ngate,\"close\",flood", "subject,payload,notes\n\n\ngate, \"close\",flood",
 		"subject,payload,notes\ngate,close,\"flood, north\"", "subject,payload,notes\ngate,close,", "subject,payload,notes\ngate,close",
+		"subject,payload,notes\ngate,close,flood", "\ufeffsubject;payload;notes\r\ngate;close;the river rises\r\n;;\r\npump;stop;\r\n",
+		"```\n| subject | payload | notes |\n|---|---|---|\n| gate | close | flood |\n```\n",
 		"notes,subject,payload\nflood,gate,close", "subject\tpayload\tnotes\ngate\tclose\tflood", "subject,payload,one_shot,notes\ngate,close,no,flood",
 	} {
 		if drafts, err := parseSheet(text, nil); err != nil || string(drafts[0].Payload) != "close" {
 			t.Errorf("sheet %q: drafts %+v and error %v, expected the payload close", text, drafts, err)
 		}
 	}
+}
+
+// A spreadsheet saves the payload "red" with the note "green" as the same bytes.
+func TestTypedPayloadWithABareSeparatorIsNotCut(t *testing.T) {
+	var violation error
+	if drafts, err := parseSheet("subject,payload,notes\nlights,red,green", nil); err == nil && string(drafts[0].Payload) != "red,green" {
+		violation = fmt.Errorf("payload %q, expected \"red,green\" or a refusal", drafts[0].Payload)
+	}
+	knownbug.ExpectFailure(t, "R105", violation)
 }

@@ -176,15 +176,19 @@ func Parse(input io.Reader) (*Roster, error) {
 		return nil, err
 	}
 	roster := &Roster{IgnoredColumns: rows.IgnoredColumns}
-	groupsIndex, notes := findColumn("groups"), map[*Device]string{}
+	nameIndex, regionIndex, groupsIndex, notes := findColumn("name"), findColumn("region"), findColumn("groups"), map[*Device]string{}
 	if err := rows.ForEachRow(func(cells []string, lineNumber int) error {
 		if err := roster.addRow(rows, cells, lineNumber); err != nil {
 			return err
 		}
+		device := roster.devices[len(roster.devices)-1]
 		if note, isUnused := rows.GetPossibleContinuation(groupsIndex); isUnused && cells[groupsIndex] != "" && rows.MayBeSplit(groupsIndex) {
-			notes[roster.devices[len(roster.devices)-1]] = record.FoldName(note)
+			notes[device] = record.FoldName(note)
 		}
-		return nil
+		if device.HasDeviceKey() { // Enrollment has written its name and region.
+			return nil
+		}
+		return cmp.Or(rows.CheckTextCell(nameIndex, nil), rows.CheckTextCell(regionIndex, nil))
 	}); err != nil {
 		return nil, err
 	}

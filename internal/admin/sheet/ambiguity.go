@@ -2,6 +2,7 @@ package sheet
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -53,6 +54,30 @@ func (s *Sheet) checkRow(row []string, rowIndex int) error {
 			}
 		}
 	}
+	return nil
+}
+
+// CheckTextCell refuses the current row of ForEachRow if the unused cell after the element of Schema.Columns at columnIndex
+// may be the rest of that text, and the sheet shows that it was typed. A spreadsheet quotes a cell that holds the separator,
+// writes no space after a separator, and gives all rows the header's width. splitPattern, unless it is nil, also refuses
+// the two cells if it matches them, joined by a line break.
+func (s *Sheet) CheckTextCell(columnIndex int, splitPattern *regexp.Regexp) error {
+	next, isUnused := s.GetPossibleContinuation(columnIndex)
+	if !isUnused || next == "" || !s.MayBeSplit(columnIndex) {
+		return nil
+	}
+	cellIndex, separator := s.cellIndexes[columnIndex], s.table.rows.Comma
+	text := s.currentRow[cellIndex]
+	isTyped := separator != '|' && s.table.isAfterSpace[cellIndex+1] || separator == ',' && splitPattern != nil && splitPattern.MatchString(text+"\n"+next)
+	if text == "" || !isTyped && s.pendingSplitError != nil {
+		return nil
+	}
+	err := fmt.Errorf("the note %.80q may be the rest of the %s %.80q; enclose the whole %[2]s in quotes, or make the notes the first column",
+		next, s.schema.Columns[columnIndex][0], text)
+	if isTyped {
+		return err
+	}
+	s.pendingSplitError = fmt.Errorf("line %d: %w", s.currentLine, err)
 	return nil
 }
 

@@ -97,7 +97,10 @@ type Sheet struct {
 	// cellIndexes holds the index in a row of each element of Schema.Columns, or -1.
 	cellIndexes []int
 	// currentRow is the row that ForEachRow is processing.
-	currentRow []string
+	currentRow  []string
+	currentLine int
+	// pendingSplitError is the result of ForEachRow if the sheet has a short row; see CheckTextCell.
+	pendingSplitError error
 }
 
 // Open finds the header in input. The Sheet holds one row in memory at a time.
@@ -141,7 +144,9 @@ func (s *Sheet) HasColumn(columnIndex int) bool { return s.cellIndexes[columnInd
 func (s *Sheet) ForEachRow(process func(cells []string, lineNumber int) error) error {
 	for rowIndex := 0; ; {
 		row, lineNumber, err := s.table.readRow()
-		if errors.Is(err, io.EOF) {
+		if errors.Is(err, io.EOF) && s.table.hasShortRow {
+			return s.pendingSplitError
+		} else if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
@@ -150,7 +155,7 @@ func (s *Sheet) ForEachRow(process func(cells []string, lineNumber int) error) e
 			continue
 		}
 		if err = s.checkRow(row, rowIndex); err == nil {
-			s.currentRow = row
+			s.currentRow, s.currentLine = row, lineNumber
 			err = process(s.selectCells(row), lineNumber)
 		}
 		if err != nil {

@@ -31,8 +31,10 @@ type table struct {
 	titleLines []string
 	lines      *lineReader
 	rows       *csv.Reader
-	// isQuoted has an element for each cell of the last row.
-	isQuoted []bool
+	// isQuoted and isAfterSpace have an element for each cell of the last row.
+	isQuoted, isAfterSpace []bool
+	// hasShortRow means that a row has omitted its last cells, as a typed one may.
+	hasShortRow bool
 }
 
 // openTable finds the first line whose cells are a header of schema under one of the
@@ -77,12 +79,13 @@ func newRowReader(input io.Reader, separator rune) *csv.Reader {
 func (t *table) readCells() ([]string, int, error) {
 	t.lines.startRow()
 	cells, err := t.rows.Read()
-	if t.isQuoted = t.isQuoted[:0]; err == nil {
+	if t.isQuoted, t.isAfterSpace = t.isQuoted[:0], t.isAfterSpace[:0]; err == nil {
 		lineNumber, _ := t.rows.FieldPos(0)
 		lines := bytes.Split(t.lines.row, []byte("\n"))
 		for index := range cells {
 			line, column := t.rows.FieldPos(index)
 			t.isQuoted = append(t.isQuoted, bytes.HasPrefix(lines[line-lineNumber][column-1:], []byte(`"`)))
+			t.isAfterSpace = append(t.isAfterSpace, bytes.HasSuffix(lines[line-lineNumber][:column-1], []byte(" ")))
 		}
 		return cells, t.headerLine + lineNumber, nil
 	}
@@ -154,6 +157,7 @@ func (t *table) readRow() (cells []string, lineNumber int, err error) {
 		return nil, 0, fmt.Errorf("line %d has %d cells and the header has %d; quote cells that contain %q, or delete the surplus ones",
 			lineNumber, len(cells), t.headerWidth, t.rows.Comma)
 	}
+	t.hasShortRow = t.hasShortRow || len(cells) < len(t.header) && !isHorizontalRule(cells)
 	row := make([]string, len(t.header))
 	copy(row, cells)
 	return row, lineNumber, nil

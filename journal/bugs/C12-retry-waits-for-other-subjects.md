@@ -15,4 +15,4 @@ Proof: a retry is due while others run, and no attempt's duration is known. In o
 has free slots, all handlers block until their timeout, and the last order is late if the retry has taken a slot. The histories are the same until the decision, at any limit.
 
 A limit that follows `--concurrency` would gain little: each hanging attempt delays the next start by 2 s, so the ninth retry is late at any limit.
-The manual states the limit, and `TestRunningRetriesLeaveCapacityForNewOrders` asserts the safe response in place of the expected failure.
+The case stays a known issue, since the wait also occurs while most slots are free; see [the review](../review-of-reclassified-issues.md).

@@ -26,4 +26,4 @@ Simulated, `idle-carrier-nat`, seeds 1 to 3, with the scale 0.25, and 0.15 with 
 It breaks the promise of 30 s whenever the witnesses are down, and only postpones the forged order by the wait of K37, so it was not kept.
 The safe response is to learn of the rotation without noticing the outage. `TestStationRefusesRemovedKeysSoonAfterAnUnnoticedOutage` requires that within 30 s of the return, without packet loss.
 
-The case is now listed in the threat model instead of the known issues, and `TestStationRefusesRemovedKeysSoonAfterAnUnnoticedOutage` asserts the safe response in place of the expected failure.
+The case stays a known issue, since a forged order runs without a report; see [the review](../review-of-reclassified-issues.md).

@@ -120,10 +120,7 @@ func (c *checker) reportEarlierActuation(rule string, observed event, actuations
 		}
 		found := newViolation(rule, observed, "%s order %.8s as attempt %d, after order %.8s on disk %d",
 			observed.Kind, observed.Entry.ID, observed.Entry.Attempt, previous.order.ID, previous.disk)
-		// No witness supplies an order that a seal omits.
-		isUnsupplied := rule == ruleReverted && !disk.holdsOrder(previous.order.ID, observed.RequestedAt) &&
-			previous.disk < disk.disk && c.mayBeOmitted(previous.order.ID, observed, disk)
-		if !isUnsupplied && !c.isOutsideAssumption(previous.order.ID, disk, previous.disk) && !c.isImageUndetectable(observed, disk, previous.disk) {
+		if !c.isOutsideAssumption(previous.order.ID, disk, previous.disk) && !c.isImageUndetectable(observed, disk, previous.disk) {
 			c.violations = append(c.violations, found)
 			return
 		}

@@ -9,6 +9,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -147,6 +148,21 @@ func TestCancellationRevertsNoEarlierCorrectionThatThePeerLacks(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestCancellationRevertsNoCorrectionThatTheMistakesAuthorLacksToo(t *testing.T) {
+	known, mistakes := parseHistory("open; correction unpublished; mistake")
+	mistakes[0].Predecessor = record.OrderID{0}.Prefix()
+	canceller := Canceller{Chain: credentials.New(1).Chain, Known: known, Now: credentials.Epoch + 2000}
+	cancellations, err := canceller.CancelOrders(mistakes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var violation error
+	if repeated := cancellations[0].Repeated; repeated != nil {
+		violation = fmt.Errorf("the cancellation repeats %q, which the correction had replaced", repeated.Payload)
+	}
+	knownbug.ExpectFailure(t, "R102", violation)
 }
 
 func TestCorrectionWithARaisedVersionOutranksAConcurrentCancellation(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 func TestFailedSetpointIsRetriedWithBackoffUntilItEnds(t *testing.T) {
@@ -175,6 +176,14 @@ func TestRunningRetriesLeaveCapacityForNewOrders(t *testing.T) {
 	d.requireActions("a", "run")
 	d.respond("a", d.orders["gate/0"][0], ResponseApplied)
 	d.requireNext("a", "open#2")
+}
+
+func TestRetryStartsWithinMaximumBackoffBesideRunningRetries(t *testing.T) {
+	var violation error
+	if startRunningAttempts(t, true).takeNext("a") == nil {
+		violation = fmt.Errorf("no retry has started after %v", maxBackoff)
+	}
+	knownbug.ExpectFailure(t, "C12", violation)
 }
 
 func TestBridgeReplacesNoResultOfItsSubscriber(t *testing.T) {

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fmt"
 	"maps"
 	"net/netip"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // The clock that dated the fence is corrected only after a restart.
@@ -154,6 +156,30 @@ func TestResumedSnapshotRepeatsNoCommandOfItsFirstSeconds(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The snapshot holds a command that the consumer has yet to request.
+func TestResumedSnapshotRepeatsNoCommandThatWasDueInIt(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 0, cellularClass)
+	s.Run(time.Minute)
+	s.station.actuator.isPaused = true
+	s.publishCommand("dose")
+	s.Run(registrationDelay)
+	snapshot, consumer, takenAt := s.station.Peer, *s.station.actuator, s.Now()
+	journal, states := maps.Clone(s.station.journal), maps.Clone(s.station.states)
+	s.station.actuator.isPaused = false
+	s.restartStation()
+	s.expectActions(time.Minute, "dose")
+	consumer.actions, consumer.isPaused, consumer.isDue = s.station.actuator.actions, false, true
+	s.station.Peer, s.station.journal, s.station.states, *s.station.actuator = snapshot, journal, states, consumer
+	s.station.host.Node = laggingNode{s.station, s.Now() - takenAt}
+	s.Run(time.Minute)
+	var violation error
+	if actions := s.station.actuator.actions; len(actions) != 1 {
+		violation = fmt.Errorf("actions %q, expected the command once", actions)
+	}
+	knownbug.ExpectFailure(t, "K90", violation)
 }
 
 // A host that is restored from a backup brings back a witness and a station together.

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -133,11 +135,15 @@ func TestIdleLinkDoesNotHideAnOutage(t *testing.T) {
 // With fewer than two failed links an outage equals a quiet period; see TestStationRefusesRemovedKeysSoonAfterAnUnnoticedOutage.
 func TestMeteredStationWaitsAfterAnOutageInWhichTwoLinksFailed(t *testing.T) {
 	t.Parallel()
+	var idleViolation error
 	for seed := range uint64(8) {
-		if failedCount, violation := findHiddenOutage(t, meteredClass, seed); failedCount >= 2 && violation != nil {
+		if failedCount, violation := findHiddenOutage(t, meteredClass, seed); failedCount < 2 {
+			idleViolation = errors.Join(idleViolation, violation)
+		} else if violation != nil {
 			t.Error(violation)
 		}
 	}
+	knownbug.AllowFailure(t, "L42", idleViolation)
 }
 
 // The monotonic clock omits the suspension, so the stale witness's confirmation has not expired. The station's handshake

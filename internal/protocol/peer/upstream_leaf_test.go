@@ -131,7 +131,7 @@ func TestBurstsCrossASlowGatewayInBothDirections(t *testing.T) {
 			violation = fmt.Errorf("orders took up to %v outbound and %v inbound, expected at most %v", outbound, inbound, liveDeadline)
 		}
 		// One seed in six is late on UHF, and one in ten on NB-IoT, by up to 18 s.
-		if f.gateway.config.Link == uhfClass || max(outbound, inbound) <= 2*liveDeadline {
+		if f.gateway.config.Link == uhfClass || max(outbound, inbound) <= liveDeadline+20*time.Second {
 			knownbug.AllowFailure(f.t, "Y41", violation)
 		} else if violation != nil {
 			f.t.Error(violation)

@@ -60,7 +60,7 @@ func (o *fleetOptions) serveConsole(ctx context.Context, options console.Options
 	}
 	return dashboard.Serve(ctx, dashboard.Options{Console: options, RosterPath: o.rosterPath, Watch: watch}, func(server *console.Server) {
 		if watch.Interval > 0 {
-			fmt.Fprintf(o.command.OutOrStdout(), "Watching every %v, which costs a metered station up to %.1f MB a month.\n", watch.Interval, float64(watch.ComputeMonthlyBytes())/1e6)
+			fmt.Fprintf(o.command.OutOrStdout(), "Watching every %v, which costs a metered station about %.1f MB a month.\n", watch.Interval, float64(watch.ComputeMonthlyBytes())/1e6)
 		}
 		onReady(server)
 	})

@@ -85,19 +85,22 @@ func runStateSurvey(command *cobra.Command, options *stateOptions) error {
 	if command.Flags().Changed("region") {
 		query.Region = &options.region
 	}
-	stations, err := fleet.Load(command.Context(), peer, devices)
+	stations, err := fleet.New(command.Context(), peer, devices)
 	if err != nil {
 		return err
 	}
 	var failure error
 	if options.isSurvey {
 		ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
-		if failure = stations.Survey(ctx, query, options.timeout); ctx.Err() != nil {
+		if failure, err = stations.Survey(ctx, query, options.timeout); ctx.Err() != nil {
 			failure = errors.New("the survey was interrupted, so some states may be from earlier receipts")
 		}
-		if stop(); client.HasCode(failure, client.CodeRefused) {
-			return failure
-		}
+		stop()
+	} else {
+		err = stations.Load(command.Context())
+	}
+	if err != nil || client.HasCode(failure, client.CodeRefused) {
+		return cmp.Or(err, failure)
 	}
 	summary, err := stations.Summarize(query)
 	if err != nil {

@@ -81,7 +81,7 @@ func TestConsoleNotifiesOfAFailedOrderAndADarkStation(t *testing.T) {
 	reportResult(t, c.Peers[1], client.ResultFailed, "jammed")
 	requireSuccess(t, c.Peers[2].Stop())
 	p := c.startConsole(0, "--watch", "*", "--watch-interval", "1m", "--webhook", webhook.URL)
-	p.waitForOutput("costs a metered station up to 86.4 MB a month")
+	p.waitForOutput("costs a metered station about 86.4 MB a month")
 	waitForEvent := func(eventType, summary string) {
 		t.Helper()
 		err := p.operator.FollowEvents(newContext(t, catchUpDeadline), "", eventType, func(event console.Event) error { return fmt.Errorf("event: %s", event.Summary) })

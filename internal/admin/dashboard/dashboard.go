@@ -3,6 +3,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"embed"
 	"errors"
@@ -60,10 +61,10 @@ func Serve(ctx context.Context, options Options, onReady func(*console.Server)) 
 		return fmt.Errorf("--watch: %w", err)
 	}
 	peer := client.New(options.Console.DataDirectory)
-	stations, err := fleet.Load(ctx, peer, options.Roster)
+	stations, err := fleet.New(ctx, peer, options.Roster)
 	if err != nil {
 		return err
-	} else if err := stations.CheckOperator(ctx); err != nil {
+	} else if err := cmp.Or(stations.CheckOperator(ctx), stations.Load(ctx)); err != nil {
 		return err
 	}
 	options.Console.GetRoster = stations.GetRoster

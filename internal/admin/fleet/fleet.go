@@ -16,7 +16,10 @@ import (
 
 // Fleet is safe for concurrent use.
 type Fleet struct {
-	peer *client.Client
+	peer      *client.Client
+	createdAt time.Time
+	// readMutex keeps the receipts in sequence. It precedes mutex.
+	readMutex sync.Mutex
 
 	// mutex guards the fields below, and all orders and stations.
 	mutex  sync.Mutex
@@ -42,21 +45,25 @@ type Fleet struct {
 	watchedAt, reportedUntil time.Time
 }
 
-// Load reads the peer's log and its saved receipts. It asks no station.
-func Load(ctx context.Context, peer *client.Client, devices *roster.Roster) (*Fleet, error) {
+// New returns a Fleet without orders and receipts. Load or Survey must follow.
+func New(ctx context.Context, peer *client.Client, devices *roster.Roster) (*Fleet, error) {
 	if err := coverage.CheckRoster(devices); err != nil {
 		return nil, err
 	}
-	f := &Fleet{peer: peer}
+	f := &Fleet{peer: peer, createdAt: time.Now().Truncate(time.Millisecond)}
 	f.setRoster(devices)
-	if _, err := f.readStatus(ctx); err != nil {
-		return nil, err
-	} else if err := f.readLog(ctx); err != nil {
-		return nil, err
+	_, err := f.readStatus(ctx)
+	return f, err
+}
+
+// Load reads the peer's log and its saved receipts. It asks no station.
+func (f *Fleet) Load(ctx context.Context) error {
+	if err := f.readLog(ctx); err != nil {
+		return err
 	} else if err := f.readStates(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	return f, f.readSavedResults(ctx)
+	return f.readSavedResults(ctx)
 }
 
 // GetRoster returns the current roster.

@@ -3,20 +3,24 @@ package fleet
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 )
 
 // minDetailDuration is the least time that Survey gives the stations whose state receipts were not enough.
-const minDetailDuration = 5 * time.Second
+const minDetailDuration = 3 * time.Second
 
 // readStates takes over the receipts that the peer has saved since the last call, whoever has asked for them.
 func (f *Fleet) readStates(ctx context.Context) error {
+	f.readMutex.Lock()
+	defer f.readMutex.Unlock()
 	for {
 		f.mutex.Lock()
 		cursor := f.stateCursor
@@ -55,7 +59,7 @@ func (f *Fleet) setState(listed *client.StationState) {
 		s.state.Signed = nil
 		s.resolveHeads(&f.log)
 	})
-	s.hasNewState, f.receivedUntil = true, listed.ReceivedAt.Time
+	s.hasNewState, f.receivedUntil = !listed.ReceivedAt.Before(f.createdAt), listed.ReceivedAt.Time
 	if !s.askedAt.IsZero() && !listed.ReceivedAt.Before(s.askedAt.Truncate(time.Millisecond)) {
 		f.finishRequest(s)
 	}
@@ -230,34 +234,52 @@ func (f *Fleet) askDetails(ctx context.Context, duration time.Duration, awaitsCo
 	return true, nil
 }
 
-// Survey asks the stations that query selects, and returns when all have answered or timeout has passed.
-// After an error, the Fleet still has what arrived before it.
-func (f *Fleet) Survey(ctx context.Context, query Query, timeout time.Duration) error {
+// Survey is Load, and asks the stations that query selects meanwhile. It returns when all have answered or timeout has passed.
+// After surveyErr, the Fleet still has what arrived before it.
+func (f *Fleet) Survey(ctx context.Context, query Query, timeout time.Duration) (surveyErr, err error) {
+	readCtx := context.WithoutCancel(ctx)
+	load := sync.OnceValue(func() error { return f.Load(readCtx) })
+	if query.Subject != "" && load() != nil { // The orders select the stations.
+		return nil, load()
+	}
 	f.mutex.Lock()
 	stations, err := f.selectStations(query)
-	for _, s := range f.stations {
-		s.hasNewState = false
-	}
 	if f.mutex.Unlock(); err != nil {
-		return err
+		return nil, err
 	}
-	readStates := func() error { return f.readStates(context.WithoutCancel(ctx)) }
-	done, endsAt := make(chan struct{}), time.Now().Add(timeout)
-	go func() {
-		defer close(done)
-		err = f.askStations(ctx, stations, timeout, false)
-	}()
-	// A silent station makes the first survey last, so the second starts beside it.
-	select {
-	case <-done:
-	case <-time.After(timeout / 2):
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var surveys errgroup.Group
+	asked, done, endsAt := make(chan struct{}), make(chan error, 1), time.Now().Add(timeout)
+	surveys.Go(func() error {
+		defer close(asked)
+		return f.askStations(ctx, stations, timeout, false)
+	})
+	if err := load(); err != nil {
+		return nil, err
 	}
-	readErr := readStates()
-	_, detailErr := f.askDetails(ctx, max(time.Until(endsAt), minDetailDuration), false)
-	<-done
-	if err = cmp.Or(err, detailErr, errors.Join(readErr, readStates())); err == nil {
-		_, err = f.askDetails(ctx, minDetailDuration, false)
+	// A silent station makes the first survey last, so a survey of orders starts beside it. Another serves those that answer later.
+	surveys.Go(func() error {
+		select {
+		case <-asked:
+		case <-time.After(time.Until(endsAt) - timeout/2):
+		}
+		err := f.readStates(readCtx)
+		_, detailErr := f.askDetails(ctx, max(time.Until(endsAt), minDetailDuration), false)
+		return cmp.Or(err, detailErr)
+	})
+	go func() { done <- surveys.Wait() }()
+	for isDone := false; !isDone; {
+		select {
+		case surveyErr = <-done:
+			isDone = true
+		case <-time.After(slowInterval):
+		}
+		err = f.readStates(readCtx)
+	}
+	if surveyErr = cmp.Or(surveyErr, err); surveyErr == nil {
 		f.expireRequests(time.Now())
+		_, surveyErr = f.askDetails(ctx, minDetailDuration, false)
 	}
-	return err
+	return surveyErr, nil
 }

@@ -140,7 +140,7 @@ type WatchSummary struct {
 	StationCount    int     `json:"station_count"`
 	SilentCount     int     `json:"silent_count"`
 	IntervalSeconds float64 `json:"interval_s"`
-	MonthlyBytes    int64   `json:"monthly_bytes" jsonschema:"the most that a metered station spends in 30 days"`
+	MonthlyBytes    int64   `json:"monthly_bytes" jsonschema:"what a metered station spends in 30 days, at 2 kB a survey"`
 }
 
 func describeTargets(targets []string) []string {

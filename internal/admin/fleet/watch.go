@@ -8,7 +8,7 @@ import (
 const (
 	// MinWatchInterval lets one survey end before the next.
 	MinWatchInterval = time.Minute
-	// surveyCost is the most bytes that a survey is designed to cost a leaf.
+	// surveyCost is the design limit of a leaf's bytes in one survey. The mean is lower.
 	surveyCost = 2000
 	month      = 30 * 24 * time.Hour
 )
@@ -21,7 +21,7 @@ type Watch struct {
 	Targets []string
 }
 
-// ComputeMonthlyBytes returns what the surveys cost a metered station at most in 30 days, if it forwards none.
+// ComputeMonthlyBytes estimates what the surveys cost a metered station in 30 days, if it forwards none.
 func (w Watch) ComputeMonthlyBytes() int64 { return int64(month/w.Interval) * surveyCost }
 
 // scheduleWatched makes the watched stations due once in each interval. It returns an error if the roster lacks a target.

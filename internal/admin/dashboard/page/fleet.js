@@ -15,7 +15,7 @@ function renderTiles({ counts, silent_count: silentCount, oldest_contact: oldest
     ["orders-filter=open", "Orders in flight", orders.open_count, "waiting", orders.failed_count > 0 ? `${formatCount(orders.failed_count)} failed or skipped` : "still lack results"],
     ["filter=attention", "Need attention", counts.attention ?? 0, "attention", "failures and alarms"],
     ["filter=silent", "Not answering", silentCount, "silent", watch
-      ? `${formatCount(watch.station_count)} watched every ${formatDuration(watch.interval_s)}, up to ${(watch.monthly_bytes / 1e6).toFixed(1)} MB a month each` : "at their latest survey"],
+      ? `${formatCount(watch.station_count)} watched every ${formatDuration(watch.interval_s)}, about ${(watch.monthly_bytes / 1e6).toFixed(1)} MB a month each` : "at their latest survey"],
     counts.unknown > 0 && ["filter=unknown", "No receipt", counts.unknown, "unknown", "have never answered"],
     ["filter=waiting", "Waiting", counts.waiting ?? 0, "waiting", "for an order's result"],
     ["filter=ok", "Up to date", counts.ok ?? 0, "ok", `of ${formatCount(sumCounts(counts))}${oldestContact ? `, as of ${formatAge(oldestContact)}` : ""}`],

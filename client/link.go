@@ -23,6 +23,31 @@ type LinkStatus struct {
 	// Deadline says which single orders the link can carry in 30 s, and MaxOrderBytes is the largest payload among them.
 	Deadline      DeadlineCapacity `json:"deadline"`
 	MaxOrderBytes int              `json:"max_order_bytes"`
+	// Path is empty in a daemon that has only UDP.
+	Path Path `json:"path,omitempty"`
+	// TunnelError says why the last tunnel to a contact failed, while the peer has no neighbor.
+	TunnelError string `json:"tunnel_error,omitempty"`
+}
+
+// Path says how a peer reaches the fleet.
+type Path string
+
+// The values of Path.
+const (
+	PathUDP Path = "udp"
+	// PathTCP means WebSocket connections over TLS, which a peer uses while UDP gets no answer.
+	PathTCP Path = "tcp"
+)
+
+// DescribePath returns one line for people.
+func (s LinkStatus) DescribePath() string {
+	switch {
+	case s.TunnelError != "":
+		return "UDP gets no answer, and TCP fails: " + s.TunnelError
+	case s.Path == PathTCP:
+		return "TCP (WebSocket over TLS), because UDP gets no answer"
+	}
+	return "UDP"
 }
 
 // DeadlineCapacity says which orders a link can carry within the live deadline.

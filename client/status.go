@@ -209,4 +209,6 @@ type Neighbor struct {
 	RoundTripMilliseconds float64 `json:"round_trip_ms"`
 	LossRate              float64 `json:"loss_rate"`
 	PathMTU               int     `json:"path_mtu"`
+	// Tunneled means that the link passes a WebSocket connection.
+	Tunneled bool `json:"tunneled,omitempty"`
 }

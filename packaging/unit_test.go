@@ -1,6 +1,7 @@
 package packaging_test
 
 import (
+	"fmt"
 	"os"
 	"regexp"
 	"testing"
@@ -25,5 +26,16 @@ func TestUnitLeavesTheClockStateReadable(t *testing.T) {
 	isAllowed := regexp.MustCompile(`(?m)^SystemCallFilter=~@privileged\nSystemCallFilter=adjtimex clock_adjtime`).Match(unit)
 	if !isAllowed || regexp.MustCompile(`(?m)^ProtectClock=`).Match(unit) {
 		t.Error("the unit refuses adjtimex, with which the daemon reads whether the clock is synchronized")
+	}
+}
+
+func TestUnitGrantsOnlyTheCapabilityForPort443(t *testing.T) {
+	unit, err := os.ReadFile("quorumcast.service")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const expected = "[CapabilityBoundingSet=CAP_NET_BIND_SERVICE AmbientCapabilities=CAP_NET_BIND_SERVICE]"
+	if settings := fmt.Sprintf("%s", regexp.MustCompile(`(?m)^\w*Capabilit.*`).FindAll(unit, -1)); settings != expected {
+		t.Errorf("capability settings %s, expected %s", settings, expected)
 	}
 }

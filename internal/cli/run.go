@@ -13,12 +13,12 @@ import (
 )
 
 func newRunCommand() *cobra.Command {
-	var dataDirectory, listenAddress string
+	var dataDirectory, listenAddress, tunnelAddress string
 	var bootstrap []string
 	var lossPercent float64
 	var isCheckOnly bool
 	command := &cobra.Command{
-		Use:   "run --data DIR [--listen HOST:PORT] [--bootstrap HOST:PORT]...",
+		Use:   "run --data DIR [--listen HOST:PORT] [--bootstrap HOST:PORT]... [--tunnel-listen HOST:PORT]",
 		Short: "Run the peer of a data directory until SIGINT or SIGTERM",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -29,6 +29,9 @@ func newRunCommand() *cobra.Command {
 			}
 			if command.Flags().Changed("listen") {
 				config.Listen = listenAddress
+			}
+			if command.Flags().Changed("tunnel-listen") {
+				config.Tunnel.Listen = tunnelAddress
 			}
 			config.Bootstrap = append(config.Bootstrap, bootstrap...)
 			if err := errors.Join(config.Validate(), checkLossPercent(lossPercent)); err != nil {
@@ -61,6 +64,7 @@ func newRunCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&listenAddress, "listen", "", "UDP `HOST:PORT`, instead of the one in quorumcast.toml (default "+datadir.DefaultListenAddress+")")
 	flags.StringArrayVar(&bootstrap, "bootstrap", nil, "`HOST:PORT` of a peer for the first join, besides those in quorumcast.toml; repeatable")
+	flags.StringVar(&tunnelAddress, "tunnel-listen", "", "TCP `HOST:PORT`, usually :443, for peers whose UDP is blocked, instead of tunnel.listen in quorumcast.toml")
 	flags.BoolVar(&isCheckOnly, "check", false, "validate the credentials and print the effective configuration, without running")
 	flags.Float64Var(&lossPercent, "simulated-loss", 0, "drop this `PERCENT` of outgoing packets; only on a loopback address")
 	return command

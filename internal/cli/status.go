@@ -54,6 +54,9 @@ func writeStatus(output io.Writer, status *client.Status) error {
 		fmt.Fprintf(table, "Gap:\torders issued before %s may be missing until this peer has compared its heads with a witness\n", gapUntil)
 	}
 	fmt.Fprintf(table, "Link:\t%s\n", status.Link.DescribeMeasurements())
+	if status.Link.Path != "" {
+		fmt.Fprintf(table, "Path:\t%s\n", display.Escape(status.Link.DescribePath()))
+	}
 	fmt.Fprintf(table, "Deadline:\t%s\n", status.Link.DescribeCapacity())
 	fmt.Fprintf(table, "Witnesses:\t%s\n", describeWitnesses(status))
 	for _, reason := range status.Evidence.Awaited {
@@ -85,6 +88,9 @@ func writeStatus(output io.Writer, status *client.Status) error {
 		quality := fmt.Sprintf("%.1f ms\t%.0f%% loss", neighbor.RoundTripMilliseconds, 100*neighbor.LossRate)
 		if !neighbor.Responsive {
 			quality = "not answering\t"
+		}
+		if neighbor.Tunneled {
+			neighbor.Address += " (TCP)"
 		}
 		generation := fmt.Sprint("generation ", neighbor.Generation)
 		if neighbor.Generation == 0 {

@@ -29,6 +29,9 @@ func (r *report) checkContacts(ctx context.Context, status client.Status) {
 		r.add(checkConfiguration, LevelWarning, "a witness is listed under several addresses, so a spare could wait for too many witnesses; "+
 			"enroll spares with --bootstrap NAME@HOST:PORT, list each witness once by a host name, or set witness_fingerprints")
 	}
+	if status.Link.Path == client.PathTCP { // The daemon itself has found that UDP fails, and its proxy may resolve the names.
+		return
+	}
 	probeTimeout := (minProbeTimeout + time.Duration(status.Link.RoundTripMilliseconds)*time.Millisecond).Round(time.Second)
 	reports := make([]report, len(contacts))
 	var checks sync.WaitGroup

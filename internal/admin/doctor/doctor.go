@@ -53,13 +53,14 @@ const (
 	checkClock         = "clock"
 	checkDisk          = "disk"
 	checkReachability  = "reachability"
+	checkPath          = "path"
 	checkLink          = "link"
 	checkBacklog       = "backlog"
 	checkCheckpoint    = "checkpoint"
 	checkConsumers     = "consumers"
 )
 
-var checkOrder = []string{checkConfiguration, checkIdentity, checkDaemon, checkChain, checkHeads, checkClock, checkDisk, checkReachability, checkLink, checkBacklog, checkCheckpoint, checkConsumers}
+var checkOrder = []string{checkConfiguration, checkIdentity, checkDaemon, checkChain, checkHeads, checkClock, checkDisk, checkReachability, checkPath, checkLink, checkBacklog, checkCheckpoint, checkConsumers}
 
 var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemDiskWriteFailed:    checkDisk,
@@ -141,6 +142,7 @@ func Diagnose(ctx context.Context, directory datadir.Directory, now time.Time) [
 	r.checkSocketBuffer(machine, isBusy)
 	r.pass(checkConfiguration, "quorumcast.toml gives listen %s, %d bootstrap and %d pinned addresses", config.Listen, len(config.Bootstrap), len(config.Pinned))
 	if isRunning {
+		r.checkPath(status.Link)
 		r.checkNeighbors(status)
 		r.checkLink(status.Link)
 		r.checkBacklog(status)
@@ -261,9 +263,21 @@ func (r *report) checkSpace(directory datadir.Directory, logBytes int64, maxMiB 
 	r.pass(checkDisk, "%d MiB free", freeBytes>>20)
 }
 
+// checkPath only warns, since a peer whose tunnels fail has no neighbors, which fails another check.
+func (r *report) checkPath(link client.LinkStatus) {
+	if link.TunnelError != "" {
+		r.add(checkPath, LevelWarning, "%s; unless the link is down, check tunnel.listen at the bootstrap peers, and tunnel.port and the daemon's HTTPS_PROXY here", link.DescribePath())
+	}
+	r.pass(checkPath, "%s", link.DescribePath())
+}
+
 func (r *report) checkNeighbors(status client.Status) {
 	if status.NeighborCount > 0 && status.NeighborCount < minNeighborCount {
-		r.add(checkReachability, LevelWarning, "only %d neighbors; unless the fleet is that small, check that UDP may reach any address and port", status.NeighborCount)
+		advice := "check that UDP may reach any address and port"
+		if status.Link.Path == client.PathTCP {
+			advice = "set tunnel.listen at more public peers, since one TCP connection can stall"
+		}
+		r.add(checkReachability, LevelWarning, "only %d neighbors; unless the fleet is that small, %s", status.NeighborCount, advice)
 	}
 	if status.NeighborCount > 0 && status.LossRate > maxLossRate {
 		r.add(checkReachability, LevelWarning, "%.0f%% of packets are lost, and deadlines are promised up to %.0f%%; check the signal", 100*status.LossRate, 100*maxLossRate)

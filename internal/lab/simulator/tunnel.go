@@ -61,14 +61,13 @@ func (n *node) startTunnels(p *process) {
 	}
 	p.tunnels = &tunnels{node: n, deadline: scenario.Forever}
 	var core route.Core = hostileCore{tunnels: p.tunnels}
-	var canDial func(netip.AddrPort) bool
+	isBootstrap := slices.Contains(n.simulation.plan.BootstrapPeers, n.index)
 	if p.honestCore != nil {
-		if core = p.honestCore; !slices.Contains(n.simulation.plan.BootstrapPeers, n.index) {
-			canDial = func(netip.AddrPort) bool { return true }
-		}
+		core = p.honestCore
 	}
-	p.tunnels.router = route.New(core, p.tunnels, canDial)
-	p.tunnels.router.SetContacts(n.simulation.bootstrap)
+	if p.tunnels.router = route.New(core, p.tunnels, func(netip.AddrPort) bool { return !isBootstrap }); p.honestCore != nil {
+		p.tunnels.router.SetContacts(n.simulation.bootstrap)
+	}
 }
 
 // hostileCore is the route.Core of a hostile peer, which dials no tunnel and closes none that is open.

@@ -152,6 +152,9 @@ func (d *Daemon) start() (err error) {
 	d.log = delivery.NewLog(d.store, d.loop.inspectCore)
 	d.loop.wakeConsumers, d.consumers = d.log.Wake, delivery.NewConsumers(d.ctx, d.log, d.store.ReadJournal(), d.Call)
 	d.loop.setThreadCount, d.loop.isOperator = d.options.SetThreadCount, d.identity.Certificate.Operator
+	if err := d.startPaths(); err != nil {
+		return err
+	}
 	if err := d.startServers(); err != nil {
 		return err
 	}

@@ -44,6 +44,7 @@ type eventLoop struct {
 	core      *peer.Peer
 	isStopped bool
 	effects   peer.Effects
+	paths     *paths
 	outgoing  []datagram
 	// flushedAt is the latest time that the core has been given, and deadline the time to which timer is set.
 	flushedAt, deadline time.Duration
@@ -112,6 +113,7 @@ func (l *eventLoop) handleBatch(batch []datagram, responder *probe.Responder) ti
 		if answer := responder.BuildAnswer(now, received.data); answer != nil {
 			l.outgoing = append(l.outgoing, datagram{address: received.address, data: answer})
 		} else {
+			l.paths.router.HandleUDP(now, received.address, received.data)
 			l.core.HandlePacket(now, received.address, received.data)
 		}
 	}
@@ -181,7 +183,7 @@ func (l *eventLoop) sendPackets() {
 		l.traffic.sentPackets++
 		l.traffic.sentBytes += uint64(len(packet.Data))
 		if l.lossProbability == 0 || rand.Float64() >= l.lossProbability {
-			l.outgoing = append(l.outgoing, datagram{address: packet.To, data: packet.Data})
+			l.paths.router.Send(l.flushedAt, packet.To, packet.Data)
 		}
 	}
 	l.traffic.failedSends += uint64(l.socket.sendBatch(l.outgoing))

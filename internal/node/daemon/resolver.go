@@ -92,7 +92,9 @@ func (d *Daemon) resolveHostNames() {
 	for text, name := range names {
 		d.goroutines.Go(func() {
 			d.watchHostName(text, name, func(now time.Duration, core *peer.Peer) {
-				core.SetContactEntries(now, d.listContactEntries(names)) // The lock of the core guards the values of names.
+				entries := d.listContactEntries(names) // The lock of the core guards the values of names.
+				d.loop.paths.setContacts(entries)
+				core.SetContactEntries(now, entries)
 			})
 		})
 	}
@@ -113,6 +115,9 @@ func (d *Daemon) watchHostName(text string, name *hostName, updateCore func(time
 		addresses, err := LookUpAddress(d.ctx, text)
 		if err != nil && !hasLoggedFailure && d.ctx.Err() == nil {
 			d.options.Logger.Warn("host name lookup failed and will be repeated", "address", text, "error", err)
+		}
+		if err != nil && len(name.addresses) == 0 {
+			addresses = d.loop.paths.listProxiedAddresses(text)
 		}
 		if hasLoggedFailure = err != nil; len(addresses) > 0 && !slices.Equal(addresses, name.addresses) {
 			d.Call(func(now time.Duration, core *peer.Peer) {

@@ -75,6 +75,7 @@ func (d *Daemon) GetStatus() client.Status {
 			RoundTripMilliseconds: float64(neighbor.RoundTrip.Microseconds()) / 1000, LossRate: neighbor.LossRate, PathMTU: neighbor.PathMTU,
 		}
 	}
+	d.describePaths(&status, core.Neighbors)
 	return status
 }
 
@@ -208,7 +209,7 @@ func listProblems(core *peer.Status, storage store.Status) []client.Problem {
 	if core.NeighborCount == 0 && core.Chain.CertificateError != nil {
 		add(client.ProblemNoNeighbors, "no neighbor answers, because other peers refuse this device")
 	} else if core.NeighborCount == 0 {
-		add(client.ProblemNoNeighbors, "no neighbor answers; check the link, the bootstrap addresses, that outgoing UDP is allowed and that this device was not revoked")
+		add(client.ProblemNoNeighbors, "no neighbor answers; check the link, the bootstrap addresses, that outgoing UDP or a tunnel is allowed and that this device was not revoked")
 	}
 	if core.IsConfinedToLAN {
 		add(client.ProblemNoNeighbors, "only peers on this LAN answer; check the site's uplink, or pin the peer that serves as its gateway")

@@ -32,6 +32,7 @@ type Config struct {
 	WitnessFingerprints []record.DeviceFingerprint `toml:"witness_fingerprints"`
 	LANDiscovery        bool                       `toml:"lan_discovery"`
 	Link                LinkConfig                 `toml:"link"`
+	Tunnel              TunnelConfig               `toml:"tunnel"`
 	Storage             StorageConfig              `toml:"storage"`
 	Metrics             MetricsConfig              `toml:"metrics"`
 	Clock               ClockConfig                `toml:"clock"`
@@ -64,6 +65,17 @@ func overrideField[T any](field, value *T) {
 	}
 }
 
+// TunnelConfig configures the WebSocket path. An empty Listen accepts no tunnels, and a Port of 0 dials none.
+type TunnelConfig struct {
+	Listen          string `toml:"listen"`
+	CertificateFile string `toml:"certificate_file"`
+	KeyFile         string `toml:"key_file"`
+	Port            uint16 `toml:"port"`
+}
+
+// DefaultTunnelPort is the one port that strict firewalls leave open.
+const DefaultTunnelPort = 443
+
 // StorageConfig limits the size of the log. A MaxMiB of 0 means no cap.
 type StorageConfig struct {
 	MaxMiB uint32 `toml:"max_mib"`
@@ -87,7 +99,10 @@ type LoggingConfig struct {
 
 // DefaultConfig returns the configuration of an empty file.
 func DefaultConfig() Config {
-	return Config{Listen: DefaultListenAddress, LANDiscovery: true, Logging: LoggingConfig{Level: slog.LevelInfo, Format: "text"}}
+	return Config{
+		Listen: DefaultListenAddress, LANDiscovery: true, Tunnel: TunnelConfig{Port: DefaultTunnelPort},
+		Logging: LoggingConfig{Level: slog.LevelInfo, Format: "text"},
+	}
 }
 
 const maxConfigSize = 1 << 20
@@ -155,6 +170,14 @@ func (c *Config) Validate() error {
 		if err := validateAddress("metrics.listen", c.Metrics.Listen, true); err != nil {
 			return err
 		}
+	}
+	if c.Tunnel.Listen != "" {
+		if err := validateAddress("tunnel.listen", c.Tunnel.Listen, true); err != nil {
+			return err
+		}
+	}
+	if (c.Tunnel.CertificateFile == "") != (c.Tunnel.KeyFile == "") {
+		return fmt.Errorf("tunnel.certificate_file is %q and tunnel.key_file is %q, expected both or neither", c.Tunnel.CertificateFile, c.Tunnel.KeyFile)
 	}
 	if c.Logging.Format != "text" && c.Logging.Format != "json" {
 		return fmt.Errorf(`logging.format is %q, expected "text" or "json"`, c.Logging.Format)

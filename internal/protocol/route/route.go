@@ -6,6 +6,7 @@
 package route
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"net/netip"
@@ -43,6 +44,8 @@ const (
 	maxDialingCount  = 8
 	// maxEntryCount limits those tunnels and the addresses in backoff, except for contacts.
 	maxEntryCount = 256
+	// maxInboundCount limits the accepted tunnels. Above it, the one that has lacked a link for longest is closed.
+	maxInboundCount = 4096
 	// maxPendingCount datagrams, the newest, wait for a dial.
 	maxPendingCount = 2
 
@@ -102,9 +105,8 @@ type outbound struct {
 
 // Router holds the tunnels of one peer.
 type Router struct {
-	core   Core
-	driver Driver
-	// canDial is nil if the peer dials no tunnels.
+	core    Core
+	driver  Driver
 	canDial func(netip.AddrPort) bool
 
 	contacts         []netip.AddrPort
@@ -125,7 +127,7 @@ type Router struct {
 	probeAddress netip.AddrPort
 }
 
-// New returns a Router that uses UDP. canDial selects the addresses to which it may dial tunnels, and is nil for none.
+// New returns a Router that uses UDP. canDial selects the addresses to which it may dial tunnels.
 func New(core Core, driver Driver, canDial func(netip.AddrPort) bool) *Router {
 	return &Router{core: core, driver: driver, canDial: canDial, askedAt: wire.Never}
 }
@@ -135,6 +137,9 @@ func (r *Router) SetContacts(contacts []netip.AddrPort) {
 	r.hasGlobalContact = slices.ContainsFunc(contacts, isGlobal)
 	r.contacts = slices.DeleteFunc(slices.Clone(contacts), r.isBeforeFirewall)
 }
+
+// IsContact reports whether address is a contact beyond the firewall.
+func (r *Router) IsContact(address netip.AddrPort) bool { return slices.Contains(r.contacts, address) }
 
 func isGlobal(address netip.AddrPort) bool {
 	return address.Addr().IsGlobalUnicast() && !address.Addr().IsPrivate()
@@ -159,7 +164,7 @@ func (r *Router) HasTunnel(address netip.AddrPort) bool {
 
 // Send passes one of the core's packets to the Driver.
 func (r *Router) Send(now time.Duration, to netip.AddrPort, datagram []byte) {
-	if now >= r.sweepAt && len(r.outbound)+len(r.inbound) > 0 {
+	if len(r.outbound)+len(r.inbound) > 0 && now >= r.sweepAt {
 		r.closeUnusedTunnels(now)
 	}
 	switch {
@@ -170,7 +175,7 @@ func (r *Router) Send(now time.Duration, to netip.AddrPort, datagram []byte) {
 		r.driver.SendTunneled(to, datagram)
 	default:
 		r.driver.SendUDP(to, datagram)
-		if r.canDial != nil && r.needsTunnel(now, to, datagram) && r.canDial(to) {
+		if r.needsTunnel(now, to, datagram) && r.canDial(to) {
 			r.queueForDial(now, to, datagram)
 		}
 	}
@@ -179,10 +184,10 @@ func (r *Router) Send(now time.Duration, to netip.AddrPort, datagram []byte) {
 func (r *Router) needsTunnel(now time.Duration, to netip.AddrPort, datagram []byte) bool {
 	if r.isTunneled {
 		tunnel := r.outbound[to]
-		return slices.Contains(r.contacts, to) || tunnel != nil && tunnel.isInterrupted ||
+		return r.IsContact(to) || tunnel != nil && tunnel.isInterrupted ||
 			overlay.IsDialDatagram(datagram) && !r.isBeforeFirewall(to)
 	}
-	if !session.IsSessionless(datagram) || !slices.Contains(r.contacts, to) {
+	if !session.IsSessionless(datagram) || !r.IsContact(to) {
 		return false
 	}
 	r.askedAt = min(r.askedAt, now)
@@ -225,7 +230,7 @@ func (r *Router) countOutbound() (counts [stateOpen + 1]int) {
 
 func (r *Router) hasDialRoom(to netip.AddrPort) bool {
 	counts := r.countOutbound()
-	return slices.Contains(r.contacts, to) || counts[stateDialing] < maxDialingCount &&
+	return r.IsContact(to) || counts[stateDialing] < maxDialingCount &&
 		counts[stateDialing]+counts[stateOpen] < maxOutboundCount && (r.outbound[to] != nil || len(r.outbound) < maxEntryCount)
 }
 
@@ -254,7 +259,7 @@ func (r *Router) HandleUDP(now time.Duration, from netip.AddrPort, datagram []by
 	}
 	switch tunnel := r.outbound[from]; {
 	case overlay.IsDialDatagram(datagram): // It shows only that the inbound direction works.
-	case slices.Contains(r.contacts, from):
+	case r.IsContact(from):
 		r.returnToUDP(now)
 	case tunnel != nil: // A peer on this side of the firewall.
 		r.closeOutbound(from)
@@ -288,13 +293,31 @@ func (r *Router) closeOutbound(address netip.AddrPort) {
 // HandleAccepted reports a tunnel that a remote peer has opened from its TCP address. If the result is false,
 // the driver must close it.
 func (r *Router) HandleAccepted(now time.Duration, from netip.AddrPort) bool {
-	if r.HasTunnel(from) || r.outbound[from] != nil || slices.Contains(r.contacts, from) {
+	if r.HasTunnel(from) || r.outbound[from] != nil || r.IsContact(from) {
+		return false
+	}
+	if len(r.inbound) == maxInboundCount && !r.evictInbound(now) {
 		return false
 	}
 	if r.inbound == nil {
 		r.inbound = map[netip.AddrPort]time.Duration{}
 	}
 	r.inbound[from] = now
+	return true
+}
+
+func (r *Router) evictInbound(now time.Duration) bool {
+	if r.closeUnusedTunnels(now); len(r.inbound) < maxInboundCount {
+		return true
+	}
+	oldest := slices.MinFunc(slices.Collect(maps.Keys(r.inbound)), func(a, b netip.AddrPort) int {
+		return cmp.Or(cmp.Compare(r.inbound[a], r.inbound[b]), a.Compare(b))
+	})
+	if r.inbound[oldest] == now { // All have links.
+		return false
+	}
+	delete(r.inbound, oldest)
+	r.driver.CloseTunnel(oldest)
 	return true
 }
 
@@ -320,7 +343,7 @@ func (r *Router) HandleTunneled(now time.Duration, from netip.AddrPort) {
 	tunnel.failureCount = 0
 	if r.setTunneled(now, true); now >= r.probeAt && len(r.contacts) > 0 {
 		r.probeAt, r.probeInterval = now+r.probeInterval, min(2*r.probeInterval, maxProbeInterval)
-		if r.probeAddress = from; !slices.Contains(r.contacts, from) {
+		if r.probeAddress = from; !r.IsContact(from) {
 			r.probeAddress = r.contacts[r.probeCount%len(r.contacts)]
 			r.probeCount++
 		}
@@ -335,7 +358,7 @@ func (r *Router) HandleClosed(now time.Duration, address netip.AddrPort) {
 	if tunnel == nil {
 		return
 	}
-	if slices.Contains(r.contacts, address) {
+	if r.IsContact(address) {
 		maxDelay = maxContactRetryDelay
 	}
 	tunnel.retryAt = now + min(minRetryDelay<<min(tunnel.failureCount, 20)-minRetryDelay, maxDelay)

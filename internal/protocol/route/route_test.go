@@ -183,3 +183,26 @@ func TestAcceptedTunnelTakesNoUDPAddress(t *testing.T) {
 		t.Errorf("%d UDP datagrams, tunnels %v, expected 1 and none", f.udpCount, f.tunnels)
 	}
 }
+
+func TestFullListenerEvictsOnlyTunnelsWithoutALink(t *testing.T) {
+	f := newFixture()
+	accept := func(port int) (netip.AddrPort, bool) {
+		address := netip.AddrPortFrom(hub.Addr(), uint16(port))
+		f.now += time.Millisecond
+		if f.HandleAccepted(f.now, address) {
+			f.tunnels[address], f.links[address] = true, true
+		}
+		return address, f.tunnels[address]
+	}
+	for port := range maxInboundCount - 1 {
+		accept(1 + port)
+	}
+	anonymous, _ := accept(maxInboundCount)
+	delete(f.links, anonymous)
+	if _, isAccepted := accept(50000); !isAccepted || f.tunnels[anonymous] {
+		t.Errorf("accepted %t, tunnel without a link kept %t, expected its replacement", isAccepted, f.tunnels[anonymous])
+	}
+	if _, isAccepted := accept(50001); isAccepted || len(f.tunnels) != maxInboundCount {
+		t.Errorf("accepted %t, tunnel count %d, expected a refusal at %d", isAccepted, len(f.tunnels), maxInboundCount)
+	}
+}

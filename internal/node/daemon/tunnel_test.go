@@ -1,0 +1,28 @@
+package daemon
+
+import (
+	"net/netip"
+	"testing"
+)
+
+func TestLoopbackLimitsTheAddressesOfTunnels(t *testing.T) {
+	for _, test := range []struct {
+		listensOnLoopback bool
+		port              uint16
+		address           string
+		isAllowed         bool
+	}{
+		{false, 443, "192.0.2.1:7450", true},
+		{false, 443, "127.0.0.1:7450", false},
+		{false, 443, "169.254.0.1:7450", false},
+		{true, 443, "127.0.0.1:7450", false},
+		{true, 8443, "127.0.0.1:7450", true},
+		{true, 8443, "192.0.2.1:7450", false},
+	} {
+		p := paths{daemon: new(Daemon), dialsTunnels: true, listensOnLoopback: test.listensOnLoopback}
+		p.daemon.options.Config.Tunnel.Port = test.port
+		if isAllowed := p.canDial(netip.MustParseAddrPort(test.address)); isAllowed != test.isAllowed {
+			t.Errorf("%+v: canDial is %t", test, isAllowed)
+		}
+	}
+}

@@ -13,6 +13,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/console"
+	"marrowbasin.example/quorumcast/internal/admin/fleet"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -69,6 +70,25 @@ func TestStateSurveyTellsWhatIsInForceAndKeepsIt(t *testing.T) {
 	} {
 		requireFailure(t, message, append([]string{"state", "--data", c.Peers[0].Directory, "--roster", path}, flags...)...)
 	}
+}
+
+// Regression: the station's unchanged receipt for the page was older than that for the command, and was not taken as an answer.
+func TestStationAnswersThePageAgainAfterAnotherSurvey(t *testing.T) {
+	t.Parallel()
+	c := startConsoleCluster(t)
+	p := c.startConsole(0)
+	waitForContact := func(since time.Time) {
+		waitUntil(t, "an answer", func() bool {
+			var station fleet.Station
+			requireSuccess(t, p.operator.Call(t.Context(), http.MethodGet, "/v1/stations/station-3", nil, &station))
+			return station.LastContact.After(since) && station.AskedAt.IsZero()
+		})
+	}
+	waitForContact(time.Time{})
+	c.requireState(c.writeRoster(3, nil), "station-3", "--survey")
+	requestedAt := time.Now()
+	requireSuccess(t, p.operator.Call(t.Context(), http.MethodPost, "/v1/surveys", fleet.Query{}, new(any)))
+	waitForContact(requestedAt)
 }
 
 func TestConsoleNotifiesOfAFailedOrderAndADarkStation(t *testing.T) {

@@ -157,6 +157,13 @@ func TestOtherChecksumConfirmsNothingUntilASurveyOfTheOrders(t *testing.T) {
 	f.requireStation(t, "s1", "waiting; a unconfirmed (lacked the order); b applied; c applied; d applied; e applied; f applied")
 }
 
+func TestSurplusHeadIsAnAlarmEvenIfTheReceiptDoesNotNameIt(t *testing.T) {
+	f := newTestFleet(2)
+	foreign := f.publish("other s2")
+	f.setState(f.buildState(1, append(f.publishSubjects("a b c d"), foreign), nil))
+	f.requireStation(t, "s1", "attention unexpected_order; a applied; b applied; c applied; d applied")
+}
+
 func TestReleaseWithoutStateSurveysHasAContactButNoResult(t *testing.T) {
 	f := newTestFleet(1)
 	f.publish("a tombstone")

@@ -28,7 +28,7 @@ type station struct {
 	// common is from the latest complete receipt. It is the result of the heads as of commonSequence, unless results has a later one.
 	common         result
 	commonSequence uint64
-	// hasUnexpectedHead means that state names an order which the log lacks, or which the roster does not give the station.
+	// hasUnexpectedHead means that state has an order which the log lacks, or which the roster does not give the station.
 	hasUnexpectedHead bool
 	// isSilent means that the latest request has timed out.
 	isSilent, isRevoked bool
@@ -109,7 +109,7 @@ func (s *station) resolveHeads(log *orderLog) {
 	for _, prefix := range heads.Named {
 		prefixes = append(prefixes, parsePrefix(prefix))
 	}
-	others, sequence, knownCount := matchOtherHeads(heads, prefixes, orders)
+	others, sequence, isUnexpected := matchOtherHeads(heads, prefixes, orders)
 	statedCount, commonRun := 0, client.OrderResult{}
 	for _, run := range heads.Results {
 		if statedCount += run.Count; run.Count > commonRun.Count {
@@ -121,7 +121,7 @@ func (s *station) resolveHeads(log *orderLog) {
 		slices.Sort(others)
 	}
 	prefixes = append(prefixes, others...)
-	s.isComplete, s.hasUnexpectedHead = len(others) == heads.OtherCount && statedCount == len(prefixes), knownCount < len(heads.Named)
+	s.isComplete, s.hasUnexpectedHead = len(others) == heads.OtherCount && statedCount == len(prefixes), isUnexpected
 	if commonRun.Count, commonRun.ReceivedAt = 1, s.state.ReceivedAt; s.isComplete {
 		s.common, s.commonSequence = result{OrderResult: commonRun}, 0
 		if len(others) > 0 {
@@ -146,9 +146,11 @@ func (s *station) resolveHeads(log *orderLog) {
 }
 
 // matchOtherHeads returns the prefixes of the heads that a receipt states by their checksum, if they are those of orders as of some
-// sequence number. It tries that of the newest named head, and the present. knownCount of named are among orders.
-func matchOtherHeads(heads *client.Heads, named []uint64, orders []*order) (prefixes []uint64, sequence uint64, knownCount int) {
+// sequence number. It tries that of the newest named head, and the present.
+// isUnexpected means that orders lacks one of named, or has fewer heads than the receipt at both.
+func matchOtherHeads(heads *client.Heads, named []uint64, orders []*order) (prefixes []uint64, sequence uint64, isUnexpected bool) {
 	var namedSequence, lastSequence uint64
+	knownCount, maxOtherCount := 0, 0
 	for _, o := range orders {
 		if lastSequence = max(lastSequence, o.Sequence); slices.Contains(named, o.prefix) {
 			namedSequence, knownCount = max(namedSequence, o.Sequence), knownCount+1
@@ -162,11 +164,11 @@ func matchOtherHeads(heads *client.Heads, named []uint64, orders []*order) (pref
 				prefixes, checksum = append(prefixes, o.prefix), checksum+o.prefix
 			}
 		}
-		if len(prefixes) == heads.OtherCount && checksum == heads.OtherChecksum {
-			return prefixes, sequence, knownCount
+		if maxOtherCount = max(maxOtherCount, len(prefixes)); len(prefixes) == heads.OtherCount && checksum == heads.OtherChecksum {
+			return prefixes, sequence, knownCount < len(named)
 		}
 	}
-	return nil, 0, knownCount
+	return nil, 0, knownCount < len(named) || maxOtherCount < heads.OtherCount
 }
 
 // evaluateOrders returns a row for each of orders, which target s and are whole subjects. It does not depend on the time.

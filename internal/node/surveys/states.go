@@ -144,7 +144,8 @@ func (s *Store) SaveStates(states []State) error {
 		id := newStationID(state.Serial, state.Key)
 		previous := decodeState(table.states[id].encoded)
 		if previous.ReceivedAt > state.SurveyedAt && survey.IsSignedAfter(previous.Signed, state.Signed) {
-			continue // Two surveys overlap, and this receipt was delayed.
+			// Two surveys overlap, and this receipt is delayed or unchanged. It counts as an answer, but replaces nothing.
+			state.Signed, state.Nonce, state.SurveyedAt, state.IsOtherBranch = previous.Signed, previous.Nonce, previous.SurveyedAt, previous.IsOtherBranch
 		}
 		state.extendHistory(previous.history)
 		table.setState(id, state.encode())

@@ -57,8 +57,8 @@ func TestLatestStateSurvivesARestartAndADelayedReceipt(t *testing.T) {
 	_, cursor := listAllStates(t, store, 0)
 	saveTestStates(t, store, newTestState(1, 3, 20, 21, client.ReceiptSkipped))
 	saveTestStates(t, store, newTestState(1, 2, 15, 22, client.ReceiptPending))
-	if states, _ := listAllStates(t, store, cursor); len(states) != 1 || states[0].Heads.Results[0].State != client.ReceiptSkipped {
-		t.Errorf("the changed states are %+v, expected the skipped order of station 1", states)
+	if states, _ := listAllStates(t, store, cursor); len(states) != 1 || states[0].Heads.Results[0].State != client.ReceiptSkipped || states[0].ReceivedAt.Unix() != 22 {
+		t.Errorf("the changed states are %+v, expected the skipped order of station 1, and its latest answer at 22", states)
 	}
 	store = &Store{Directory: store.Directory}
 	if states, _ := listAllStates(t, store, cursor); len(states) != 2 {

@@ -33,8 +33,8 @@ type Client struct {
 	transport     *http.Transport
 }
 
-// New returns a client of the daemon that runs on dataDirectory. Each request
-// has a connection of its own, so the client needs no closing.
+// New returns a client of the daemon that runs on dataDirectory. Idle
+// connections close within a second, so the client needs no closing.
 func New(dataDirectory string) *Client {
 	return &Client{dataDirectory: dataDirectory, transport: newTransport(datadir.Directory(dataDirectory).SocketPath())}
 }

@@ -29,7 +29,9 @@ const (
 // call Next. Its methods wait while the daemon is down, until their context ends. If the daemon returns with an empty
 // or older store, they open the consumer again.
 type Consumer struct {
-	client  *Client
+	client *Client
+	// poller has the connection of requestNext, which no other request may share.
+	poller  *Client
 	path    string
 	options ConsumerOptions
 
@@ -40,6 +42,7 @@ type Consumer struct {
 	opening opening
 	// handouts has the orders without a final acknowledgement, by ID. It holds at most one for each subject.
 	handouts map[string]handout
+	queued   []queuedResult
 }
 
 // opening identifies one successful request to open the consumer. The epoch alone can repeat after a loss of the store.
@@ -77,7 +80,7 @@ func (c *Client) OpenConsumer(ctx context.Context, name string, options Consumer
 		return nil, err
 	}
 	return &Consumer{
-		client: c, path: path, options: options, opening: opening{epoch: status.Epoch}, handouts: map[string]handout{},
+		client: c, poller: New(c.dataDirectory), path: path, options: options, opening: opening{epoch: status.Epoch}, handouts: map[string]handout{},
 	}, nil
 }
 
@@ -175,7 +178,7 @@ func (c *Consumer) PollNext(ctx context.Context, waitTime time.Duration, busySub
 		startTime, err := time.Now(), ctx.Err()
 		if err == nil {
 			err = c.retryRequest(ctx, func(used opening) (err error) {
-				if delivery, err = c.requestNext(ctx, extended, c.buildNextPath(used, waitTime, busySubjects)); delivery.Attempt != 0 {
+				if delivery, err = c.requestDelivery(ctx, extended, used, waitTime, busySubjects); delivery.Attempt != 0 {
 					c.recordHandout(&delivery, used)
 				}
 				return err
@@ -212,16 +215,35 @@ func (c *Consumer) isOutdated(ctx context.Context, delivery Delivery) bool {
 	return err != nil || order.Expired && !delivery.Expired || order.Superseded && !delivery.Superseded || order.Held != ""
 }
 
+// requestDelivery sends the queued results in a request that does not wait, so that their confirmation does not either.
+func (c *Consumer) requestDelivery(ctx, extended context.Context, used opening, waitTime time.Duration, busySubjects []string) (Delivery, error) {
+	if applied := c.listQueued(used); len(applied) > 0 {
+		delivery, err := c.requestNext(ctx, extended, c.buildNextPath(used, 0, busySubjects), NextRequest{applied})
+		if err == nil && !delivery.Unsynced {
+			c.removeQueued(applied...)
+		}
+		if err != nil || delivery.Attempt != 0 || ctx.Err() != nil {
+			return delivery, err
+		}
+	}
+	return c.requestNext(ctx, extended, c.buildNextPath(used, waitTime, busySubjects), nil)
+}
+
 // requestNext closes only its own direction of the connection when ctx ends, which makes the daemon answer at once.
-func (c *Consumer) requestNext(ctx, extended context.Context, path string) (delivery Delivery, err error) {
-	stop := func() bool { return false }
-	defer func() { stop() }()
+func (c *Consumer) requestNext(ctx, extended context.Context, path string, request any) (delivery Delivery, err error) {
+	stop := func() bool { return true }
+	defer func() {
+		if !stop() {
+			c.poller.transport.CloseIdleConnections()
+		}
+	}()
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		if connection, isUnix := info.Conn.(*net.UnixConn); isUnix {
+			stop()                                                                // The transport has replaced a connection that the daemon had closed.
 			stop = context.AfterFunc(ctx, func() { _ = connection.CloseWrite() }) // The response may have closed it.
 		}
 	}}
-	err = c.client.Call(httptrace.WithClientTrace(extended, trace), http.MethodPost, path, nil, &delivery)
+	err = c.poller.Call(httptrace.WithClientTrace(extended, trace), http.MethodPost, path, request, &delivery)
 	return delivery, err
 }
 
@@ -238,19 +260,26 @@ func (c *Consumer) recordHandout(delivery *Delivery, used opening) {
 	defer c.mutex.Unlock()
 	maps.DeleteFunc(c.handouts, func(_ string, earlier handout) bool { return earlier.subject == delivery.Subject })
 	c.handouts[delivery.ID] = handout{delivery.Subject, used}
+	c.discardQueued(delivery.ID)
+}
+
+// findOpening returns the opening in which the order id was handed out, or else the present one. It requires c.mutex.
+func (c *Consumer) findOpening(id string) opening {
+	if handed, isHandedOut := c.handouts[id]; isHandedOut {
+		return handed.opening
+	}
+	return c.opening
 }
 
 // Acknowledge durably records the result of an order. It discards the result of a handout that the daemon has lost
 // with its store: the fence then repeats a setpoint, and reports a command.
 func (c *Consumer) Acknowledge(ctx context.Context, acknowledgement Acknowledgement) error {
 	c.mutex.Lock()
-	handed, isHandedOut := c.handouts[acknowledgement.ID]
-	if !isHandedOut {
-		handed.opening = c.opening
-	}
+	handed := c.handouts[acknowledgement.ID]
+	handedIn := c.findOpening(acknowledgement.ID)
 	c.mutex.Unlock()
 	err := c.retryRequest(ctx, func(used opening) error {
-		if used != handed.opening {
+		if used != handedIn {
 			return nil
 		}
 		return c.client.Call(ctx, http.MethodPost, c.buildPath("ack", used), acknowledgement, nil)
@@ -259,6 +288,7 @@ func (c *Consumer) Acknowledge(ctx context.Context, acknowledgement Acknowledgem
 	defer c.mutex.Unlock()
 	if err == nil && acknowledgement.Result != ResultRunning && c.handouts[acknowledgement.ID] == handed {
 		delete(c.handouts, acknowledgement.ID)
+		c.discardQueued(acknowledgement.ID)
 	}
 	return err
 }

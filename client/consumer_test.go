@@ -24,7 +24,8 @@ func TestOrderThatIsHandedOutDuringCancellationIsReturnedUnstarted(t *testing.T)
 		_ = json.NewDecoder(request.Body).Decode(&acknowledgement)
 		acknowledgements <- acknowledgement
 	})
-	_, err := (&Consumer{client: serveHandler(t, mux.ServeHTTP), path: getConsumerPath("valve"), handouts: map[string]handout{}}).Next(ctx)
+	peer := serveHandler(t, mux.ServeHTTP)
+	_, err := (&Consumer{client: peer, poller: peer, path: getConsumerPath("valve"), handouts: map[string]handout{}}).Next(ctx)
 	if !errors.Is(err, context.Canceled) || len(acknowledgements) != 1 || <-acknowledgements != (Acknowledgement{ID: "0c18258d", Attempt: 1, Result: "unstarted"}) {
 		t.Errorf("error %v, expected a cancellation after the order was acknowledged as unstarted", err)
 	}

@@ -16,12 +16,14 @@ const (
 	// because a failed write would hide the daemon's refusal.
 	maxEagerContentSize = 128 << 10
 	continueTimeout     = 10 * time.Second
+	// idleTimeout is below the time after which the daemon may give the slot of a connection to another.
+	idleTimeout = 250 * time.Millisecond
 )
 
-// newTransport returns a transport that opens a connection to socketPath for each request.
+// newTransport returns a transport to socketPath whose consecutive requests share a connection.
 func newTransport(socketPath string) *http.Transport {
 	return &http.Transport{
-		DialContext:       func(ctx context.Context, _, _ string) (net.Conn, error) { return unixsocket.Dial(ctx, socketPath) },
-		DisableKeepAlives: true, DisableCompression: true, ReadBufferSize: responseBufferSize, ExpectContinueTimeout: continueTimeout,
+		DialContext:     func(ctx context.Context, _, _ string) (net.Conn, error) { return unixsocket.Dial(ctx, socketPath) },
+		IdleConnTimeout: idleTimeout, DisableCompression: true, ReadBufferSize: responseBufferSize, ExpectContinueTimeout: continueTimeout,
 	}
 }

@@ -214,6 +214,8 @@ type Delivery struct {
 	// ExpiresInSeconds is a lower bound of the time until ExpiresAt, by the known time, which may differ from this
 	// device's clock. It is nil if the order never expires, or if that bound is unknown or has passed.
 	ExpiresInSeconds *float64 `json:"expires_in_s,omitempty"`
+	// Unsynced means that the results in NextRequest may not be on disk yet, so the next request must repeat them.
+	Unsynced bool `json:"unsynced,omitempty"`
 }
 
 // Result is what a consumer reports about an order.

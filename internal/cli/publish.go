@@ -107,7 +107,7 @@ func storeRecords(command *cobra.Command, peer *client.Client, paths []string, a
 	for index, item := range items {
 		files[index] = item.file
 	}
-	for index, publish := range bundleRotations(command.Context(), peer, files, abandonsOrders) {
+	for index, publish := range bundleOrders(command.Context(), peer, files, bundleRotations(command.Context(), peer, files, abandonsOrders)) {
 		if !isLocal && files[index].Header() == nil {
 			err = errors.Join(err, confirmPublications(command, peer, selectEndingAmendments(publications, files[index])))
 		}
@@ -126,6 +126,9 @@ func storeRecords(command *cobra.Command, peer *client.Client, paths []string, a
 			}
 		}
 		if err = errors.Join(err, fmt.Errorf("%s is not published: %w", published.Path, failure)); errors.Is(failure, client.ErrUnavailable) {
+			if index+1 < len(files) { // They may have shared its request.
+				err = errors.Join(err, fmt.Errorf("the %d records after it are not confirmed either, but may spread; publish the same files again", len(files)-index-1))
+			}
 			break
 		}
 	}

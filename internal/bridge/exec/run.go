@@ -2,6 +2,7 @@
 package exec
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,11 +81,14 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 		err = r.handleNextOrder(ctx)
 	}
 	stop(err)
+	flushContext, cancel := graceful.ExtendContext(ctx, bridge.ShutdownTimeout)
+	defer cancel()
+	err = consumer.Flush(flushContext)
 	r.background.Wait()
-	return context.Cause(ctx)
+	return cmp.Or(err, context.Cause(ctx))
 }
 
-// handleNextOrder returns when the attempt is acknowledged, or continues in the background.
+// handleNextOrder returns when the attempt has ended, or continues in the background.
 func (r *runner) handleNextOrder(ctx context.Context) error {
 	select {
 	case r.slots <- struct{}{}:
@@ -99,7 +103,7 @@ func (r *runner) handleNextOrder(ctx context.Context) error {
 	r.background.Go(func() { failures <- runAttempt(delivery, r.options, r.handlers, &r.unfinished) })
 	select {
 	case failure := <-failures:
-		return r.finishAttempt(ctx, delivery, failure)
+		return r.finishAttempt(ctx, delivery, failure, true)
 	case <-time.After(overlapDelay):
 	}
 	running := client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultRunning}
@@ -107,7 +111,7 @@ func (r *runner) handleNextOrder(ctx context.Context) error {
 	completion := make(chan struct{})
 	r.completions.Store(delivery.Subject, completion)
 	r.background.Go(func() {
-		if err := r.finishAttempt(ctx, delivery, r.waitForAttempt(ctx, running, failures)); err != nil {
+		if err := r.finishAttempt(ctx, delivery, r.waitForAttempt(ctx, running, failures), false); err != nil {
 			r.stop(err)
 		}
 		r.completions.Delete(delivery.Subject)
@@ -243,7 +247,8 @@ func (r *runner) releaseSlot(subject string) {
 }
 
 // finishAttempt reports the result of runAttempt, and releases the attempt's slot.
-func (r *runner) finishAttempt(ctx context.Context, delivery client.Delivery, failure string) error {
+// With precedesRequest, the next request for an order carries a success, so that both share a sync.
+func (r *runner) finishAttempt(ctx context.Context, delivery client.Delivery, failure string, precedesRequest bool) error {
 	defer r.releaseSlot(delivery.Subject)
 	if failure == errReaperLost.Error() { // The peer then takes the attempt for interrupted, as if this process had been killed.
 		return errReaperLost
@@ -251,7 +256,10 @@ func (r *runner) finishAttempt(ctx context.Context, delivery client.Delivery, fa
 	logger := r.options.Logger.With("order_id", delivery.ID, "subject", delivery.Subject, "attempt", delivery.Attempt)
 	acknowledgement := client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultApplied}
 	if failure == "" {
-		logger.Info("order applied")
+		if logger.Info("order applied"); precedesRequest {
+			r.consumer.QueueApplied(delivery)
+			return nil
+		}
 	} else {
 		logger.Error("attempt failed", "reason", failure)
 		acknowledgement.Result, acknowledgement.Reason = client.ResultFailed, failure

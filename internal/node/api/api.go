@@ -36,6 +36,8 @@ type Peer interface {
 	// Publish returns once the record is on disk.
 	Publish(context.Context, *record.File) (client.PublishResult, error)
 	PublishRotation(context.Context, *record.File, chain.RotationOptions) (client.PublishResult, error)
+	// PublishOrders is Publish for each of the files in sequence, with shared syncs.
+	PublishOrders(context.Context, []*record.File) ([]client.PublishResult, []error)
 	// Confirm returns once other peers have the records, or their transfer makes no more progress.
 	Confirm(context.Context, []record.Hash) ([]client.PublishStatus, error)
 	FindEffect(record.Hash) client.Effect
@@ -80,6 +82,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers, sch
 	add, addStream, addLogRead := newRequestClass(slotTimeout), newRequestClass(slotTimeout), newRequestClass(logReadSlotTimeout)
 	addWaiting, addPublishing := newRequestClass(slotTimeout), newRequestClass(slotTimeout)
 	addPublishing("POST /v1/records", s.servePublish, "wait")
+	addPublishing("POST /v1/batches", s.serveStoreOrders)
 	addPublishing("POST /v1/rotations", s.servePublishRotation, "wait")
 	addPublishing("POST /v1/confirmations", s.serveConfirmations)
 	add("POST /v1/effects", s.serveEffects)

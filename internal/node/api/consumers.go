@@ -57,13 +57,14 @@ func (s *server) serveConsumerNext(writer http.ResponseWriter, request *http.Req
 	epoch, epochErr := getIntegerParameter(request, "epoch", 0)
 	waitSeconds, waitErr := getIntegerParameter(request, "wait_s", defaultWaitSeconds)
 	// The server notices a closed connection only after the body has been read.
-	bodyErr := readJSON(request, &struct{}{})
+	var body client.NextRequest
+	bodyErr := readJSON(request, &body)
 	if err := errors.Join(epochErr, waitErr, bodyErr); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(min(waitSeconds, maxWaitSeconds))*time.Second)
 	defer cancel()
-	delivery, isFound, err := s.consumers.Next(ctx, request.PathValue("name"), epoch, request.URL.Query()["busy_subject"]...)
+	delivery, isFound, err := s.consumers.NextAfter(ctx, request.PathValue("name"), epoch, body.Applied, request.URL.Query()["busy_subject"]...)
 	if err != nil {
 		return err
 	}

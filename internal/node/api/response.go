@@ -38,10 +38,14 @@ var statusByCode = map[client.Code]int{
 }
 
 // writeError treats any error other than a *client.Error as temporary.
-func writeError(writer http.ResponseWriter, err error) {
-	apiError, isAPIError := errors.AsType[*client.Error](err)
-	if !isAPIError {
-		apiError = &client.Error{Code: client.CodeUnavailable, Message: err.Error()}
+func convertError(err error) *client.Error {
+	if apiError, isAPIError := errors.AsType[*client.Error](err); isAPIError {
+		return apiError
 	}
+	return &client.Error{Code: client.CodeUnavailable, Message: err.Error()}
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	apiError := convertError(err)
 	_ = writeJSON(writer, statusByCode[apiError.Code], apiError) // Two strings always encode.
 }

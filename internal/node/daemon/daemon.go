@@ -179,7 +179,7 @@ func (d *Daemon) openStore() (states map[string][]byte, err error) {
 		Directory: d.options.Directory.StorePath(), Network: d.identity.Chain.NetworkID(),
 		FileSystem: fileSystem, MaxDiskBytes: int64(d.options.Config.Storage.MaxMiB) << 20,
 		NeverRunPath: d.options.Directory.NeverRunPath(), Owner: formatStoreOwner(d.identity.Certificate),
-		OnDamage: d.handleDamage, Logger: d.options.Logger,
+		OnDamage: d.handleDamage, OnSynced: d.reportOrdersSynced, Logger: d.options.Logger,
 	})
 	if err != nil {
 		return nil, err

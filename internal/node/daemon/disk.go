@@ -221,6 +221,11 @@ func (d *Daemon) appendOrders(writes []orderset.Write) error {
 	return err
 }
 
+// reportOrdersSynced lets the journal sync the cursor of a handout while the store syncs its marker.
+func (d *Daemon) reportOrdersSynced(ids []record.OrderID) {
+	d.Call(func(now time.Duration, core *peer.Peer) { core.HandleOrdersSynced(now, ids) })
+}
+
 // maxLoggedDeliveries is the batch size above which deliveries are summarized.
 const maxLoggedDeliveries = 4
 

@@ -31,19 +31,32 @@ func (d *Daemon) Publish(ctx context.Context, file *record.File) (client.Publish
 
 // PublishRotation is Publish for a rotation that may omit orders which the peer holds.
 func (d *Daemon) PublishRotation(ctx context.Context, file *record.File, options chain.RotationOptions) (client.PublishResult, error) {
-	// The core accepts a damaged or pruned order like a new one.
-	_, isDelivered := d.store.FindEntry(record.OrderID(file.ID()))
-	accepted, err := d.submit(ctx, func(now time.Duration, core *peer.Peer, token uint64) {
-		core.PublishRotation(now, token, file, options)
+	results, errs := d.publishFiles(ctx, []*record.File{file}, options)
+	return results[0], errs[0]
+}
+
+// PublishOrders is Publish for each of files in sequence. They reach the core together, and so share their syncs.
+func (d *Daemon) PublishOrders(ctx context.Context, files []*record.File) ([]client.PublishResult, []error) {
+	return d.publishFiles(ctx, files, chain.RotationOptions{})
+}
+
+func (d *Daemon) publishFiles(ctx context.Context, files []*record.File, options chain.RotationOptions) ([]client.PublishResult, []error) {
+	isDelivered, results := make([]bool, len(files)), make([]client.PublishResult, len(files))
+	accepted, errs := d.submit(ctx, len(files), func(now time.Duration, core *peer.Peer, token uint64, index int) {
+		_, isDelivered[index] = d.store.FindEntry(record.OrderID(files[index].ID())) // The core accepts a damaged or pruned order like a new one.
+		core.PublishRotation(now, token, files[index], options)
 	})
-	if err != nil {
-		d.options.Logger.Warn("record not published", "type", file.Type().String(), "id", file.ID().String(), "error", err)
-		return client.PublishResult{}, err
+	for index, file := range files {
+		if errs[index] != nil {
+			d.options.Logger.Warn("record not published", "type", file.Type().String(), "id", file.ID().String(), "error", errs[index])
+			continue
+		}
+		results[index] = client.PublishResult{
+			Type: file.Type().String(), ID: file.ID().String(), Duplicate: accepted[index].Duplicate || isDelivered[index], TimeUnknown: accepted[index].IsTimeUnknown,
+		}
+		results[index].ApplyEffect(client.StatusLocal, d.FindEffect(file.ID()))
 	}
-	result := client.PublishResult{Type: file.Type().String(), ID: file.ID().String(), Duplicate: accepted.Duplicate || isDelivered}
-	result.TimeUnknown = accepted.IsTimeUnknown
-	result.ApplyEffect(client.StatusLocal, d.FindEffect(file.ID()))
-	return result, nil
+	return results, errs
 }
 
 // FindEffect returns what keeps consumers from acting on a record now. That is nothing unless it is a stored order.
@@ -129,9 +142,9 @@ func (d *Daemon) Confirm(ctx context.Context, ids []record.Hash) ([]client.Publi
 
 // PinChain makes the peer follow chain, and returns once that is on disk.
 func (d *Daemon) PinChain(ctx context.Context, chain *record.Chain) error {
-	_, err := d.submit(ctx, func(now time.Duration, core *peer.Peer, token uint64) { core.Pin(now, token, chain) })
-	if err != nil {
-		return err
+	_, errs := d.submit(ctx, 1, func(now time.Duration, core *peer.Peer, token uint64, _ int) { core.Pin(now, token, chain) })
+	if errs[0] != nil {
+		return errs[0]
 	}
 	if err := d.options.Directory.ReplaceAbandonedChain(chain); err != nil {
 		return fmt.Errorf("the pin is in force, but the enrolled chain may be of the abandoned branch: %w; correct that and pin again", err)
@@ -139,17 +152,20 @@ func (d *Daemon) PinChain(ctx context.Context, chain *record.Chain) error {
 	return nil
 }
 
-// submit calls start with a new token, and waits for the core's PublishResult.
-func (d *Daemon) submit(ctx context.Context, start func(now time.Duration, core *peer.Peer, token uint64)) (result peer.PublishResult, err error) {
+// submit is collectResults with a timeout, and with an error for each call of start.
+func (d *Daemon) submit(ctx context.Context, count int, start func(now time.Duration, core *peer.Peer, token uint64, index int)) ([]peer.PublishResult, []error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, publishTimeout, fmt.Errorf("timeout after %s", publishTimeout))
 	defer cancel()
-	results, err := d.collectResults(ctx, 1, func(now time.Duration, core *peer.Peer, token uint64, _ int) { start(now, core, token) })
-	if err != nil {
-		return result, fmt.Errorf("the record is not confirmed on disk: %w; publish it again, here or at another peer", err)
-	} else if results[0].Err != nil {
-		return result, classifyPublishError(results[0].Err)
+	results, err := d.collectResults(ctx, count, start)
+	errs := make([]error, count)
+	for index := range errs {
+		if err != nil {
+			errs[index] = fmt.Errorf("the record is not confirmed on disk: %w; publish it again, here or at another peer", err)
+		} else if results[index].Err != nil {
+			errs[index] = classifyPublishError(results[index].Err)
+		}
 	}
-	return results[0], nil
+	return results, errs
 }
 
 // collectResults calls start count times, each with a new token, and waits for the core's PublishResults.

@@ -48,7 +48,10 @@ func NewConsumers(ctx context.Context, log *Log, journal map[string][]byte, call
 
 // Close refuses further handouts. The returned channel is closed once those in progress are on disk and released.
 func (c *Consumers) Close() <-chan struct{} {
-	c.callCore(func(time.Duration, *peer.Peer) { c.isClosed = true })
+	c.callCore(func(_ time.Duration, core *peer.Peer) {
+		c.isClosed = true
+		core.Actuators().CancelReservations()
+	})
 	released := make(chan struct{})
 	go func() {
 		c.handouts.Wait()
@@ -189,15 +192,24 @@ func (c *Consumers) Delete(name string) error {
 // Next returns the consumer's next order, or false if there is none before ctx ends. An epoch of 0 is not checked.
 // Each of busySubjects counts as having a running order. The caller must Withdraw an order that the consumer cannot get.
 func (c *Consumers) Next(ctx context.Context, name string, epoch uint64, busySubjects ...string) (client.Delivery, bool, error) {
+	return c.NextAfter(ctx, name, epoch, nil, busySubjects...)
+}
+
+// NextAfter is Next with the results of client.NextRequest.
+func (c *Consumers) NextAfter(ctx context.Context, name string, epoch uint64, results []client.AppliedOrder, busySubjects ...string) (client.Delivery, bool, error) {
 	defer c.recordWaitingCall(name)()
+	applied, err := c.prepareResults(name, epoch, results)
+	if err != nil {
+		return client.Delivery{}, false, err
+	}
 	var unreadableSubjects []string
 	for {
 		changed := c.log.Changed()
-		handout, retryDelay, err := c.takeNext(name, epoch, slices.Concat(busySubjects, unreadableSubjects))
+		handout, retryDelay, err := c.takeNext(name, epoch, applied, slices.Concat(busySubjects, unreadableSubjects))
 		if err != nil {
 			return client.Delivery{}, false, err
 		}
-		if handout != nil {
+		if applied = nil; handout != nil { // Any further turn follows a sync.
 			delivery, isCurrent := c.buildDelivery(name, handout)
 			if delivery.Unavailable != "" {
 				unreadableSubjects = append(unreadableSubjects, delivery.Subject)
@@ -226,8 +238,28 @@ func (c *Consumers) Next(ctx context.Context, name string, epoch uint64, busySub
 	}
 }
 
+// prepareResults returns results as acknowledgements for the core. It records those of an observer itself.
+func (c *Consumers) prepareResults(name string, epoch uint64, results []client.AppliedOrder) (applied []actuator.Acknowledgement, err error) {
+	var options actuator.Options
+	c.log.inspectCore(func(_ time.Duration, core Core) { options, _, _ = core.Actuators().GetOptions(name) })
+	for _, result := range results {
+		id, err := c.log.ResolveOrderID(result.ID)
+		if err != nil {
+			return nil, err
+		}
+		if options.IsObserver {
+			err = c.Acknowledge(name, epoch, client.Acknowledgement{ID: result.ID, Attempt: result.Attempt, Result: client.ResultApplied})
+			if _, isRefusal := errors.AsType[*client.Error](err); err != nil && !isRefusal { // takeNext repeats a refusal of the epoch.
+				return nil, err
+			}
+		}
+		applied = append(applied, actuator.Acknowledgement{ID: id, Attempt: result.Attempt, Response: actuator.ResponseApplied})
+	}
+	return applied, nil
+}
+
 // takeNext returns a handout that is on disk. Without one, Log.Wake or the end of retryDelay may change that.
-func (c *Consumers) takeNext(name string, epoch uint64, busySubjects []string) (*actuator.Handout, time.Duration, error) {
+func (c *Consumers) takeNext(name string, epoch uint64, applied []actuator.Acknowledgement, busySubjects []string) (*actuator.Handout, time.Duration, error) {
 	var handout *actuator.Handout
 	retryDelay, isCounted := wire.Never, false
 	err := c.awaitConsumer(name, epoch, func(now time.Duration, core *peer.Peer, finish func(error)) {
@@ -244,7 +276,7 @@ func (c *Consumers) takeNext(name string, epoch uint64, busySubjects []string) (
 		if reader := c.findObserver(now, core, name); reader != nil {
 			retryDelay = reader.takeNext(busySubjects, onDone) - now
 		} else {
-			core.Actuators().TakeNext(now, name, epoch, busySubjects, onDone)
+			core.Actuators().TakeNextAfter(now, name, epoch, applied, busySubjects, onDone)
 		}
 	})
 	if isCounted {
@@ -266,6 +298,7 @@ func (c *Consumers) buildDelivery(name string, handout *actuator.Handout) (deliv
 	entry.ID, entry.Subject = handout.Rank.ID, handout.Subject
 	delivery = client.Delivery{
 		Order: c.log.readOrder(entry, options), Attempt: handout.Attempt, BlockedCount: handout.BlockedCount, Fence: handout.FenceTime,
+		Unsynced: handout.IsUnsynced,
 	}
 	delivery.Held = "" // The flags are those for a reader without a cursor, which may wait for orders that this consumer has passed.
 	if handout.ExpiresIn > 0 {

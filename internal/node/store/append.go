@@ -150,17 +150,20 @@ func (s *Store) appendToSegment(records []pendingRecord) ([]Entry, error) {
 	// The index is written before readers see the batch, so that after a kill
 	// every visible entry has both copies of its header.
 	var indexRecords []byte
+	ids := make([]record.OrderID, len(records))
 	for index := range records {
-		indexRecords = records[index].appendEncoded(indexRecords)
+		indexRecords, ids[index] = records[index].appendEncoded(indexRecords), records[index].id
 	}
 	summary := &s.segments[len(s.segments)-1]
 	_, err := s.active.index.WriteAt(indexRecords, int64(summary.indexSize))
-	s.logIndexError(err)
+	if s.logIndexError(err); s.config.OnSynced != nil {
+		s.config.OnSynced(ids)
+	}
 	// So is the marker, so that the loss of any visible entry starts a new epoch.
 	s.markerMutex.Lock()
 	defer s.markerMutex.Unlock()
 	if err := cmp.Or(s.renameMarker(records), s.config.FileSystem.SyncDirectory(s.stateDirectory)); err != nil {
-		s.config.Logger.Warn("cannot save the epoch marker; consumers wait until that succeeds", "error", err)
+		s.config.Logger.Warn("cannot save the epoch marker; the next write tries again", "error", err)
 	}
 	return s.commitRecords(summary, records, len(indexRecords)), nil
 }

@@ -75,6 +75,8 @@ type Config struct {
 	// StateDamaged, on the goroutine of that call. It must not block. Damage
 	// found by Open shows in Entry.State only.
 	OnDamage func(Entry)
+	// OnSynced, if set, is called during an append, between the sync of its records and that of the marker.
+	OnSynced func([]record.OrderID)
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 

@@ -101,11 +101,11 @@ func (s *Set) applyAcknowledgement(a *actuator, k *Acknowledgement, hasEpoch boo
 	subject, isFound := s.findSubject(a, k.ID)
 	cursor := s.getCursor(a, subject)
 	isInProgress := isFound && cursor.hasAttempt() && cursor.AttemptID == k.ID
-	isEarlierAttempt := cursor.Rank.ID == k.ID && k.Attempt != 0 && k.Attempt < cursor.Attempt
 	switch {
 	case isFound && k.Response == ResponseDismissed:
 		err = s.dismissOrder(a, subject, k.ID)
-	case isEarlierAttempt && k.Response != ResponseApplied, k.Response == ResponseUnstarted && (!isInProgress || cursor.IsRunning):
+	case cursor.isLaterAttempt(k) && k.Response != ResponseApplied,
+		k.Response == ResponseUnstarted && (!isInProgress || cursor.IsRunning):
 		return nil // The request is a repetition.
 	case !isInProgress && (!isFound || !s.getResult(a, k.ID).WasHandedOut):
 		return newError(ErrInvalidRequest, "order %s has not been handed to this consumer yet", k.ID)
@@ -118,6 +118,11 @@ func (s *Set) applyAcknowledgement(a *actuator, k *Acknowledgement, hasEpoch boo
 	}
 	s.updateSubject(a, subject, selectOrder(k.ID))
 	return err
+}
+
+// isLaterAttempt reports whether c is at a later attempt of the order of k.
+func (c *Cursor) isLaterAttempt(k *Acknowledgement) bool {
+	return c.Rank.ID == k.ID && k.Attempt != 0 && k.Attempt < c.Attempt
 }
 
 func (s *Set) withdrawAttempt(a *actuator, subject string) {

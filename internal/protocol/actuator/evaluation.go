@@ -59,7 +59,8 @@ type watch struct {
 	openOrders      []openOrder
 	awaitsWitnesses bool
 	// handout is the cursor that is being synced, if there is one. It replaces the stored one only after that.
-	handout *Cursor
+	handout     *Cursor
+	reservation *reservation
 	// isAttemptConfirmed means that the attempt has begun, or was reported as running, since the start.
 	isAttemptConfirmed, isRetry bool
 	// interruptionCount is the number of consecutive attempts at the cursor's order that an opening has ended.
@@ -228,6 +229,7 @@ func (s *Set) materializeWatch(a *actuator, subject string) *watch {
 }
 
 func (s *Set) removeWatch(w *watch) {
+	s.cancelReservation(w)
 	s.reviews.update(w, false)
 	w.actuator.ready.update(w, false)
 	s.setWitnessWait(w, false)
@@ -260,6 +262,9 @@ func (s *Set) updateWatch(a *actuator, e *evaluation) {
 		return
 	}
 	w := s.materializeWatch(a, e.subject)
+	if w.reservation != nil && !s.isHandoutDue(a, e, w.reservation.cursor) {
+		s.cancelReservation(w)
+	}
 	w.reviewAt, w.openOrders, w.latestIssuedAt = e.ReviewAt, w.openOrders[:0], 0
 	for index, status := range e.Statuses {
 		if isOpen(status) {

@@ -28,6 +28,8 @@ type Handout struct {
 	// ExpiresIn is a lower bound of the remaining lifetime. It is 0 if the order has none, or if that is unknown.
 	ExpiresIn time.Duration
 	IsCommand bool
+	// IsUnsynced means that the handout used a reservation, so that earlier acknowledgements may not be on disk yet.
+	IsUnsynced bool
 }
 
 // request is one call of TakeNext.
@@ -35,7 +37,9 @@ type request struct {
 	name         string
 	epoch        uint64
 	busySubjects []string
-	onDone       func(*Handout, error)
+	// hasResults means that the request has brought acknowledgements.
+	hasResults bool
+	onDone     func(*Handout, error)
 }
 
 // TakeNext hands out the next order of an actuator. It first ends each attempt that is neither acknowledged nor running.
@@ -44,19 +48,7 @@ type request struct {
 // onDone is called once: with a handout when its cursor is on disk, with nil if no order is due, or with an error.
 // It must not call the Set. A handout that does not reach the consumer is acknowledged with ResponseUnstarted.
 func (s *Set) TakeNext(now time.Duration, name string, epoch uint64, busySubjects []string, onDone func(*Handout, error)) {
-	s.refresh(now)
-	a, err := s.findActuator(name, epoch)
-	if err != nil {
-		onDone(nil, err)
-		return
-	}
-	s.recordPresence(a, epoch != 0)
-	for _, subject := range a.attempts.list() {
-		if !a.cursors[subject].IsRunning {
-			s.interruptAttempt(a, subject)
-		}
-	}
-	s.startHandout(a, &request{name: name, epoch: a.Epoch, busySubjects: busySubjects, onDone: onDone})
+	s.TakeNextAfter(now, name, epoch, nil, busySubjects, onDone)
 }
 
 func (s *Set) startHandout(a *actuator, r *request) {
@@ -66,14 +58,50 @@ func (s *Set) startHandout(a *actuator, r *request) {
 			s.updateSubject(a, w.subject, scope{})
 			continue
 		}
+		// A failed write must reach the consumer, whose results it may hold.
+		if reserved := w.reservation; reserved != nil && reserved.isSynced && s.isHandoutDue(a, &e, reserved.cursor) &&
+			s.journal.failedKeys.count() == 0 && !s.isAppending(&reserved.cursor) {
+			w.reservation = nil
+			handout := s.releaseHandout(w, &e, &reserved.cursor)
+			handout.IsUnsynced = true
+			r.onDone(handout, nil)
+			return
+		}
 		s.modifyCursor(a, w.subject)
-		w.handout = &Cursor{Cursor: e.HandoutCursor, AttemptID: e.HandoutCursor.Rank.ID}
+		w.handout = new(e.buildHandoutCursor())
 		a.ready.update(w, false)
-		s.commit(func(err error) { s.finishHandout(w, r, err) })
+		var reservations []*reservation
+		if r.hasResults {
+			reservations = s.reserveHandouts(a)
+		}
+		s.commit(func(err error) {
+			for _, reserved := range reservations {
+				reserved.isSynced = err == nil
+			}
+			s.finishHandout(w, r, err)
+		})
+		return
+	}
+	if r.hasResults {
+		s.commit(func(err error) { r.onDone(nil, err) })
 		return
 	}
 	s.commitChanges()
 	r.onDone(nil, nil)
+}
+
+func (s *Set) isAppending(cursor *Cursor) bool {
+	order, _ := s.config.Device.FindOrder(cursor.Rank.ID)
+	return order.IsAppending
+}
+
+// resumeHandouts continues those that have waited for the end of an append.
+func (s *Set) resumeHandouts() {
+	suspended := s.suspendedHandouts
+	s.suspendedHandouts, s.isResumptionDue = nil, false
+	for _, resume := range suspended {
+		resume()
+	}
 }
 
 // selectSubject returns the ready subject of the highest priority, or nil.
@@ -111,6 +139,10 @@ func (a *actuator) countRunningRetries() (count int) {
 // finishHandout releases a handout if the decision is still the same.
 // Otherwise it restores the previous cursor on disk, and selects again.
 func (s *Set) finishHandout(w *watch, r *request, err error) {
+	if err == nil && s.isAppending(w.handout) {
+		s.suspendedHandouts = append(s.suspendedHandouts, func() { s.finishHandout(w, r, nil) })
+		return
+	}
 	a := w.actuator
 	s.refresh(s.now)
 	synced := w.handout
@@ -118,8 +150,8 @@ func (s *Set) finishHandout(w *watch, r *request, err error) {
 		_, err = s.findActuator(r.name, r.epoch)
 	}
 	if err == nil {
-		if e := s.evaluateSubject(a, w.subject, scope{}); e.HandoutIndex != decision.NoHandout && e.HandoutCursor == synced.Cursor {
-			s.releaseHandout(w, r, &e, synced)
+		if e := s.evaluateSubject(a, w.subject, scope{}); s.isHandoutDue(a, &e, *synced) {
+			r.onDone(s.releaseHandout(w, &e, synced), nil)
 			return
 		}
 	}
@@ -135,7 +167,7 @@ func (s *Set) finishHandout(w *watch, r *request, err error) {
 	r.onDone(nil, err)
 }
 
-func (s *Set) releaseHandout(w *watch, r *request, e *evaluation, synced *Cursor) {
+func (s *Set) releaseHandout(w *watch, e *evaluation, synced *Cursor) *Handout {
 	a, handout := w.actuator, s.buildHandout(w.actuator, e, &e.Orders[e.HandoutIndex], synced.Attempt)
 	if synced.Rank != e.Decision.Cursor.Rank {
 		w.interruptionCount = 0
@@ -154,7 +186,7 @@ func (s *Set) releaseHandout(w *watch, r *request, e *evaluation, synced *Cursor
 	if handout.IsCommand {
 		s.config.OnCommandHandedOut(s.now)
 	}
-	r.onDone(handout, nil)
+	return handout
 }
 
 func (s *Set) recordUndatedHandout(a *actuator, subject string) {

@@ -85,7 +85,11 @@ func (s *Set) materializeCursor(a *actuator, subject string) *Cursor {
 	return a.cursors[subject]
 }
 
+// modifyCursor ends the subject's reservation.
 func (s *Set) modifyCursor(a *actuator, subject string) *Cursor {
+	if w := a.watches[subject]; w != nil {
+		w.reservation = nil
+	}
 	s.journal.changedKeys.add(journalKey{kind: keyCursor, name: a.name, subject: subject})
 	return s.materializeCursor(a, subject)
 }
@@ -179,6 +183,8 @@ func (s *Set) encodeValue(key journalKey) []byte {
 	default:
 		if w := a.watches[key.subject]; w != nil && w.handout != nil {
 			return w.handout.encode()
+		} else if w != nil && w.reservation != nil {
+			return w.reservation.cursor.encode()
 		}
 		return a.cursors[key.subject].encode()
 	}

@@ -25,11 +25,14 @@ type randomHistory struct {
 	backups   []map[string][]byte
 	call      *testCall
 	// working has the attempts that the consumer has begun and not acknowledged.
-	working    []*Handout
-	lastRanks  map[string]record.Rank
-	runCounts  map[record.OrderID]int
-	applied    map[record.OrderID]bool
-	lastTotals Counters
+	working []*Handout
+	// queued has the successes that the next call carries. Only with queuesResults are there any.
+	queued        []*Handout
+	queuesResults bool
+	lastRanks     map[string]record.Rank
+	runCounts     map[record.OrderID]int
+	applied       map[record.OrderID]bool
+	lastTotals    Counters
 	// hasLostState means that the journal has been wiped, restored or deleted.
 	hasLostState bool
 }
@@ -63,9 +66,13 @@ func (h *randomHistory) collectHandout() {
 		return
 	}
 	handout := h.call.handout
+	if h.call.err == nil && (handout == nil || !handout.IsUnsynced) {
+		h.queued = nil
+	}
 	if h.call = nil; handout == nil {
 		return
 	}
+	h.queued = slices.DeleteFunc(h.queued, func(earlier *Handout) bool { return earlier.Rank == handout.Rank })
 	order := h.byID[handout.Rank.ID]
 	isSuperseded := slices.ContainsFunc(h.orders[order.Subject], func(other *Order) bool {
 		return other.Rank.IsAbove(order.Rank) && other.Kind != decision.KindCommand && other.Targets.Matches(h.targets)
@@ -101,7 +108,11 @@ func (h *randomHistory) beginAttempt(handout *Handout) {
 		k.Response, k.IsRetryRequested, k.IsUndelivered = ResponseFailed, true, true
 	default:
 		h.runCounts[handout.Rank.ID]++
-		h.lastRanks[handout.Subject], h.working = handout.Rank, append(h.working, handout)
+		if h.lastRanks[handout.Subject] = handout.Rank; h.queuesResults && h.random.IntN(4) > 0 {
+			h.queued, h.applied[k.ID] = append(h.queued, handout), true
+			return
+		}
+		h.working = append(h.working, handout)
 	}
 	h.acknowledge(k)
 }
@@ -124,7 +135,7 @@ func (h *randomHistory) crash(start func()) {
 	for _, batch := range h.batches[:h.random.IntN(len(h.batches)+1)] {
 		h.applyWrites(batch.writes)
 	}
-	h.call, h.working, h.diskError, h.lastTotals = nil, nil, nil, Counters{}
+	h.call, h.working, h.queued, h.diskError, h.lastTotals = nil, nil, nil, nil, Counters{}
 	h.isTimeUnknown = h.random.IntN(4) == 0
 	start()
 	h.open("a", Options{})
@@ -156,7 +167,7 @@ func (h *randomHistory) runEvent() {
 	case event < 5:
 		h.deliverOrder()
 	case event < 9 && h.call == nil:
-		h.call = h.startNext("a")
+		h.call = h.startNextAfter(h.queued...)
 	case event < 14 && len(h.batches) > 0:
 		h.syncBatch()
 	case event < 16:
@@ -185,13 +196,13 @@ func (h *randomHistory) finish() {
 	for len(h.inTransit) > 0 {
 		h.deliverOrder()
 	}
-	for round := 0; h.call != nil || len(h.working) > 0 || h.getStatus("a").UnreadCount > 0; round++ {
+	for round := 0; h.call != nil || len(h.working)+len(h.queued) > 0 || h.getStatus("a").UnreadCount > 0; round++ {
 		if round > 1000 {
 			h.t.Fatalf("the actuator does not finish: %+v", h.getStatus("a"))
 		}
 		if h.finishAttempt(true); h.call == nil {
 			h.advance(time.Second)
-			h.call = h.startNext("a")
+			h.call = h.startNextAfter(h.queued...)
 		}
 		for len(h.batches) > 0 && !h.call.isDone {
 			h.syncBatch()
@@ -225,11 +236,12 @@ func (h *randomHistory) checkSubject(subject string, reports []UnresolvedOrder) 
 }
 
 func TestPromisesHoldUnderRandomHistories(t *testing.T) {
-	for seed := range *seedCount {
+	for seed := range 2 * *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			h := &randomHistory{
 				testDevice: newOpenDevice(t, Options{}), random: rand.New(rand.NewPCG(seed, 0)), hasGroups: seed%3 == 0,
-				backups: []map[string][]byte{nil}, lastRanks: map[string]record.Rank{},
+				queuesResults: seed >= *seedCount,
+				backups:       []map[string][]byte{nil}, lastRanks: map[string]record.Rank{},
 				runCounts: map[record.OrderID]int{}, applied: map[record.OrderID]bool{},
 			}
 			for range 20 + seed%300 {

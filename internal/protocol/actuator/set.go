@@ -22,6 +22,9 @@ type Order struct {
 	Targets orderset.TargetSet
 	// IsInvalid means that a seal omits the order.
 	IsInvalid bool
+	// IsAppending means that the order is complete, and that the log has yet to sync the evidence of that. Its cursor can be
+	// synced meanwhile, but its handout waits.
+	IsAppending bool
 }
 
 // Device is what a Set reads from the rest of the core. No method may call the Set.
@@ -92,6 +95,9 @@ type Set struct {
 	// witnessWaitCount counts the watches with awaitsWitnesses.
 	witnessWaitCount int
 	journal          journalState
+	// suspendedHandouts are on disk, and wait for the end of Order.IsAppending.
+	suspendedHandouts []func()
+	isResumptionDue   bool
 }
 
 // actuator is one named consumer.
@@ -162,7 +168,7 @@ func (s *Set) findActuator(name string, epoch uint64) (*actuator, error) {
 
 // HandleOrderChanged must follow the arrival of an order that targets the device, and every change of it.
 func (s *Set) HandleOrderChanged(subject string, id record.OrderID) {
-	if len(s.actuators) > 0 {
+	if s.isResumptionDue = len(s.suspendedHandouts) > 0; len(s.actuators) > 0 {
 		s.changedSubjects.add(subject)
 		setElement(&s.changedIDs, subject, append(s.changedIDs[subject], id))
 	}
@@ -180,7 +186,7 @@ func (s *Set) AwaitsWitnesses() bool { return s.witnessWaitCount > 0 }
 // NextDeadline returns the time at which to call HandleTimer, or wire.Never.
 func (s *Set) NextDeadline() time.Duration {
 	isChanged := s.isRescanPending || s.isEvidenceChanged || s.changedSubjects.count() > 0
-	if len(s.actuators) > 0 && isChanged || len(s.scan.actuators) > 0 {
+	if len(s.actuators) > 0 && isChanged || len(s.scan.actuators) > 0 || s.isResumptionDue {
 		return s.now
 	}
 	if next := s.reviews.peek(); next != nil {
@@ -191,7 +197,9 @@ func (s *Set) NextDeadline() time.Duration {
 
 // HandleTimer evaluates the subjects that have changed or are due, and repeats failed writes.
 func (s *Set) HandleTimer(now time.Duration) {
-	s.refresh(now)
+	if s.refresh(now); s.isResumptionDue {
+		s.resumeHandouts()
+	}
 	if now >= s.journal.retryAt {
 		s.commit(nil)
 	}

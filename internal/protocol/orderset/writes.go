@@ -39,6 +39,8 @@ type Write struct {
 	Order   *record.VerifiedOrder
 	Payload []byte // the whole payload, also if it is inline
 	Origin  Origin
+
+	isSynced bool // see HandleSynced
 }
 
 func (w *Write) estimateBytes() int {
@@ -163,6 +165,26 @@ func (l *OrderSet) revoke(write Write, cause error) {
 	}
 }
 
+// HandleSynced may precede HandleWritten, once the records of ids are on disk and only the evidence against a restore is not.
+func (l *OrderSet) HandleSynced(ids []record.OrderID) {
+	for _, id := range ids {
+		if !l.IsRewritePending(id) {
+			l.setSynced(id, true)
+		}
+	}
+}
+
+func (l *OrderSet) setSynced(id record.OrderID, isSynced bool) {
+	if write, isUnwritten := l.writes.unwritten[id]; isUnwritten && write.isSynced != isSynced {
+		write.isSynced = isSynced
+		l.writes.unwritten[id] = write
+		l.reportChanges(id)
+	}
+}
+
+// IsAppending reports whether HandleSynced has had the order, and HandleWritten has not.
+func (l *OrderSet) IsAppending(id record.OrderID) bool { return l.writes.unwritten[id].isSynced }
+
 // HandleWritten takes the result of writes from TakeWrites, once for each. If err is not nil, none of ids
 // was delivered, and TakeWrites returns them again after a delay.
 func (l *OrderSet) HandleWritten(now time.Duration, ids []record.OrderID, err error) {
@@ -175,6 +197,7 @@ func (l *OrderSet) HandleWritten(now time.Duration, ids []record.OrderID, err er
 		switch {
 		case !isUnwritten:
 		case err != nil:
+			l.setSynced(id, false)
 			queue.queued = append(queue.queued, id)
 		default:
 			queue.remove(write)

@@ -75,11 +75,11 @@ func (d actuatorDevice) ListSubjects(omitsHistory bool) (subjects []string) {
 }
 
 func (d actuatorDevice) ListOrders(subject string, targets []string, floor record.Rank) []actuator.Order {
-	return convertOrders(d.ListSubjectOrders(subject, targets, floor))
+	return d.convertOrders(d.ListSubjectOrders(subject, targets, floor))
 }
 
 func (d actuatorDevice) ListCommands(subject string, targets []string, lowestVersion int64) []actuator.Order {
-	return convertOrders(d.describeOrders(d.orderSet.Index().ListCommands(orderset.NewSubject(subject), targets, lowestVersion)))
+	return d.convertOrders(d.describeOrders(d.orderSet.Index().ListCommands(orderset.NewSubject(subject), targets, lowestVersion)))
 }
 
 // ListUnsealedOrders collects the orders that the search for the current ones passes over.
@@ -93,7 +93,7 @@ func (d actuatorDevice) ListUnsealedOrders(subject string, targets []string, flo
 		return validity
 	})
 	for _, order := range d.describeOrders(entries) {
-		orders = append(orders, convertOrder(&order))
+		orders = append(orders, d.convertOrder(&order))
 	}
 	return orders
 }
@@ -103,7 +103,7 @@ func (d actuatorDevice) FindOrder(id record.OrderID) (actuator.Order, bool) {
 	if !isKnown {
 		return actuator.Order{}, false
 	}
-	return convertOrder(&order), true
+	return d.convertOrder(&order), true
 }
 
 func (d actuatorDevice) IsAbandoned(id record.OrderID) bool {
@@ -112,18 +112,20 @@ func (d actuatorDevice) IsAbandoned(id record.OrderID) bool {
 
 func (d actuatorDevice) IsCursorInvalid(rank record.Rank) bool { return d.isCursorOrderInvalid(rank) }
 
-func convertOrder(order *KnownOrder) actuator.Order {
-	return actuator.Order{
+func (d actuatorDevice) convertOrder(order *KnownOrder) actuator.Order {
+	converted := actuator.Order{
 		Order: order.ToDecisionOrder(), Subject: order.Subject.String(), Targets: order.Targets,
-		IsInvalid: order.Validity == orderset.Invalid,
+		IsInvalid: order.Validity == orderset.Invalid, IsAppending: d.orderSet.IsAppending(order.ID) && !d.config.IsBranchUnknown,
 	}
+	converted.IsComplete = converted.IsComplete || converted.IsAppending
+	return converted
 }
 
 // convertOrders omits the invalid orders.
-func convertOrders(orders []KnownOrder) []actuator.Order {
+func (d actuatorDevice) convertOrders(orders []KnownOrder) []actuator.Order {
 	converted := make([]actuator.Order, 0, len(orders))
 	for index := range orders {
-		if order := convertOrder(&orders[index]); !order.IsInvalid {
+		if order := d.convertOrder(&orders[index]); !order.IsInvalid {
 			converted = append(converted, order)
 		}
 	}
@@ -140,4 +142,10 @@ func (p *Peer) hasOverdueSuccessor(now time.Duration, id record.OrderID) bool {
 	return slices.ContainsFunc(others, func(other KnownOrder) bool {
 		return !other.OneShot && other.Rank().IsAbove(order.Rank()) && p.successors.IsOverdue(now, other.ID)
 	})
+}
+
+// HandleOrdersSynced may precede HandleOrdersWritten; see orderset.OrderSet.HandleSynced.
+func (p *Peer) HandleOrdersSynced(now time.Duration, ids []record.OrderID) {
+	p.setTime(now)
+	p.orderSet.HandleSynced(ids)
 }

@@ -274,8 +274,8 @@ func (s *Service) removeJobs(isSelected func(*job) bool) {
 	})
 }
 
-// selectActiveJobs returns up to maxActiveJobCount jobs, oldest first. It prefers those that somebody waits for, then
-// unconfirmed ones, and then the newest.
+// selectActiveJobs returns up to maxActiveJobCount jobs, oldest first. It prefers those that somebody waits for, earliest
+// call first, since only their progress prolongs the later calls. Unconfirmed ones follow, and then the newest.
 func (s *Service) selectActiveJobs() []*job {
 	if len(s.confirmations.jobs) <= maxActiveJobCount {
 		return s.confirmations.jobs
@@ -291,6 +291,7 @@ func (s *Service) selectActiveJobs() []*job {
 			confirmed = append(confirmed, j)
 		}
 	}
+	slices.SortStableFunc(awaited, func(a, b *job) int { return cmp.Compare(a.calledAt, b.calledAt) })
 	jobs := slices.Concat(awaited, unconfirmed, confirmed)
 	for _, j := range jobs[maxActiveJobCount:] { // The requests of the active jobs displace theirs at the remote peers.
 		j.holders = slices.DeleteFunc(j.holders, func(h *holder) bool { return h.level == levelNone })

@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -69,7 +70,7 @@ func (s *Sheet) CheckTextCell(columnIndex int, splitPattern *regexp.Regexp) erro
 	cellIndex, separator := s.cellIndexes[columnIndex], s.table.rows.Comma
 	text := s.currentRow[cellIndex]
 	isTyped := separator != '|' && s.table.isAfterSpace[cellIndex+1] || separator == ',' && splitPattern != nil && splitPattern.MatchString(text+"\n"+next)
-	if text == "" || !isTyped && s.pendingSplitError != nil {
+	if text == "" {
 		return nil
 	}
 	err := fmt.Errorf("the note %.80q may be the rest of the %s %.80q; enclose the whole %[2]s in quotes, or make the notes the first column",
@@ -77,7 +78,7 @@ func (s *Sheet) CheckTextCell(columnIndex int, splitPattern *regexp.Regexp) erro
 	if isTyped {
 		return err
 	}
-	s.pendingSplitError = fmt.Errorf("line %d: %w", s.currentLine, err)
+	s.pendingSplitError = cmp.Or(s.pendingSplitError, fmt.Errorf("line %d: %w", s.currentLine, err))
 	return nil
 }
 

@@ -144,11 +144,12 @@ func (s *Sheet) HasColumn(columnIndex int) bool { return s.cellIndexes[columnInd
 func (s *Sheet) ForEachRow(process func(cells []string, lineNumber int) error) error {
 	for rowIndex := 0; ; {
 		row, lineNumber, err := s.table.readRow()
-		if errors.Is(err, io.EOF) && s.table.hasShortRow {
+		switch isEnd := errors.Is(err, io.EOF); {
+		case isEnd && s.table.hasShortRow:
 			return s.pendingSplitError
-		} else if errors.Is(err, io.EOF) {
+		case isEnd:
 			return nil
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
 		if slices.EqualFunc(row, s.table.header, isSameHeader) || isHorizontalRule(row) {

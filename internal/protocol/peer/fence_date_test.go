@@ -12,8 +12,8 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
-	"marrowbasin.example/quorumcast/record"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // The clock that dated the fence is corrected only after a restart.

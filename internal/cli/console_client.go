@@ -30,6 +30,9 @@ const (
 	maxCredentialFileSize = 1 << 20
 )
 
+// tokenPattern keeps a wrong file, such as a private key, from being sent.
+var tokenPattern = regexp.MustCompile(`^\w{1,100}$`)
+
 // consoleOptions are the flags of the commands that call consoles.
 type consoleOptions struct {
 	consoleURLs, tokenPaths []string
@@ -79,14 +82,18 @@ func (o *consoleOptions) newOperatorClients() ([]*console.Client, error) {
 		tokens = strings.Split(variable, ",")
 	}
 	clients, err := o.newClients()
-	if err == nil && len(tokens) != len(clients) {
+	if err != nil {
+		return nil, err
+	} else if len(tokens) != len(clients) {
 		return nil, fmt.Errorf("%s for %s; give one for each with --token-file or $%s, from 'quorumcast console token create'",
 			formatCount(len(tokens), "token"), formatCount(len(clients), "console"), tokenVariable)
 	}
 	for index := range clients {
-		clients[index].Token = strings.TrimSpace(tokens[index])
+		if clients[index].Token = strings.TrimSpace(tokens[index]); !tokenPattern.MatchString(clients[index].Token) {
+			return nil, fmt.Errorf("token %d is malformed, expected the one line that 'quorumcast console token create' prints", index+1)
+		}
 	}
-	return clients, err
+	return clients, nil
 }
 
 // callFirstConsole returns the first successful answer to a POST request that changes nothing.

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/url"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -75,6 +74,9 @@ func (o *proposeOptions) checkFlags(command *cobra.Command, paths []string) erro
 			return fmt.Errorf("--%s has an effect only with --subject", name)
 		}
 	}
+	if hasFlag("withdraw") && !orderIDPattern.MatchString(o.withdrawnID) {
+		return fmt.Errorf("--withdraw is %.70q, expected 8 to 64 hexadecimal digits", o.withdrawnID)
+	}
 	if o.draft.Tombstone && !hasFlag("cancel") {
 		return errors.New("--tombstone has an effect only with --cancel")
 	}
@@ -90,7 +92,7 @@ func runPropose(command *cobra.Command, paths []string, options *proposeOptions)
 		return err
 	}
 	if command.Flags().Changed("withdraw") {
-		_, err := options.sendRequest(command, clients, "/v1/proposals/"+url.PathEscape(options.withdrawnID)+"/withdrawal", console.ReasonRequest{Reason: options.reason})
+		_, err := options.sendRequest(command, clients, "/v1/proposals/"+options.withdrawnID+"/withdrawal", console.ReasonRequest{Reason: options.reason})
 		return err
 	}
 	document, err := options.getDocument(command, clients, paths)

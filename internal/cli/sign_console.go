@@ -68,6 +68,9 @@ type proposalSource struct {
 	// err is the result of the latest connection, once hasResult is true.
 	err                error
 	hasResult, isEnded bool
+	// answers is the queue of sendQueuedAnswers, which runs while isSending is true.
+	answers   []*answer
+	isSending bool
 }
 
 type inboxItem struct {
@@ -209,6 +212,7 @@ func (b *inbox) followSource(ctx context.Context, source *proposalSource) {
 				fmt.Fprintf(b.output, "Warning: %v\n", err)
 			}
 			source.err, source.hasResult, source.isEnded = err, true, isEnded
+			b.reviewItems()
 		})
 	}
 }
@@ -231,8 +235,8 @@ func (b *inbox) readSource(ctx context.Context, source *proposalSource) error {
 		}
 	}
 	b.update(func() {
-		b.removeUnlistedItems()
 		source.err, source.hasResult = nil, true
+		b.reviewItems()
 		fmt.Fprintf(b.output, "Connected to %s. %s\n", source.URL, b.formatPrompt())
 	})
 	return source.FollowEvents(ctx, list.Cursor, "proposal.", func(event console.Event) error {
@@ -240,7 +244,7 @@ func (b *inbox) readSource(ctx context.Context, source *proposalSource) error {
 		if err := event.DecodeData(&proposal); err != nil {
 			return err
 		}
-		defer b.update(b.removeUnlistedItems)
+		defer b.update(b.reviewItems)
 		return b.applyProposal(ctx, source, proposal)
 	})
 }
@@ -257,7 +261,9 @@ func (b *inbox) applyProposal(ctx context.Context, source *proposalSource, propo
 			err = fmt.Errorf("it has named over %d proposals, so its list is loaded again", maxProposalCount)
 		} else if item := b.findItem(proposal.ID); item != nil {
 			isNew = false
-			b.printChange(item, source, proposal)
+			if item.isWaiting() && proposal.State == console.StateOpen {
+				item.printNotes(b.output, proposal, fmt.Sprintf("UNVERIFIED news of proposal %d, as %s says:\n", item.number, source.URL))
+			}
 		}
 	})
 	if err != nil || !isNew {
@@ -282,21 +288,27 @@ func (b *inbox) findItem(id string) *inboxItem {
 	return nil
 }
 
-func (b *inbox) removeUnlistedItems() {
+// reviewItems closes the proposals that need no more signatures, and forgets those that no console lists as open.
+func (b *inbox) reviewItems() {
 	b.items = slices.DeleteFunc(b.items, func(item *inboxItem) bool {
-		return !slices.ContainsFunc(b.sources, func(source *proposalSource) bool { return source.states[item.id] == console.StateOpen })
+		isOpen := func(source *proposalSource) bool { return source.states[item.id] == console.StateOpen }
+		isOpenNow := slices.ContainsFunc(b.sources, func(source *proposalSource) bool { return isOpen(source) && source.err == nil })
+		if closing := b.findClosingSource(item.id); closing != nil && (!isOpenNow || closing.states[item.id] == console.StateWithdrawn) {
+			b.closeItem(item, closing)
+		}
+		return !slices.ContainsFunc(b.sources, isOpen)
 	})
 }
 
-// findClosingSource returns a console that says that a proposal needs no more signatures, or nil. One suffices,
-// because a withdrawal may have reached only that one. A hostile console can therefore delay an order, but not cause one.
-func (b *inbox) findClosingSource(id string) *proposalSource {
+// findClosingSource returns a console that says that a proposal needs no more signatures, or nil. It prefers a withdrawal,
+// which alone binds the other consoles, because it may have reached only that one.
+func (b *inbox) findClosingSource(id string) (closing *proposalSource) {
 	for _, source := range b.sources {
-		if state := source.states[id]; state != "" && state != console.StateOpen {
-			return source
+		if state := source.states[id]; state == console.StateWithdrawn || closing == nil && state != "" && state != console.StateOpen {
+			closing = source
 		}
 	}
-	return nil
+	return closing
 }
 
 // checkDocument returns the current chain, if this key may sign document now.
@@ -321,8 +333,12 @@ func (b *inbox) addItem(ctx context.Context, source *proposalSource, id string, 
 	} else if b.findItem(id) != nil || claims.State != console.StateOpen {
 		return nil
 	} else if closing := b.findClosingSource(id); closing != nil {
-		fmt.Fprintf(b.output, "Proposal %.12s is open at %s, but %s at %s, so it is not shown.\n", id, source.URL, closing.states[id], closing.URL)
-		return nil
+		fmt.Fprintf(b.output, "Proposal %.12s is open at %s, but %s at %s", id, source.URL, closing.states[id], closing.URL)
+		if closing.states[id] == console.StateWithdrawn {
+			fmt.Fprintln(b.output, ", so it is not shown.")
+			return nil
+		}
+		fmt.Fprintln(b.output, ".")
 	}
 	chain, err := b.checkDocument(document)
 	if err != nil {

@@ -118,37 +118,76 @@ func (b *inbox) rejectItem(ctx context.Context, item *inboxItem, reason string) 
 	return nil
 }
 
-// sendAnswer posts request to each console at once. With --follow, it repeats that at a console
-// that is down, for as long as the proposal is open at the others.
+// answer is a signature or a rejection that one console has yet to accept.
+type answer struct {
+	item          *inboxItem
+	answerCount   int
+	outcome, path string
+	request       any
+	isAttempted   bool
+}
+
+// sendAnswer queues request for each console.
 func (b *inbox) sendAnswer(ctx context.Context, item *inboxItem, outcome, path string, request any) {
-	item.answerCount++
-	answerCount, isTyped := item.answerCount, item.number != 0
-	if isTyped {
+	if item.answerCount++; item.number != 0 {
 		b.unsentItems[item] = true
 	}
 	for _, source := range b.sources {
 		b.requestCount++
-		b.goroutines.Go(func() {
-			for isFirst, isDue := true, true; isDue; isFirst = false {
-				var proposal console.Proposal
-				err := wrapConsoleError(source.Client, source.Call(ctx, http.MethodPost, path, request, &proposal))
-				b.update(func() {
-					if isFirst {
-						b.requestCount--
-					}
-					if isDue = b.options.isFollowing && isTemporaryFailure(err); err == nil && isTyped {
-						delete(b.unsentItems, item)
-						fmt.Fprintf(b.output, "%s proposal %d at %s: %d of %d signatures.\n", outcome, item.number, source.URL, len(proposal.Signed), proposal.Threshold)
-					} else if isTyped && (isFirst || !isDue) {
-						fmt.Fprintf(b.output, "Warning: the answer to proposal %d is not accepted by %v\n", item.number, err)
-					}
-				})
-				if isDue = isDue && console.Sleep(ctx, reconnectionDelay); isDue {
-					b.update(func() { isDue = item.answerCount == answerCount && !item.isClosed && b.findItem(item.id) == item })
-				}
-			}
-		})
+		source.answers = append(source.answers, &answer{item: item, answerCount: item.answerCount, outcome: outcome, path: path, request: request})
+		if !source.isSending {
+			source.isSending = true
+			b.goroutines.Go(func() { b.sendQueuedAnswers(ctx, source) })
+		}
 	}
+}
+
+// sendQueuedAnswers posts one answer at a time, so that the orders of 'sign 1-9' are published in that sequence.
+// With --follow, it repeats those that a console cannot take now, for as long as the proposal is open at the others.
+func (b *inbox) sendQueuedAnswers(ctx context.Context, source *proposalSource) {
+	for {
+		var answers []*answer
+		b.update(func() {
+			source.answers = slices.DeleteFunc(source.answers, func(a *answer) bool {
+				return a.isAttempted && (ctx.Err() != nil || a.item.answerCount != a.answerCount || a.item.isClosed || b.findItem(a.item.id) != a.item)
+			})
+			answers = slices.Clone(source.answers)
+			source.isSending = len(answers) > 0
+		})
+		if len(answers) == 0 {
+			return
+		}
+		var err error
+		hasRetry := false
+		for _, a := range answers {
+			var proposal console.Proposal
+			if _, isRefusal := errors.AsType[*client.Error](err); err == nil || isRefusal { // A console that is down fails the rest too.
+				err = wrapConsoleError(source.Client, source.Call(ctx, http.MethodPost, a.path, a.request, &proposal))
+			}
+			b.update(func() { hasRetry = b.recordAttempt(source, a, proposal, err) || hasRetry })
+		}
+		if hasRetry {
+			console.Sleep(ctx, reconnectionDelay)
+		}
+	}
+}
+
+// recordAttempt reports a console's result for a, and removes a from the queue unless it is to be repeated.
+func (b *inbox) recordAttempt(source *proposalSource, a *answer, proposal console.Proposal, err error) (isRepeated bool) {
+	if !a.isAttempted {
+		b.requestCount--
+	}
+	if isRepeated = b.options.isFollowing && isTemporaryFailure(err); !isRepeated {
+		source.answers = slices.DeleteFunc(source.answers, func(other *answer) bool { return other == a })
+	}
+	if number := a.item.number; number != 0 && err == nil {
+		delete(b.unsentItems, a.item)
+		fmt.Fprintf(b.output, "%s proposal %d at %s: %d of %d signatures.\n", a.outcome, number, source.URL, len(proposal.Signed), proposal.Threshold)
+	} else if number != 0 && (!a.isAttempted || !isRepeated) {
+		fmt.Fprintf(b.output, "Warning: the answer to proposal %d is not accepted by %v\n", number, err)
+	}
+	a.isAttempted = true
+	return isRepeated
 }
 
 func isTemporaryFailure(err error) bool {

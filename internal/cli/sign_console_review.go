@@ -113,18 +113,16 @@ func (item *inboxItem) printNotes(output io.Writer, claims console.Proposal, hea
 	}
 }
 
-// printChange reports what a console says about a proposal that the inbox has.
-func (b *inbox) printChange(item *inboxItem, source *proposalSource, claims console.Proposal) {
-	if claims.State != console.StateOpen && !item.isClosed && item.number != 0 {
-		outcome := "is " + string(claims.State)
-		if claims.State == console.StatePublishing {
+// closeItem ends the offer of a proposal, and reports the state that source claims.
+func (b *inbox) closeItem(item *inboxItem, source *proposalSource) {
+	if state := source.states[item.id]; !item.isClosed && item.number != 0 {
+		outcome := "is " + string(state)
+		if state == console.StatePublishing {
 			outcome = "has all its signatures"
 		}
 		fmt.Fprintf(b.output, "Proposal %d %s, as %s says.\n", item.number, outcome, source.URL)
 	}
-	if item.isClosed = item.isClosed || claims.State != console.StateOpen; item.isWaiting() {
-		item.printNotes(b.output, claims, fmt.Sprintf("UNVERIFIED news of proposal %d, as %s says:\n", item.number, source.URL))
-	}
+	item.isClosed = true
 }
 
 func (item *inboxItem) isWaiting() bool { return item.answerCount == 0 && !item.isClosed }

@@ -105,6 +105,9 @@ func TestConsoleRefusesBadDraftsAndRecords(t *testing.T) {
 		"expected a time within":    {"--subject", "gate", "--text", "close", "--group", "*", "--sign-within", "999h"},
 		"limit 1000":                {"--subject", "gate", "--text", "close", "--group", "*", "--reason", strings.Repeat("x", 1001)},
 		"reads no payload_file":     {"--from", writeConsoleFile(t, "sheet.csv", []byte("subject,payload_file,groups\ngate,"+p.tokenPath+",*\n"))},
+		"with * for every device":   {"--from", writeConsoleFile(t, "sheet.csv", []byte("subject,payload\ngate,close\n"))},
+		"no header row":             {"--from", writeConsoleFile(t, "sheet.csv", nil)},
+		"hexadecimal digits":        {"--withdraw", ""},
 		"neither a proposal nor":    {"--cancel", "0123456789"},
 		"only with --subject":       {"--cancel", "0123456789", "--device", "station-3"},
 		"holds only orders":         {c.writeRecordFile(network.Revoke(c.Peers[2].Certificate.DeviceKey))},
@@ -114,6 +117,7 @@ func TestConsoleRefusesBadDraftsAndRecords(t *testing.T) {
 	} {
 		requireFailure(t, expected, append([]string{"propose", "--console", p.url, "--token-file", p.tokenPath}, arguments...)...)
 	}
+	requireFailure(t, "token 1 is malformed", "propose", "--console", p.url, "--token-file", writeConsoleFile(t, "key", []byte("a private key")), "--cancel", "0123456789")
 	var list console.ProposalList
 	if requireSuccess(t, p.operator.Call(t.Context(), http.MethodGet, "/v1/proposals", nil, &list)); len(list.Proposals) != 0 {
 		t.Errorf("the console has stored %+v", list.Proposals)

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -108,6 +109,46 @@ func TestProposalTablesHaveLimitsAndKeepOpenOnes(t *testing.T) {
 	}
 }
 
+func TestDamagedDatabaseIsReportedAtTheStart(t *testing.T) {
+	directory := t.TempDir()
+	s := openTestServer(t, directory)
+	for range 30 {
+		requireSuccess(t, s.Emit(Event{Type: "test", Data: strings.Repeat("text", 500)}))
+	}
+	requireSuccess(t, s.Close())
+	intact, err := os.ReadFile(filepath.Join(directory, databaseName))
+	requireSuccess(t, err)
+	pageSize, errorCount := os.Getpagesize(), 0
+	for offset := 2 * pageSize; offset < len(intact); offset += pageSize {
+		for _, damaged := range [][]byte{intact[:offset], slices.Concat(intact[:offset], make([]byte, pageSize), intact[offset+pageSize:])} {
+			directory := t.TempDir()
+			requireSuccess(t, os.WriteFile(filepath.Join(directory, databaseName), damaged, stateFileMode))
+			log, err := openEventLog(directory)
+			if err != nil {
+				if errorCount++; !strings.Contains(err.Error(), "move it away") {
+					t.Errorf("offset %d: error %q gives no advice", offset, err)
+				}
+				continue
+			}
+			events, _, err := log.readEvents("")
+			if err = errors.Join(err, log.database.Close()); err != nil || len(events) != 30 {
+				t.Errorf("offset %d: %d events and error %v, expected all 30 after a successful start", offset, len(events), err)
+			}
+		}
+	}
+	if errorCount == 0 {
+		t.Error("no damage was reported")
+	}
+}
+
+func TestBodyThatDecodingWouldChangeIsRefused(t *testing.T) {
+	for body, isValid := range map[string]bool{"{\"reason\":\"Sch\xf6pfwerk\"}": false, `{"reason":"a"}}`: false, "{\"reason\":\"Schöpfwerk\"}\r\n": true} {
+		if err := decodeBody(strings.NewReader(body), &ReasonRequest{}); (err == nil) != isValid {
+			t.Errorf("body %q: error %v", body, err)
+		}
+	}
+}
+
 func TestFailedWriteChangesNoProposal(t *testing.T) {
 	s, network := openTestServer(t, t.TempDir()), credentials.New(1)
 	id, err := insertTestProposal(s, network, "gate")
@@ -144,7 +185,7 @@ func TestSignedProposalIsNotPublishedLongAfterItsDeadline(t *testing.T) {
 	requireSuccess(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if s.completePublication(ctx, id); s.proposals.byID[id].State != StateFailed {
+	if s.completePublication(ctx, id, func() {}); s.proposals.byID[id].State != StateFailed {
 		t.Errorf("proposal %+v", s.proposals.byID[id])
 	}
 }

@@ -75,7 +75,7 @@ func (d *drafter) parseDrafts(body DraftRequest) (drafts []drafting.Draft, err e
 		}
 		return []drafting.Draft{draft}, err
 	}
-	parser := drafting.SheetParser{Defaults: draft, Fleet: fleet, ReadPayload: func(string) ([]byte, error) {
+	parser := drafting.SheetParser{Defaults: draft, RequiresTargets: true, Fleet: fleet, ReadPayload: func(string) ([]byte, error) {
 		return nil, errors.New("a console reads no payload_file; draft this sheet with 'quorumcast order create --from', and propose that file")
 	}}
 	drafts, ignoredColumns, err := parser.Parse(body.Sheet)

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,6 +28,7 @@ import (
 
 const (
 	databaseName = "console.db"
+	damageAdvice = "if it is damaged, move it away, which loses the proposals and events but no published order"
 	// lockTimeout lets a killed console's lock end before its successor gives up.
 	lockTimeout = 3 * time.Second
 	// maxEventLogSize bounds the retained events, in bytes. The oldest are deleted, and their cursors are then refused.
@@ -65,11 +67,11 @@ func openEventLog(directory string) (*eventLog, error) {
 		return nil, err
 	}
 	path := filepath.Join(directory, databaseName)
-	database, err := bbolt.Open(path, stateFileMode, &bbolt.Options{Timeout: lockTimeout})
+	database, err := openDatabase(path)
 	if errors.Is(err, bolterrors.ErrTimeout) {
 		return nil, fmt.Errorf("another console uses %s; give each console a peer of its own", path)
 	} else if err != nil {
-		return nil, fmt.Errorf("open %s: %w; if it is damaged, move it away, which loses the proposals and events but no published order", path, err)
+		return nil, fmt.Errorf("open %s: %w; %s", path, err, damageAdvice)
 	}
 	ownership.InheritFromParent(directory)
 	ownership.InheritFromParent(path)
@@ -91,6 +93,33 @@ func openEventLog(directory string) (*eventLog, error) {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), database.Close())
 	}
 	return l, nil
+}
+
+// openDatabase reads every page, since bbolt panics at a damaged one and faults beyond the end of a truncated file.
+func openDatabase(path string) (database *bbolt.DB, err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if failure := recover(); failure != nil {
+			err = fmt.Errorf("a page is unreadable (%.200v)", failure)
+		}
+		if err != nil && database != nil {
+			_ = database.Close() // Nothing has been written.
+		}
+	}()
+	if database, err = bbolt.Open(path, stateFileMode, &bbolt.Options{Timeout: lockTimeout}); err != nil {
+		return nil, err
+	}
+	return database, database.View(func(transaction *bbolt.Tx) error {
+		return transaction.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
+			isJSON := slices.Equal(name, eventBucket) || slices.Equal(name, proposalBucket)
+			return bucket.ForEach(func(key, value []byte) error {
+				if isJSON && !json.Valid(value) || slices.Equal(name, recordBucket) && slices.Contains(value, 0) {
+					return fmt.Errorf("entry %.64q of the %s is unreadable", key, name)
+				}
+				return nil
+			})
+		})
+	})
 }
 
 func encodeSequence(sequence uint64) []byte { return binary.BigEndian.AppendUint64(nil, sequence) }

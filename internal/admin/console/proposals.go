@@ -51,7 +51,7 @@ func (s *Server) loadProposals() error {
 				document, err = record.ParseDocument(transaction.Bucket(recordBucket).Get(id))
 			}
 			if err != nil {
-				return fmt.Errorf("%s: proposal %s: %w", s.database.Path(), id, err)
+				return fmt.Errorf("%s: proposal %s: %w; %s", s.database.Path(), id, err, damageAdvice)
 			}
 			s.proposals.setProposal(proposal, document)
 			return nil

@@ -1,14 +1,17 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -20,30 +23,63 @@ const publicationGracePeriod = time.Minute
 func (s *Server) runPublications(ctx context.Context) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	var running sync.Map
+	var running, stored sync.Map
+	progress := make(chan struct{}, 1)
 	for ctx.Err() == nil {
 		s.mutex.Lock()
 		changed := s.changed
 		s.mutex.Unlock()
-		for _, proposal := range s.selectProposals(StatePublishing) {
-			if _, isRunning := running.LoadOrStore(proposal.ID, true); !isRunning {
-				goroutines.Go(func() {
-					defer running.Delete(proposal.ID)
-					s.completePublication(ctx, proposal.ID)
-				})
+		for _, id := range s.listDuePublications(func(id string) bool { _, isStored := stored.Load(id); return isStored }) {
+			if _, isRunning := running.LoadOrStore(id, true); isRunning {
+				continue
 			}
+			goroutines.Go(func() {
+				defer running.Delete(id)
+				defer stored.Delete(id)
+				s.completePublication(ctx, id, func() {
+					stored.Store(id, true)
+					select {
+					case progress <- struct{}{}:
+					default:
+					}
+				})
+			})
 		}
 		select {
 		case <-ctx.Done():
 		case <-changed:
+		case <-progress:
 		case <-time.After(pollInterval):
 		}
 	}
 }
 
+// listDuePublications returns the publishing proposals that the peer has not stored, except those that follow another
+// one with a common subject. A station skips an order that a later command has overtaken.
+func (s *Server) listDuePublications(isStored func(id string) bool) (ids []string) {
+	s.proposals.mutex.Lock()
+	defer s.proposals.mutex.Unlock()
+	proposals := s.proposals.listProposals(func(proposal Proposal) bool { return proposal.State == StatePublishing && !isStored(proposal.ID) })
+	slices.SortFunc(proposals, func(a, b Proposal) int {
+		return cmp.Or(a.Orders[0].IssuedAt.Compare(b.Orders[0].IssuedAt.Time), cmp.Compare(a.Orders[0].Version, b.Orders[0].Version))
+	})
+	hasEarlierProposal := map[string]bool{}
+	for _, proposal := range proposals {
+		isDue := true
+		for subject := range s.proposals.versions[proposal.ID] {
+			isDue, hasEarlierProposal[subject] = isDue && !hasEarlierProposal[subject], true
+		}
+		if isDue {
+			ids = append(ids, proposal.ID)
+		}
+	}
+	return ids
+}
+
 // completePublication repeats until the proposal is published or has failed. The orders have IDs that exclude
 // their signatures, so neither a repetition after a crash nor a second console can publish anything twice.
-func (s *Server) completePublication(ctx context.Context, id string) {
+// It calls onStored once the peer has all orders.
+func (s *Server) completePublication(ctx context.Context, id string, onStored func()) {
 	for {
 		proposal, document, failure := s.loadProposal(id)
 		if proposal.State != StatePublishing {
@@ -51,7 +87,11 @@ func (s *Server) completePublication(ctx context.Context, id string) {
 		}
 		var warnings []string
 		if failure == nil {
-			warnings, failure = s.publishOrders(ctx, document.Files(), proposal.Deadline.Add(publicationGracePeriod))
+			failure = s.storeOrders(ctx, document.Files(), proposal.Deadline.Add(publicationGracePeriod))
+		}
+		if failure == nil {
+			onStored()
+			warnings, failure = s.confirmOrders(ctx, document.Files())
 		}
 		if ctx.Err() != nil {
 			return
@@ -59,7 +99,7 @@ func (s *Server) completePublication(ctx context.Context, id string) {
 		proposal, err := s.updateProposal(id, func(c *change) error {
 			switch {
 			case failure == nil:
-				c.State, c.Detail, c.Warnings = StatePublished, "", slices.Concat(c.Warnings, warnings)
+				c.State, c.Detail, c.Warnings = StatePublished, "", append(slices.Clip(c.Warnings), warnings...)
 				if len(warnings) > 0 {
 					c.Detail = warnings[0]
 				} else if len(c.Signed) < c.Threshold {
@@ -78,44 +118,56 @@ func (s *Server) completePublication(ctx context.Context, id string) {
 	}
 }
 
-// countDelivered returns the number of the first orders that are in the peer's log.
-func (s *Server) countDelivered(ctx context.Context, files []*record.File) (int, error) {
+// listDelivered reports for each of files whether it is in the peer's log.
+func (s *Server) listDelivered(ctx context.Context, files []*record.File) ([]bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	for index, file := range files {
-		if _, err := s.peer.GetOrder(ctx, file.ID().String()); client.HasCode(err, client.CodeNotFound) {
-			return index, nil
-		} else if err != nil {
-			return 0, err
+	isDelivered := make([]bool, len(files))
+	return isDelivered, parallel.ForEachWith(peerRequestCount, len(files), func(index int) error {
+		_, err := s.peer.GetOrder(ctx, files[index].ID().String())
+		if isDelivered[index] = err == nil; client.HasCode(err, client.CodeNotFound) {
+			return nil
 		}
-	}
-	return len(files), nil
+		return err
+	})
 }
 
-// publishOrders returns an error with client.CodeRefused if a repetition cannot succeed.
-// The warnings say why stations will not act on some of the published orders.
-func (s *Server) publishOrders(ctx context.Context, files []*record.File, deadline time.Time) (warnings []string, err error) {
-	deliveredCount, err := s.countDelivered(ctx, files)
+// storeOrders hands the orders of each subject to the peer in sequence. Its error has client.CodeRefused if a repetition cannot succeed.
+func (s *Server) storeOrders(ctx context.Context, files []*record.File, deadline time.Time) error {
+	isDelivered, err := s.listDelivered(ctx, files)
 	if err != nil {
-		return nil, err
-	} else if deliveredCount == 0 && time.Now().After(deadline) {
-		return nil, client.NewError(client.CodeRefused, "the peer or the console was down until after the deadline, so nothing was published")
+		return err
+	} else if !slices.Contains(isDelivered, true) && time.Now().After(deadline) {
+		return client.NewError(client.CodeRefused, "the peer or the console was down until after the deadline, so nothing was published")
 	}
-	var ids []string
-	var refusal error
+	indexesBySubject, refusals := map[string][]int{}, make([]error, len(files))
 	for index, file := range files {
-		if index >= deliveredCount {
-			if _, err := s.peer.Publish(ctx, file.Armor()); errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
-				return nil, err
-			} else if err != nil { // As in 'publish', a refused order does not stop the others.
-				refusal = err
-				continue
+		if subject := file.Header().Subject; !isDelivered[index] {
+			indexesBySubject[subject] = append(indexesBySubject[subject], index)
+		}
+	}
+	sequences := slices.SortedFunc(maps.Values(indexesBySubject), slices.Compare)
+	if err := parallel.ForEachWith(peerRequestCount, len(sequences), func(sequenceIndex int) error {
+		for _, index := range sequences[sequenceIndex] { // As in 'publish', a refused order does not stop the others.
+			if _, refusals[index] = s.peer.Publish(ctx, files[index].Armor()); errors.Is(refusals[index], client.ErrUnavailable) || ctx.Err() != nil {
+				return cmp.Or(refusals[index], ctx.Err())
 			}
 		}
-		ids = append(ids, file.ID().String())
+		return nil
+	}); err != nil {
+		return err
 	}
-	if refusal != nil {
-		return nil, client.NewError(client.CodeRefused, "the peer has published %d of %d orders: %v", len(ids), len(files), refusal)
+	if refusals = slices.DeleteFunc(refusals, func(err error) bool { return err == nil }); len(refusals) > 0 {
+		return client.NewError(client.CodeRefused, "the peer has published %d of %d orders: %v", len(files)-len(refusals), len(files), refusals[0])
+	}
+	return nil
+}
+
+// confirmOrders returns an error as storeOrders does. The warnings say why stations will not act on some of the orders.
+func (s *Server) confirmOrders(ctx context.Context, files []*record.File) (warnings []string, err error) {
+	ids := make([]string, len(files))
+	for index, file := range files {
+		ids[index] = file.ID().String()
 	}
 	statuses, err := s.peer.Confirm(ctx, ids)
 	if err != nil {
@@ -152,8 +204,10 @@ func (s *Server) detectForeignPublication(ctx context.Context, id string) error 
 	if err != nil {
 		return err
 	}
-	if count, err := s.countDelivered(ctx, document.Files()); err != nil || count < len(document.Files()) {
-		return err
+	for _, files := range [][]*record.File{document.Files()[:1], document.Files()[1:]} { // Usually the first is missing.
+		if isDelivered, err := s.listDelivered(ctx, files); err != nil || slices.Contains(isDelivered, false) {
+			return err
+		}
 	}
 	_, err = s.updateProposal(id, func(c *change) error {
 		if c.State != StatePublishing && c.State != StatePublished {

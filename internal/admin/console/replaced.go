@@ -1,18 +1,21 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/drafting"
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
+	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -82,21 +85,25 @@ func (r replacedOrders) listOrders() (orders []*inforce.Order) {
 
 // readRecords returns the signed record of each distinct order. After an error, it still returns the others.
 func (s *Server) readRecords(ctx context.Context, orders []*inforce.Order) (records []string, failure error) {
-	records, size, isRead := []string{}, 0, map[record.OrderID]bool{}
+	var ids []string
 	for _, order := range orders {
-		if isRead[order.Rank.ID] {
-			continue
-		}
-		text, err := s.peer.GetOrderRecord(ctx, order.Rank.ID.String())
-		if size, isRead[order.Rank.ID] = size+len(text), true; size > maxReplacedRecordSize {
-			return records, fmt.Errorf("their records exceed %d bytes", maxReplacedRecordSize)
-		} else if err != nil {
-			failure = err
-		} else {
-			records = append(records, string(text))
-		}
+		ids = append(ids, order.Rank.ID.String())
 	}
-	return records, failure
+	slices.Sort(ids)
+	ids = slices.Compact(ids)
+	records, failures := make([]string, len(ids)), make([]error, len(ids))
+	var size atomic.Int64
+	failure = parallel.ForEachWith(peerRequestCount, len(ids), func(index int) error {
+		text, err := s.peer.GetOrderRecord(ctx, ids[index])
+		if size.Add(int64(len(text))) > maxReplacedRecordSize {
+			return fmt.Errorf("their records exceed %d bytes", maxReplacedRecordSize)
+		}
+		if failures[index] = err; err == nil {
+			records[index] = string(text)
+		}
+		return nil
+	})
+	return slices.DeleteFunc(records, func(text string) bool { return text == "" }), cmp.Or(failure, cmp.Or(failures...))
 }
 
 func (s *Server) getKnownOrders(request *http.Request, body KnownOrdersRequest) (known KnownOrders, err error) {

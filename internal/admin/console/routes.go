@@ -1,6 +1,7 @@
 package console
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"unicode/utf8"
 
 	"marrowbasin.example/quorumcast/client"
 )
@@ -171,14 +173,19 @@ func HandleJSON[Request, Response any](s *Server, route Route, handle func(*http
 
 // decodeBody refuses an unknown field, since a misspelled one could change the meaning of an order.
 func decodeBody(body io.Reader, target any) error {
-	decoder := json.NewDecoder(body)
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(target)
+	content, err := io.ReadAll(body)
+	if err == nil && !utf8.Valid(content) { // The decoder would replace those bytes in a subject or a payload.
+		err = errors.New("it is not UTF-8")
+	}
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	if decoder.DisallowUnknownFields(); err == nil {
+		err = decoder.Decode(target)
+	}
 	if tooLarge, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return client.NewError(client.CodeTooLarge, "the request's body exceeds %d bytes", tooLarge.Limit)
 	} else if err != nil {
 		return newInvalidError("the request's body: %.300v", err)
-	} else if decoder.More() {
+	} else if len(bytes.TrimSpace(content[decoder.InputOffset():])) > 0 {
 		return newInvalidError("the request's body has more than one JSON value")
 	}
 	return nil

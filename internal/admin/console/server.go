@@ -33,6 +33,8 @@ const (
 	pollInterval = time.Second
 	// peerTimeout bounds a request to the peer that does not wait for other peers.
 	peerTimeout = 10 * time.Second
+	// peerRequestCount bounds the concurrent requests to the peer for one batch. Concurrent orders share a sync.
+	peerRequestCount = 16
 )
 
 // Options configures Open.

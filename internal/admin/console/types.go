@@ -42,7 +42,7 @@ type OrderRequest struct {
 // DraftRequest has exactly one of Order, Sheet and Cancel.
 type DraftRequest struct {
 	Order     *OrderRequest `json:"order,omitempty"`
-	Sheet     []byte        `json:"sheet,omitempty" jsonschema:"a CSV or tab-separated file, as for 'order create --from'"`
+	Sheet     []byte        `json:"sheet,omitzero" jsonschema:"a CSV or tab-separated file, as for 'order create --from'"`
 	Cancel    string        `json:"cancel,omitempty" jsonschema:"at least 8 digits of the ID of a proposal or a published order"`
 	Tombstone bool          `json:"tombstone,omitempty" jsonschema:"cancel by a tombstone in any case"`
 }

@@ -56,6 +56,8 @@ var orderSchema = sheet.Schema{
 type SheetParser struct {
 	// Defaults supplies Targets for a sheet without target columns, and IsOneShot and Expiry for empty cells.
 	Defaults Draft
+	// RequiresTargets refuses a sheet without a column of targets.
+	RequiresTargets bool
 	// Fleet may be nil.
 	Fleet *roster.Roster
 	// ReadPayload returns the content of the file that a payload_file cell names.
@@ -71,6 +73,9 @@ func (p *SheetParser) Parse(content []byte) (drafts []Draft, ignoredColumns []st
 	hasTargetColumn := rows.HasColumn(groupsColumn) || rows.HasColumn(devicesColumn)
 	if hasTargetColumn && p.Defaults.Targets != nil {
 		return nil, nil, errors.New("the sheet has a column of targets, so --group and --device would have no effect; omit them")
+	}
+	if !hasTargetColumn && p.RequiresTargets {
+		return nil, nil, errors.New(`the sheet has no column "groups" or "devices"; add one, with * for every device`)
 	}
 	if !hasTargetColumn && p.Defaults.Targets == nil && len(rows.IgnoredColumns) > 0 {
 		return nil, nil, fmt.Errorf(`column %q is unknown, and without a column "groups" or "devices" each order would target every device; rename it to one of those, or to "notes"`,

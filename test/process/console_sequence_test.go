@@ -1,0 +1,77 @@
+package process
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/admin/console"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+)
+
+// proposeCommands proposes count commands of one subject, and returns their IDs and payloads by ascending rank.
+func (p *consoleProcess) proposeCommands(subject string, count int) (ids, payloads []string) {
+	for index := range count {
+		var draft console.Draft
+		order := console.OrderRequest{Subject: subject, Payload: fmt.Sprint(subject, index), Devices: []string{"station-3"}, OneShot: true}
+		requireSuccess(p.t, p.operator.Call(p.t.Context(), http.MethodPost, "/v1/drafts", console.DraftRequest{Order: &order}, &draft))
+		requireSuccess(p.t, p.operator.Call(p.t.Context(), http.MethodPost, "/v1/proposals", console.ProposalRequest{Record: draft.Record}, &console.Proposal{}))
+		ids, payloads = append(ids, draft.ID), append(payloads, order.Payload)
+	}
+	return ids, payloads
+}
+
+// A station skips a command that a higher one has overtaken.
+func TestCommandsThatAreSignedTogetherArePublishedByRank(t *testing.T) {
+	t.Parallel()
+	c := startConsoleCluster(t)
+	p := c.startConsole(0)
+	const count = 40 // more than the requests that a caller may make at once
+	_, expected := p.proposeCommands("dose", count)
+	for _, key := range c.Network.Administrators[:credentials.Threshold] {
+		signer := startSigner(t, c.Network.Chain, key, "--console", p.url)
+		answerProposal([]*signerProcess{signer}, count, fmt.Sprint("sign 1-", count))
+		requireSuccess(t, signer.waitForExit())
+	}
+	waitForPayloads(t, p.peer, expected...)
+
+	ids, payloads := p.proposeCommands("flush", 8)
+	p.peer.Kill()
+	for _, id := range slices.Backward(ids) {
+		requireSuccess(t, p.addSignatures(id, c.Network.Administrators[:credentials.Threshold]...))
+	}
+	requireSuccess(t, p.peer.Start(t.Context()))
+	expected = append(expected, payloads...)
+	waitForPayloads(t, p.peer, expected...)
+	for index, order := range readLog(t, p.peer) {
+		if string(order.Payload) != expected[index] {
+			t.Fatalf("order %d of the log is %q, expected %q", index, order.Payload, expected[index])
+		}
+	}
+}
+
+func TestOnlyAWithdrawalAtOneConsoleStopsTheSigningAtAnother(t *testing.T) {
+	t.Parallel()
+	network := credentials.New(1)
+	honest, faulty := startMockConsole(t, "nonce"), startMockConsole(t, "nonce")
+	signer := startSigner(t, network.Chain, network.Administrators[0], "--console", honest.url, "--console", faulty.url, "--follow")
+	number := 0
+	announce := func(m *mockConsole) string {
+		number++
+		file := network.NewOrder(fmt.Sprint("gate/", number), time.Now().UnixMilli(), nil).File.WithSignatures()
+		m.announce(file.ID(), file, console.Proposal{})
+		signer.waitForOutput(fmt.Sprintf("PROPOSAL %d\n", number))
+		return file.ID().String()
+	}
+	for state, outcome := range map[console.State]string{
+		console.StatePublished: "Signed proposal %d at " + honest.url, console.StateExpired: "Signed proposal %d at " + honest.url,
+		console.StateWithdrawn: "Proposal %d is no longer open",
+	} {
+		faulty.events <- console.Proposal{ID: announce(honest), State: state}
+		announce(faulty) // The signer has processed the claim before it shows this one.
+		signer.typeLine(fmt.Sprint("sign ", number-1))
+		signer.waitForOutput(fmt.Sprintf(outcome, number-1))
+	}
+}

@@ -53,7 +53,7 @@ One dropped work silently: [V24](bugs/V24-addresses-displace-lan.md).
 | `survey.maxQueueBytes`, `maxInboxBytes`, `maxSeenCount`, `maxRevisionCount` | 512 KiB; 2 MiB; 131,072; 4 | The receipt is dropped, and sent again in the next round | retried |  |
 | `survey.maxRecordCount`, `maxOperatorCount` | 256; 64 | The oldest is forgotten, so its replay may cost bytes | no |  |
 | `survey.maxRecipientCount` | 32 | The leaf ranks a neighbor as new | no |  |
-| `survey.maxDetourCount`, `maxHintCount`, `maxCarrierBytes` | 3; 4; 1,500 | The station stays `unconfirmed` (K24) | reported | `TestSurveyReachesARelayWhoseHintsAreAllLost` |
+| `survey.maxHintCount`, `maxCarrierBytes` | 4; 1,500 | The station stays `unconfirmed` (K24) | reported | `TestSurveyReachesARelayWhoseHintsAreAllLost` |
 | `survey.maxTotalReasonSize` | 250 | Reasons are omitted; states are not | no | `TestReceiptKeepsEveryStateWithinItsSizeLimit` |
 | `witness.maxExaminedSuccessorCount`, `maxNamedSuccessorCount` | 64; 4 | Orders that share a target are still examined, and named first | no since V22, but a fifth partial successor is not named | `TestWitnessNamesASuccessorBehindManyOrdersForOtherTargets` |
 | `witness.maxActiveJobCount`, `maxForwardingJobCount`, `maxWatchCount` | 1,024; 512; 1,024 | The record waits, and counts as unconfirmed | retried |  |

@@ -1,5 +1,7 @@
 # K24: coverage can call a station that has the order `unconfirmed`
 
+[Acknowledgements](../fleet-state.md#acknowledged-receipts) have since removed the cases of packet loss alone.
+
 - **Found by** the project's simulator and by reasoning (`journal/surveys.md`, `journal/survey-starvation.md`).
 - **Symptom.** A relay whose only honest neighbors are leaves sent no receipt if its relay neighbors withheld the survey.
 - **Cause.** Leaves did not forward rounds. They cannot know that a neighbor is still pending, and the neighbor could not know that a survey runs.

@@ -1,5 +1,7 @@
 # N23: a leaf that was first with one order spends tens of kilobytes on a survey
 
+Fixed later: see [the fleet's state](../fleet-state.md#acknowledged-receipts).
+
 - **Found by** running `TestLeavesAmongDroppersSpendUnderTwoKilobytes` on 60 seeds. It fails on 4 at f9d45ab, and on 33 at 1c2bbce. All figures are simulated.
 - **Cause.** Since [Y2](Y2-survey-stops-at-metered-peer.md), a leaf forwards a survey if a relay got one of the last two orders from it first. In each of 11 traced failures, that was the evidence.
   A relay with few working neighbors subscribes to a leaf, which then wins some races. The leaf spends 10 to 26 kB instead of under 2.
@@ -11,7 +13,7 @@
 - **Review of the changed tests,** by an independent reviewer (a model). The first test was weaker than this bug allows: it discarded the result of a seed on which a relay was late with any of four orders.
   Now only the last two orders exempt a seed, and its excess is reported as this bug (seed 11). The scripted expected failure is sound. Of 40 seeds, one more fails, by [Y53](Y53-lost-train-keeps-a-low-uplink.md).
 
-## Why it stays open
+## Why it stayed open
 
 Failed attempt: the leaf sent such a relay a hint after 8 s, and forwarded only if the relay then asked for the survey. Then 1 seed of 60 failed, and every survey test passed.
 But a station whose other neighbor passes on only the first round knows the survey, and ignores the hint. It was `unconfirmed` on 30 of 30 seeds, and so was a peer behind it, against none without the change.

@@ -1,4 +1,6 @@
-# Y52: lost polls delay the receipt of a leaf with one neighbor (open)
+# Y52: lost polls delay the receipt of a leaf with one neighbor
+
+Fixed later: see [the fleet's state](../fleet-state.md#acknowledged-receipts).
 
 **Found by** an independent reviewer (a model) of the survey tests. `TestShortSurveysDoNotStopARunningOne` passed on its own seed, and failed on 12 of 100. All figures are simulated.
 
@@ -11,7 +13,7 @@ In 17 of the 18 traced seeds, polls of one leaf or their answers were lost. In t
 **Tests.** `TestLeafWithOneNeighborReportsWithinTheLiveDeadline` is the expected failure, with the workload, loss and limit of the earlier test.
 That test now has 20 seeds instead of 1. It keeps its limit of 30 s without loss, and allows 55 s with loss.
 
-## Why it stays open
+## Why it stayed open
 
 Failed attempt: each change below was built. The bytes are from the survey of `TestSurveyNamesExactlyTheCutOffStations`.
 

@@ -1,8 +1,156 @@
 # Where the time goes
 
-## The questions
+The main job is a co-signed order reaching the consumer of every honest peer in a flood burst. Three questions were set before the runs:
 
-1. The simulator at full size: in a flood burst at 60,000 peers, what is the time until each consumer has an order spent on?
-2. Real processes: with real sockets, disks and schedulers at 20,000 processes, does the time go to the same places as in the
-   simulator? One machine cannot answer that: at 2,000 processes on 32 cores, the host sets the latencies ([drill](cluster-drill.md)).
-3. The same processes, pushed: what gives way first at a higher order rate, and when the whole fleet loses power in a burst?
+1. Simulated at 60,000 peers, what is that time spent on?
+2. With real sockets, disks and schedulers at 20,000 processes, does it go to the same places? One machine cannot answer that: at 2,000 processes
+   on 32 cores, the host sets the latencies ([drill](cluster-drill.md)).
+3. What gives way first at a higher order rate, and when the whole fleet loses power in a burst?
+
+**Typical peers are near the limit, except for 64 KiB on fast links. The last peers are 3 to 15 times above it, and restarted ones far more.
+On real processes the fleet failed at 20,000, because the witnesses ran out of CPU time, which the simulator does not see.**
+
+All runs have the protocol of 0a6a2e76, 20% loss and seed 1. Each was made once, so a "last" is one sample: at 3,000 peers, LTE-M's was 2.0 s.
+[The manual](../docs/timeline.md) defines the phases and causes.
+
+## The table
+
+**Simulated**: `quorumcast-lab simulate scenarios/basin-flood.json --timeline`, with 60,000 peers and 100 orders, three of them of 64 KiB. No deadline was missed and
+no promise violated; 40,866 deliveries on NB-IoT and UHF took over 30 s, all of them bodies. The run took 14 minutes, 5.1 core-hours and 51 GiB on 32 cores.
+It has [two changes at the witnesses](#the-witnesses-cpu-time), without which it did not finish in time.
+
+Times are seconds from the publication until **half / 90% / the last** of the deliveries. Shares are percent of the mean time.
+
+| order, link | limit | heard | verified | complete | on disk | **at the consumer** | 99% | fastest 90%: computing / sending / disk / waiting | waiting for | the last ten |
+|---|---|---|---|---|---|---|---|---|---|---|
+| small, wired | 0.03\* | 0.05 / 0.08 / 0.16 | 0.05 / 0.08 / 0.16 | 0.05 / 0.08 / 2.9 | 0.06 / 0.09 / 2.9 | **0.06 / 0.09 / 10** | 0.14 | 2 / 71 / 17 / 10 | `uplink_queue` 8 | `held` 70, `other_header` 29; 10 restarted |
+| small, 4G, public | 0.2 | 0.13 / 0.17 / 0.43 | 0.13 / 0.17 / 0.63 | 0.13 / 0.17 / 3.6 | 0.13 / 0.17 / 3.6 | **0.14 / 0.18 / 10** | 0.23 | 1 / 65 / 7 / 27 | `send_queue` 21, `uplink_queue` 5 | `held` 70, `other_header` 27; 7 asked a faulty source; 10 restarted |
+| small, 4G, NAT | 0.2 | 0.12 / 0.16 / 0.44 | 0.12 / 0.16 / 0.65 | 0.12 / 0.16 / 0.65 | 0.13 / 0.17 / 0.66 | **0.13 / 0.17 / 0.66** | 0.22 | 1 / 65 / 7 / 27 | `send_queue` 21, `uplink_queue` 5 | `propagation` 33, `retry` 29; 10 asked a faulty source |
+| small, 4G, symmetric NAT | 0.2 | 0.12 / 0.16 / 0.65 | 0.12 / 0.16 / 0.84 | 0.12 / 0.16 / 0.84 | 0.13 / 0.17 / 0.84 | **0.13 / 0.17 / 0.85** | 0.22 | 1 / 65 / 8 / 27 | `send_queue` 21, `uplink_queue` 5 | `propagation` 32, `request` 28; 8 asked a faulty source |
+| small, weak 4G | 0.2\* | 0.16 / 0.20 / 0.76 | 0.16 / 0.20 / 1.0 | 0.17 / 0.20 / 1.0 | 0.20 / 0.24 / 1.0 | **0.23 / 0.28 / 1.3** | 0.33 | 3 / 59 / 28 / 10 | `send_queue` 6, `uplink_queue` 3 | `retry` 30, `request` 21; 7 asked a faulty source |
+| small, LTE-M | 0.7 | 0.21 / 0.28 / 7.8 | 0.22 / 0.31 / 8.3 | 0.22 / 0.31 / 8.3 | 0.25 / 0.34 / 8.3 | **0.29 / 0.39 / 8.6** | 0.85 | 3 / 69 / 22 / 6 | each under 3 | `request` 59, `untraced` 18; 10 asked a faulty source |
+| small, satellite | 0.4\* | 0.39 / 0.44 / 1.7 | 0.40 / 0.51 / 2.5 | 0.41 / 0.52 / 2.6 | 0.44 / 0.55 / 2.6 | **0.48 / 0.59 / 2.6** | 1.4 | 2 / 80 / 14 / 5 | each under 3 | `retry` 64, `propagation` 14 |
+| small, NB-IoT | 7.9 | 2.9 / 4.9 / 10 | 3.3 / 6.0 / 23 | 3.3 / 6.0 / 23 | 3.3 / 6.0 / 23 | **3.4 / 6.0 / 23** | 11 | 0 / 53 / 2 / 44 | `downlink_queue` 44 | `retry` 63, `downlink_queue` 28 |
+| small, UHF | 7.8 | 2.1 / 3.6 / 9.4 | 2.9 / 7.6 / 24 | 2.9 / 7.7 / 24 | 2.9 / 7.8 / 24 | **3.0 / 7.8 / 24** | 13 | 0 / 23 / 2 / 73 | `downlink_queue` 46, `retry` 20, `request` 6 | `retry` 60, `untraced` 16 |
+| 64 KiB, wired | 0.05\* | 0.04 / 0.05 / 0.08 | 0.04 / 0.06 / 0.08 | 0.47 / 0.55 / 0.75 | 0.48 / 0.55 / 0.76 | **0.49 / 0.57 / 0.77** | 0.63 | 1 / 13 / 3 / 83 | `last_pieces` 34, `middle_pieces` 28, `first_piece` 17 | `last_pieces` 49, `middle_pieces` 20; 10 asked a faulty source |
+| 64 KiB, 4G, public | 0.3 | 0.11 / 0.13 / 0.31 | 0.11 / 0.13 / 0.42 | 0.73 / 0.85 / 1.4 | 0.73 / 0.86 / 1.4 | **0.74 / 0.87 / 1.4** | 0.97 | 0 / 23 / 2 / 74 | `middle_pieces` 37, `first_piece` 25, `last_pieces` 6 | `middle_pieces` 40, `first_piece` 22; 10 asked a faulty source |
+| 64 KiB, 4G, NAT | 0.3 | 0.11 / 0.12 / 0.22 | 0.11 / 0.12 / 0.39 | 1.2 / 1.4 / 2.2 | 1.2 / 1.4 / 2.2 | **1.3 / 1.4 / 2.3** | 1.6 | 0 / 14 / 1 / 85 | `middle_pieces` 54, `last_pieces` 14, `first_piece` 14 | `middle_pieces` 61, `last_pieces` 14 |
+| 64 KiB, 4G, symmetric NAT | 0.3 | 0.11 / 0.12 / 0.23 | 0.11 / 0.12 / 0.44 | 1.5 / 1.7 / 2.2 | 1.5 / 1.7 / 2.2 | **1.5 / 1.7 / 2.3** | 1.9 | 0 / 11 / 1 / 88 | `middle_pieces` 65, `first_piece` 12, `last_pieces` 8 | `middle_pieces` 74, `first_piece` 9; 8 asked a faulty source |
+| 64 KiB, weak 4G | 0.7\* | 0.15 / 0.17 / 0.29 | 0.15 / 0.17 / 0.29 | 1.7 / 1.9 / 2.9 | 1.7 / 1.9 / 2.9 | **1.8 / 2.0 / 2.9** | 2.3 | 1 / 42 / 6 / 51 | `middle_pieces` 39, `last_pieces` 5, `other_traffic` 4 | `middle_pieces` 35, `pieces` 30; 9 asked a faulty source |
+| 64 KiB, LTE-M | 2.0\* | 0.19 / 0.23 / 6.4 | 0.20 / 0.24 / 6.8 | 2.8 / 3.1 / 9.3 | 2.9 / 3.2 / 9.4 | **2.9 / 3.2 / 9.4** | 3.6 | 0 / 69 / 3 / 27 | `first_piece` 12, `middle_pieces` 9, `other_traffic` 6 | `pieces` 36, `retry` 15; 7 asked a faulty source |
+| 64 KiB, satellite | 1.0\* | 0.38 / 0.41 / 0.79 | 0.38 / 0.49 / 2.4 | 3.0 / 3.9 / 5.5 | 3.0 / 3.9 / 5.5 | **3.1 / 4.0 / 5.6** | 4.8 | 1 / 30 / 3 / 66 | `middle_pieces` 32, `first_piece` 24, `last_pieces` 7 | `last_pieces` 31, `middle_pieces` 24; 9 asked a faulty source |
+| 64 KiB, NB-IoT | 23\*; 99 | 2.7 / 5.2 / 9.2 | 3.2 / 6.3 / 19 | 109 / 125 / 152 | 109 / 126 / 152 | **109 / 126 / 152** | 137 | 0 / 25 / 0 / 75 | `other_traffic` 68 | `other_traffic` 73, `pieces` 16 |
+| 64 KiB, UHF | 55\*; 258 | 1.7 / 3.3 / 5.8 | 2.6 / 6.9 / 18 | 295 / 363 / 409 | 295 / 363 / 410 | **295 / 363 / 410** | 380 | 0 / 21 / 0 / 79 | `other_traffic` 75 | `other_traffic` 78, `pieces` 15; 7 asked a faulty source |
+
+**How the limits were counted.** None is a proven bound.
+
+- Small orders without an asterisk: a model of the best repair schedule found, for the last of all deliveries of the class at 20% loss, with honest sources and each
+  loss known at once. The last of *N* needs ln *N* / ln 5 tries. It leaves out the two syncs, which are 10 ms on 4G and 60 ms on the slower classes.
+- With an asterisk, a floor without loss or other orders: a wired hop of 12 ms, the last hop at its largest jitter, one copy at the downlink rate, and two syncs.
+- 64 KiB on 4G: the unmetered honest uplinks add up to 57 Gbit/s. A copy for each of the 19,200 wired and 4G peers, with 20% lost, takes 0.22 s of that, after 0.08 s for the envelope.
+- The second figure of NB-IoT and UHF is one copy of the whole burst, 309 kB, at the downlink rate. Small orders go first, so that bounds the last body.
+
+**Nobody was busy computing or syncing.** During the burst, the median peer of each class used 1 to 6% of its CPU and 1 to 7% of its disk. Downlinks were 1 to 9% busy, except
+NB-IoT's at 94% and UHF's at 97%. Uplinks were 15% busy at public wired and 4G peers, 1 to 2% on 4G behind NAT, and 32 and 46% on NB-IoT and UHF.
+
+**Why the last ones were last.**
+
+| who | reason | evidence |
+|---|---|---|
+| wired and public 4G, 10 s | waiting for others after a fault | All had restarted after the power cut, and were held as `awaits_start`. 50 of the 384 starts ran into their timeout, against none at 3,000 or 20,000 peers. Peers that had been up for 30 s ended at 1.1 s |
+| LTE-M, 8.6 s | hostile or stopped neighbors | The last peer heard nothing from an honest neighbor for 7.8 s, and was also the last for 64 KiB. All of the last ten had asked a faulty source |
+| LTE-M's and satellite's slowest 1%, 1.0 and 1.5 s | loss | `retry` is 62 and 56% of their time, on downlinks that are over 90% idle |
+| NB-IoT and UHF, small, 23 and 24 s | loss behind a full queue | All of the last ten requested the envelope four times or more. A typical envelope waits 1.4 s in the modem |
+| NB-IoT and UHF, 64 KiB | more work than the link carries | They receive 1.4 and 1.5 times the orders' bytes. Two of the three bodies had been superseded before nearly all of these peers had them |
+
+`basin-plan`, whose 620 orders mostly have targets, ran at 1,201 peers and missed 2,460 deadlines. Own small orders took 26 / 211 / 302 s on NB-IoT, where 65% of the
+time was `retry` at an overflowing downlink. On UHF they took 244 / 404 / 541 s: they were heard of after 4.4 s, and 85% was `request`.
+
+## The witnesses' CPU time
+
+The simulator charges a peer for packets, signatures, hashing and syncs, and nothing for walking its own tables. At 60,000 peers it slowed to a sixth of real time on 32 cores.
+Even with the index below, samples of the process showed at most eight busy threads for 78% of the time, and there are eight witnesses. Each visitor's link makes a witness pass over all of its links.
+
+| build | simulated seconds in 30 s, late in the warm-up | largest shares of the simulator's CPU time |
+|---|---|---|
+| unchanged | 5 | `overlay.findConfiguredLink` 42%, `chain.Synchronizer.update` with its calls of that 27%, `transfer.reviewSources` 14% |
+| links indexed by address (140c7805) | 8 | `reviewSources` 30%, `update` 21%, `reconcile.HandleTimer` 7% |
+| also, above 1,024 links, those two passes at most every 500 and 250 ms (d1cdf448) | 40 | not profiled |
+
+With the index, the three passes still took about 16 s of real CPU time in each simulated second, which is up to two cores for each witness. The report says 36% for all its work.
+The index left the report at 3,000 peers identical. The second change delays some of a witness's work, and its effect on the 50 start timeouts was not isolated.
+Both are on the branch `exp-timeline-x`. The first guess was that the slowdown would end with the joins; it lasted through the warm-up.
+
+## Real processes
+
+`flood-drill` is a third of `basin-flood`, with 120 s of warm-up, one kind of processor and disk, and the power loss within the processes. It ran with unchanged code
+on AMD EPYC virtual machines with 8 cores, joined by tunnels that use those cores. The runs ended at 160 s, before the bodies on UHF could arrive.
+
+| machines | peers for each core | CPUs busy in the burst: user / kernel / taken by the hypervisor | some task waited for a CPU; for the disk | packets late, p50 / p99 ms | syncs, p50 / p99 ms | result |
+|---|---|---|---|---|---|---|
+| 13, with 1,000 peers | 10 | 6 / 12 / 10% | 11%; 4% of the time | 0.7 / 11 | 2.7 / 36 | 0 missed, no violation; 188 not yet due |
+| 102, with 20,000 peers | 25 | 17 / 26 / 15% | 39%; 16% | 1.1 / 1,948 | 7.6 / 244 | **45,830 missed**, no violation; 9,116 not yet due |
+
+The host's shares are those of the median machine. The simulator passes both sizes. Below are seconds until half / 90% / the last consumer, for delivered orders, and the shares of the real runs' fastest 90%:
+until the envelope was verified, which includes the CPU time and queues of all hops / the two syncs / held.
+
+| order, link | 1,000 simulated | 1,000 real | shares | 20,000 simulated | **20,000 real** | shares |
+|---|---|---|---|---|---|---|
+| small, wired | 0.03 / 0.06 / 1.2 | 0.05 / 0.08 / 0.98 | 74 / 26 / 0 | 0.05 / 0.09 / 1.2 | **0.14 / 1.9 / 53** | 57 / 37 / 6 |
+| small, 4G, NAT | 0.10 / 0.14 / 0.23 | 0.14 / 0.20 / 0.51 | 85 / 14 / 0 | 0.13 / 0.17 / 0.60 | **0.30 / 0.98 / 75** | 66 / 33 / 1 |
+| small, LTE-M | 0.20 / 0.30 / 1.9 | 0.23 / 0.35 / 2.5 | 92 / 8 / 0 | 0.22 / 0.31 / 2.4 | **0.44 / 1.7 / 140** | 74 / 25 / 1 |
+| small, NB-IoT | 3.3 / 5.7 / 17 | 3.3 / 5.8 / 19 | 100 / 0 / 0 | 3.3 / 6.2 / 21 | **5.5 / 49 / 155** | 95 / 2 / 2 |
+| small, UHF | 2.9 / 7.5 / 20 | 2.6 / 6.7 / 16 | 99 / 0 / 0 | 3.0 / 8.1 / 22 | **5.7 / 30 / 153** | 95 / 4 / 1 |
+| 64 KiB, wired | 0.25 / 0.28 / 0.37 | 0.28 / 0.34 / 0.51 |  | 0.46 / 0.55 / 0.71 | **1.6 / 3.3 / 86** |  |
+| 64 KiB, 4G, NAT | 1.2 / 1.3 / 1.5 | 1.2 / 1.4 / 1.6 |  | 1.2 / 1.4 / 1.8 | **2.2 / 4.1 / 76** |  |
+| 64 KiB, LTE-M | 2.8 / 3.1 / 4.2 | 2.8 / 3.1 / 3.8 |  | 2.8 / 3.1 / 4.7 | **4.3 / 8.7 / 144** |  |
+
+**At 1,000 processes the simulator is right** within 40 ms or 10% for the medians of small orders and 64 KiB. The difference on fast links is 20 to 30 ms until the verification, and
+slower syncs, which are also about 60% of the time of the last ten on 4G.
+
+**At 20,000 it is wrong, for two reasons.**
+
+- **The witnesses were saturated.** Their busiest 10 s took 78 to 97% of a core, against 20% for the busiest wired peer of the simulation, and their sockets dropped 7,201,884 packets.
+  All other peers together dropped 428. 829 honest peers verified their first order over 20 s after the burst began, and most of the last deliveries are of its first orders.
+  NB-IoT and UHF peers ended with 5.5 neighbors instead of 10. So those peers had evidently not finished joining, at least a minute after their start. A larger machine
+  does not help a core that runs in one thread. That the passes above are the cost is inferred from the simulator's profile: the real witnesses were not profiled.
+- **The hosts were shared.** That explains medians of 1.5 to 3.5 times the simulator's on fast links, with a third of the time in syncs. It says little about a station, which has its own core and disk.
+
+### Pushed: four times the rate, and a power cut of the whole fleet
+
+`flood-blackout` publishes 180 orders a minute, a fifth of them commands. At 55 s all 20,000 peers lose power, and at 80 s they start together. The cut was real, on 101 machines.
+The machines began their 100 s of warm-up about 8 s late. The same scenario was simulated only at 2,000 peers.
+
+| | 2,000 simulated | 20,000 real |
+|---|---|---|
+| missed deadlines | 2,935, all small orders on NB-IoT and UHF | **298,860**, of them 208,456 on fast links; 208,769 more were not yet due at 210 s |
+| violations | none | **18 `stale`, 6 `skipped`**; no order was lost, repeated, reverted or invalid |
+| starts that ran into their timeout | 223 | 16,001 |
+| small order on 4G behind NAT: half / 90% | 0.11 / 0.14 s | 1.7 / 14 s |
+| small order on UHF: half / 90% | 14 / 217 s | 15 / 41 s, of those that arrived |
+
+The hosts were saturated before the cut: 92% busy, with tasks waiting for the disk 83% of the time, and syncs of up to 9 s. The witnesses dropped 11 million packets, and one did not answer at the end.
+130 s after the start, 185 peers had not verified any order since. The run therefore shows what happens under overload, and no latency of the product.
+
+Both kinds of violation fit those slow syncs, since the checker assumes the scenario's 5 ms. They were read from the records, and not reproduced.
+
+- **`stale`.** In all 18, the successor's header was verified 0.3 to 7.3 s before the cut, and the checker allows 0.28 s for saving it. In 17, the receipt had
+  said `superseded` before the cut, and the order ran after the restart all the same. So a receipt can report a skip that is not yet durable.
+- **`skipped`.** In all 6, a command overtook a lower order 10 to 13 s after the command's header was verified. Its write had taken up to 4.8 s of that wait, and the checker counts from the log.
+
+## What stands between us and twice the limit
+
+In the order of their cost to a user. The figures are simulated unless stated.
+
+| | obstacle | measurement | twice the limit | what to change |
+|---|---|---|---|---|
+| 1 | A witness's work for each visitor grows with its links | Real: 7.2 million drops and 45,830 misses at 20,000. Three passes over all links are most of the simulator's CPU time at 60,000 | no miss | Make each link event cost a constant. 699e484e has since begun that; it was not measured at this size. The simulator should charge for such work |
+| 2 | Own orders wait behind all others on a slow link | `basin-plan`: 302 s on NB-IoT, 541 s on UHF | 16 s | Own orders first, which 0b78a15e has since added |
+| 3 | A restarted peer waits for busy witnesses | 10.2 s at 60,000 peers and 1.2 s at 3,000; 70% `held`, 29% `other_header` | 0.4 s | Fewer visits: a witness makes up to 352 handshakes a second |
+| 4 | 64 KiB waits for its sources, probably for their uplinks | 1.3 s for half and 2.3 s for the last, with the downlink idle for 82% of it. By calculation, the public peers' 25 Gbit/s need 1.1 s for the 41,280 peers of 300 kbit/s or more | 0.6 s | Use the uplinks behind NAT, and serve relays before leaves |
+| 5 | Retries wait although the link is idle | LTE-M: 0.85 s at 99%, and 62% `retry` beyond. Its last, 8.6 s, had only faulty sources | 1.4 s | Deadlines in attempts, and more sources after a failure |
+| 6 | Retries on radios wait behind bodies | 23 and 24 s; 44 and 46% `downlink_queue` for typical orders, and 63 and 60% `retry` for the last ten | 16 s | One limit on the queue delay, and fewer bytes: superseded bodies last |
+| 7 | The first 4G hop waits in its sender | 21% `send_queue`, or 28 ms. The last settled 4G peers take 0.7 to 1.2 s, mostly after asking a faulty source | 0.4 s | Find what holds that packet: pacing, or the gap before an extra copy |
+| 8 | Two syncs precede a handout | 22 to 28% of a small order on LTE-M and weak 4G; real: a third on shared disks | within it | Share one sync between the log and the cursor |
+
+The bodies on NB-IoT and UHF are within twice the time that the whole burst needs, at 1.5 and 1.6 times. They still take up to 410 s, and only fewer bytes can shorten that.

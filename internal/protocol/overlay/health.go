@@ -69,6 +69,10 @@ func (o *Overlay) extendAlert(now time.Duration) {
 // for this peer's orders, and no silence needs a test.
 func (o *Overlay) HandleProofRelayed(now time.Duration, l *link.Link) {
 	o.health.proofAt, o.health.proofLink, o.search.speedUpAt = now, l, now+maxProofAge
+	if o.search.spareCount > 0 {
+		o.search.spareCount = 0
+		o.wakeAt(now)
+	}
 }
 
 // getSilenceLimit returns how long after lastHeard the links are tested. An order is probably part of a burst,

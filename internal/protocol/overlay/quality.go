@@ -65,7 +65,7 @@ func (o *Overlay) HandleOrderOffered(now time.Duration, l *link.Link, first bool
 	}
 	if state := o.links.Get(l); state != nil {
 		state.offeredAtOrder, state.isSubstitute = max(o.quality.orderCount, 1), false
-		if first && state.isOnTrial && state.isHinted {
+		if state.isOnTrial && state.isHinted && (first || o.countUsefulChosen() <= minUsefulLinkCount) {
 			o.EndTrial(now, l)
 		}
 	}

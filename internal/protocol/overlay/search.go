@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,10 @@ const (
 	liveDeadline = 30 * time.Second
 	// maxDoubtProbeCount limits the probes of doubtNeighbors.
 	maxDoubtProbeCount = 8
+	// A slow peer needs half a deadline for a poll and a handshake, so it keeps spareLinkCount further links instead
+	// once no link has been proven for spareLinkDelay.
+	spareLinkCount = 6
+	spareLinkDelay = 10 * time.Second
 	// maxHintCount limits search.hints.
 	maxHintCount = 4
 )
@@ -50,6 +55,8 @@ type search struct {
 	doubtedAt, alertUntil time.Duration
 	// spreadUntil is the deadline of the latest order that was published here.
 	spreadUntil time.Duration
+	// spareCount is the number of links that may exceed the quotas until the next checkpoint.
+	spareCount int
 	// hints wait for the neighbors to deliver their orders, oldest first.
 	hints []hint
 }
@@ -151,6 +158,9 @@ func (o *Overlay) runSearch(now time.Duration) {
 	if o.isUrgent() || len(o.attempts) >= maxAttemptCount {
 		return
 	}
+	if o.access.IsSlow() && s.spareCount == 0 && now > o.getUnverifiedTime()+spareLinkDelay && !o.hasProvenLink(now) {
+		o.selectSpareCandidates()
+	}
 	var selected *candidate
 	for _, c := range o.book.candidates {
 		isNext := selected == nil || c.pollAt < selected.pollAt || c.pollAt == selected.pollAt && c.rank < selected.rank
@@ -161,6 +171,19 @@ func (o *Overlay) runSearch(now time.Duration) {
 	if selected != nil {
 		selected.pollAt = now + minRepollDelay
 		o.startAttempt(now, selected, rolePoll)
+	}
+}
+
+// selectSpareCandidates treats some sampled relays as former neighbors, so that it does not matter which answer first.
+// They come from the stratum in which a slow leaf has few links, because attackers may be most of the hubs.
+func (o *Overlay) selectSpareCandidates() {
+	o.search.spareCount = spareLinkCount
+	eligible := slices.DeleteFunc(slices.Clone(o.book.candidates), func(c *candidate) bool {
+		return c.stratum != stratumPublic || !c.isTrusted || c.isFormer || o.hasNeighbor(c.serial)
+	})
+	slices.SortFunc(eligible, func(a, b *candidate) int { return cmp.Compare(a.rank, b.rank) })
+	for _, c := range eligible[:min(len(eligible), spareLinkCount)] {
+		c.isFormer = true
 	}
 }
 

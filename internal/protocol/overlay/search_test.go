@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
@@ -163,5 +164,19 @@ func TestGossipDisplacesAThirdOfTheSampledRelaysAtMost(t *testing.T) {
 	}
 	if count := len(slices.DeleteFunc(book.candidates, func(c *candidate) bool { return c.isTrusted })); count != limit/3 {
 		t.Errorf("%d of %d entries are gossip, expected %d", count, limit, limit/3)
+	}
+}
+
+func TestSlowPeerKeepsSpareLinksUntilACheckpointArrives(t *testing.T) {
+	t.Parallel()
+	station, _ := startReceiver(t, 12, newGroup("station", 1, 0, scenario.NewLink(20, 25, 800), "symmetric", "metered"))
+	station.runFor(3 * time.Minute)
+	quota := station.getQuotas().getTotal()
+	if len(station.chosen) != quota+spareLinkCount {
+		t.Errorf("%d links without checkpoints, expected %d", len(station.chosen), quota+spareLinkCount)
+	}
+	station.HandleProofRelayed(station.fleet.getTime(), station.chosen[0].link)
+	if station.runFor(5 * time.Second); len(station.chosen) != quota {
+		t.Errorf("%d links after a checkpoint, expected %d", len(station.chosen), quota)
 	}
 }

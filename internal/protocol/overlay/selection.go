@@ -259,7 +259,7 @@ func (o *Overlay) closeSurplus(now time.Duration, newcomer *linkState) {
 				victim, largestSurplus = state, surplus
 			}
 		}
-		if welcomedCount <= quotas.getTotal() || victim == nil { // A peer that has just become slow may be subscribed to all.
+		if welcomedCount <= quotas.getTotal()+o.search.spareCount || victim == nil { // A peer that has just become slow may be subscribed to all.
 			return
 		}
 		o.closeLink(now, victim, link.ReasonEvicted)

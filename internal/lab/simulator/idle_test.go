@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 func TestIdleMeteredPeersStayWithinTheirBudgets(t *testing.T) {
@@ -47,7 +48,7 @@ func TestIdleMeteredPeersStayWithinTheirBudgets(t *testing.T) {
 func TestIdleNarrowbandPeersStayWithinTheirBudget(t *testing.T) {
 	t.Parallel()
 	for seed := range int64(5) {
-		if monthlyBytes := measureNarrowbandBytes(t, seed); monthlyBytes > 40e6 {
+		if monthlyBytes := measureNarrowbandBytes(t, seed, 0); monthlyBytes > 40e6 {
 			t.Errorf("seed %d: nb_iot uses %d bytes a month, limit 40 MB", seed, monthlyBytes)
 		}
 		if testing.Short() {
@@ -56,7 +57,16 @@ func TestIdleNarrowbandPeersStayWithinTheirBudget(t *testing.T) {
 	}
 }
 
-func measureNarrowbandBytes(t *testing.T, seed int64) int64 {
+func TestIdleNarrowbandPeersAmongCensorsStayWithinTheirBudget(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if monthlyBytes := measureNarrowbandBytes(t, 0, 32); monthlyBytes > 40e6 {
+		violation = fmt.Errorf("nb_iot uses %d bytes a month, limit 40 MB", monthlyBytes)
+	}
+	knownbug.AllowFailure(t, "N25", violation)
+}
+
+func measureNarrowbandBytes(t *testing.T, seed int64, censorCount int) int64 {
 	description, wired := scenario.New("idle", 3600), scenario.NewLink(20000, 50000, 5)
 	narrowband, bootstrap := scenario.NewGroup("nb_iot", 24, scenario.NewLink(20, 25, 800)), scenario.NewGroup("bootstrap", 4, wired)
 	narrowband.Link.JitterMilliseconds, narrowband.Link.QueueMilliseconds, narrowband.NATTimeoutSeconds = 1500, 8000, 150
@@ -64,6 +74,11 @@ func measureNarrowbandBytes(t *testing.T, seed int64) int64 {
 	bootstrap.SeedCount = bootstrap.Count
 	description.Seed, description.Loss = seed, scenario.NewLoss(20)
 	description.Groups = []scenario.Group{narrowband, bootstrap, scenario.NewGroup("wired", 16, wired)}
+	if censorCount > 0 {
+		censors := scenario.NewGroup("censor", censorCount, wired)
+		censors.Behavior = scenario.BehaviorCensor
+		description.Groups = append(description.Groups, censors)
+	}
 	description.Events = []scenario.Event{scenario.NewPublishEvent(600, "wired", 0.05, scenario.NewStream(3, 128))}
 	result := finishRun(t, newSimulation(t, description, Options{}))
 	requirePass(t, result)

@@ -333,7 +333,10 @@ func TestSlowLeafGetsNineHubsThatAreFullForOthers(t *testing.T) {
 	}
 	slow.runFor(10 * time.Second)
 	slow.start()
-	slow.runFor(2 * time.Minute)
+	for range 12 { // Without checkpoints, it would add spare links.
+		slow.HandleProofRelayed(f.getTime(), nil)
+		slow.runFor(10 * time.Second)
+	}
 	if count := countNeighbors(slow, func(other *node) bool { return link.ConvertClass(other.config.Link).IsHub }); count < 9 || slow.NeighborCount() != 10 {
 		t.Errorf("hub neighbor count %d of %d, expected at least 9 of 10", count, slow.NeighborCount())
 	}

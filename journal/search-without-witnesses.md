@@ -30,6 +30,9 @@ A publisher without a proven link also links to each candidate that lacks its or
 
 Retries of former neighbors follow the same pace. Links that open while those are awaited are substitutes: they are evicted first, and not saved as neighbors. Gossip displaces at most a third of the sampled relays.
 
+A poll and a handshake take an NB-IoT station 14 s or more, so a slow peer without a proven link also keeps six further public relays, chosen by rank and not by who answers first.
+Without them, two seeds of `black-start` missed 1 and 3 deadlines at full size. In a fleet of 400 NB-IoT stations, they lowered the 99th percentile from 15 to 19 s to 7 to 9 s (three seeds).
+
 The polls replace two mechanisms: the periodic visit of a random peer, and the starvation test, which retired all silent links. A fleet of 181 peers, half of whose public relays are hostile, loses 65% of its honest relays in a burst.
 These are the means over 8 seeds of the slowest delivery, in seconds:
 
@@ -41,12 +44,24 @@ These are the means over 8 seeds of the slowest delivery, in seconds:
 
 The trials that a witness's checkpoint starts remain, because they find a neighbor that relays checkpoints while no order is missing. So does the replacement of silent links, which acts before an order is late.
 
+## Cost of an outage
+
+All witnesses are down for 6 hours, without an order. The figures are MB a month for each metered station, on one seed.
+
+| | LTE-M before | LTE-M | NB-IoT before | NB-IoT |
+|---|---|---|---|---|
+| The links survive | 18.1 | 18.8 | 17.2 | 17.7 |
+| The station restarts, so no link is proven | 23.8 | 90.5 | 22.6 | 75.7, without the further links |
+
+The second row is 0.6 MB more in 6 hours, and ends with the first order or checkpoint.
+
 ## Failures and wrong guesses
 
 - One interval for all peers without checkpoints doubled an idle metered peer's bytes in a witness outage, to 81 MB a month. Hence the second row.
 - Preferring substitutes as victims in all strata made two of them evict each other without end. Only a link that is no substitute now does so.
 - The link that a poll had found was the newest, so the next replacement evicted it. The last three useful links are now evicted last.
 - For N25, a later request for a lost tick used more bytes (40.9 MB), and fewer active links changed nothing. Halving the keep-alives of a slow peer's dormant links took the mean of 12 seeds from 39.6 to 38.1 MB.
+  `idle-carrier-nat`, whose hubs mostly censor, still takes 39.7 to 42.9 MB (four seeds). A third of the keep-alives was worse there, at 39.2 to 43.4 MB.
 
 ## Limits
 

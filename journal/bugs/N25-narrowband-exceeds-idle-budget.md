@@ -29,4 +29,4 @@ A [later review](../review-of-changed-tests.md#second-review) restored the stric
 
 ## Fix
 
-A slow peer sends half as many keep-alives on its dormant links. The mean of 12 seeds is 38.1 MB, and the largest 39.4 MB. The test is strict on five seeds.
+A slow peer sends half as many keep-alives on its dormant links. The mean of 12 seeds is 38.1 MB, and the largest 39.4 MB. The test is strict on five seeds. The bug stays open where most hubs censor: `TestIdleNarrowbandPeersAmongCensorsStayWithinTheirBudget` uses 42.1 MB.

@@ -137,8 +137,18 @@ func (s *Set) assessStanding(a *actuator, order *Order) (standing, string) {
 		return standingPending, a.name // The cancelled order is still in progress.
 	case e.Statuses[index] == decision.StatusTombstone:
 		return standingCancellation, string(ReasonCancellation)
+	case e.Statuses[index] == decision.StatusSuperseded && cmp.Or(result.Skip, ReasonSuperseded) == ReasonSuperseded &&
+		!s.hasDurableSuccessor(&e, index):
+		return standingPending, a.name // The order would run after a power loss.
 	}
 	return a.assessSkip(&e, index, &result)
+}
+
+func (s *Set) hasDurableSuccessor(e *evaluation, index int) bool {
+	return slices.ContainsFunc(e.Orders[index+1:], func(higher decision.Order) bool {
+		order, isKnown := s.config.Device.FindOrder(higher.Rank.ID)
+		return isKnown && !order.IsVolatile && order.Kind != decision.KindCommand
+	})
 }
 
 // assessUnsealedOrder holds an order that a seal omits, unless it would be skipped even after its adoption. It modifies e.

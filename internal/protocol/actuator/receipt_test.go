@@ -262,3 +262,15 @@ func TestOrderThatASealOmitsIsHeldOnlyIfAnAdoptionCouldRunIt(t *testing.T) {
 	d.requireReceipt(overtaken, survey.StateSkipped, ReasonOvertaken)
 	d.requireReceipt(adoptable, survey.StateHeld, ReasonUnsealed)
 }
+
+func TestReceiptSaysSupersededOnlyOnceTheSuccessorSurvivesAPowerLoss(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	setpoint, command := d.publish("gate", "open"), d.publish("gate", "flush", asCommand)
+	successor := d.publish("gate", "close", asIncomplete, func(order *Order) { order.IsVolatile = true })
+	d.requireActions("a")
+	d.requireReceipt(setpoint, survey.StatePending, "a")
+	d.requireReceipt(command, survey.StatePending, "a")
+	successor.IsVolatile = false
+	d.requireReceipt(setpoint, survey.StateSkipped, ReasonSuperseded)
+	d.requireReceipt(command, survey.StateSkipped, ReasonSuperseded)
+}

@@ -25,6 +25,8 @@ type Order struct {
 	// IsAppending means that the order is complete, and that the log has yet to sync the evidence of that. Its cursor can be
 	// synced meanwhile, but its handout waits.
 	IsAppending bool
+	// IsVolatile means that a power loss would make the device forget even the header.
+	IsVolatile bool
 }
 
 // Device is what a Set reads from the rest of the core. No method may call the Set.

@@ -116,6 +116,7 @@ func (d actuatorDevice) convertOrder(order *KnownOrder) actuator.Order {
 	converted := actuator.Order{
 		Order: order.ToDecisionOrder(), Subject: order.Subject.String(), Targets: order.Targets,
 		IsInvalid: order.Validity == orderset.Invalid, IsAppending: d.orderSet.IsAppending(order.ID) && !d.config.IsBranchUnknown,
+		IsVolatile: !order.IsComplete && !d.orderSet.IsDurable(order.ID) && !d.successors.IsHeaderDurable(order.ID.Prefix()),
 	}
 	converted.IsComplete = converted.IsComplete || converted.IsAppending
 	return converted

@@ -17,8 +17,8 @@ const (
 	maxTimeout           = 120 * time.Second
 	acknowledgementDelay = 40 * time.Millisecond
 	initialWindow        = 10
-	// windowDecrease is that of CUBIC, which at high loss otherwise grows like Reno.
-	windowDecrease = 0.7
+	// windowDecrease is that of Reno. CUBIC and BBR yield less to random loss.
+	windowDecrease = 0.5
 	// quickAcknowledgementCount segments after an opening or a gap are acknowledged at once.
 	quickAcknowledgementCount = 16
 )
@@ -38,11 +38,16 @@ type Segment struct {
 	// cumulative is the last segment received in order, and selective lists the later ones.
 	cumulative int
 	selective  []int
+	// timestamp is the send time, and echo that of the first segment which cumulative newly covers.
+	timestamp, echo time.Duration
+}
+
+func (s *Segment) covers(number int) bool {
+	return number <= s.cumulative || slices.Contains(s.selective, number)
 }
 
 type sentSegment struct {
 	Segment
-	sentAt                                  time.Duration
 	isAcknowledged, isLost, isRetransmitted bool
 }
 
@@ -72,6 +77,7 @@ type TCP struct {
 	hasProbed                                bool
 
 	receivedNumber int
+	echo           time.Duration
 	outOfOrder     []Segment
 	acknowledgeAt  time.Duration
 	quickCount     int
@@ -202,7 +208,7 @@ func (t *TCP) sendNew(now time.Duration, send func(Segment)) bool {
 }
 
 func (t *TCP) transmit(now time.Duration, segment *sentSegment, isRetransmission bool, send func(Segment)) {
-	segment.sentAt, segment.isLost, segment.isRetransmitted = now, false, isRetransmission
+	segment.timestamp, segment.isLost, segment.isRetransmitted = now, false, isRetransmission
 	if segment == &t.sent[0] {
 		t.timeoutAt = now + t.getTimeout()
 	}
@@ -213,7 +219,7 @@ func (t *TCP) transmit(now time.Duration, segment *sentSegment, isRetransmission
 }
 
 func (t *TCP) addAcknowledgement(segment Segment) Segment {
-	segment.cumulative, t.acknowledgeAt = t.receivedNumber, scenario.Forever
+	segment.cumulative, segment.echo, t.acknowledgeAt = t.receivedNumber, t.echo, scenario.Forever
 	for _, received := range t.outOfOrder {
 		segment.selective = append(segment.selective, received.Number)
 	}
@@ -225,6 +231,9 @@ func (t *TCP) Receive(now time.Duration, segment Segment) (messages []Message) {
 	t.handleAcknowledgement(now, segment)
 	if segment.Number == 0 {
 		return nil
+	}
+	if segment.Number == t.receivedNumber+1 && t.acknowledgeAt == scenario.Forever || segment.Number == 1 {
+		t.echo = segment.timestamp
 	}
 	if segment.Number != t.receivedNumber+1 || len(t.outOfOrder) > 0 {
 		t.quickCount = quickAcknowledgementCount
@@ -249,28 +258,21 @@ func (t *TCP) Receive(now time.Duration, segment Segment) (messages []Message) {
 
 func (t *TCP) handleAcknowledgement(now time.Duration, acknowledgement Segment) {
 	isWindowLimited, isFastRecovery := 2*t.countInFlight() >= int(t.window), t.isRecovering() && t.window >= t.threshold
-	newestSentAt := -scenario.Forever
+	t.sampleRoundTrip(now, acknowledgement)
 	for index := range t.sent {
 		segment := &t.sent[index]
-		if segment.isAcknowledged || segment.Number > acknowledgement.cumulative && !slices.Contains(acknowledgement.selective, segment.Number) {
+		if segment.isAcknowledged || !acknowledgement.covers(segment.Number) {
 			continue
 		}
 		segment.isAcknowledged, segment.isLost = true, false
-		// Timestamps give a sample for a retransmission too, unless the acknowledgement is too early to be its own.
-		if !segment.isRetransmitted || !t.isEstablished() || now-segment.sentAt >= t.minRoundTrip {
-			newestSentAt = max(newestSentAt, segment.sentAt)
-			if segment.sentAt >= t.deliveredSentAt {
-				t.deliveredSentAt, t.deliveredNumber = segment.sentAt, segment.Number
-			}
+		if segment.timestamp >= t.deliveredSentAt && (!segment.isRetransmitted || now-segment.timestamp >= t.minRoundTrip) {
+			t.deliveredSentAt, t.deliveredNumber = segment.timestamp, segment.Number
 		}
 		if isWindowLimited && !isFastRecovery && t.window < t.threshold {
 			t.window++
 		} else if isWindowLimited && !isFastRecovery {
 			t.window += 1 / t.window
 		}
-	}
-	if newestSentAt > -scenario.Forever {
-		t.addRoundTripSample(max(now-newestSentAt, time.Microsecond))
 	}
 	if len(t.sent) > 0 && t.sent[0].isAcknowledged {
 		t.sent = t.sent[acknowledgement.cumulative+1-t.sent[0].Number:]
@@ -283,12 +285,29 @@ func (t *TCP) handleAcknowledgement(now time.Duration, acknowledgement Segment) 
 	t.detectLosses(now)
 }
 
-func (t *TCP) addRoundTripSample(sample time.Duration) {
+// sampleRoundTrip times the oldest newly acknowledged segment. So a lost acknowledgement lengthens the timeout.
+func (t *TCP) sampleRoundTrip(now time.Duration, acknowledgement Segment) {
+	index := slices.IndexFunc(t.sent, func(segment sentSegment) bool {
+		return !segment.isAcknowledged && acknowledgement.covers(segment.Number) && (!segment.isRetransmitted || segment.Number <= acknowledgement.cumulative)
+	})
+	if index < 0 {
+		return
+	}
+	sample := max(now-t.sent[index].timestamp, time.Microsecond)
+	if t.sent[index].isRetransmitted {
+		sample = max(now-acknowledgement.echo, sample)
+	}
 	if t.minRoundTrip = min(t.minRoundTrip, sample); !t.isEstablished() {
 		t.roundTrip, t.variation = sample, sample/2
 		return
 	}
-	t.variation += ((t.roundTrip - sample).Abs() - t.variation) / 4
+	change := ((t.roundTrip - sample).Abs() - t.variation) / 4
+	if sample < t.roundTrip && change > 0 {
+		change /= 8
+	} else if change < 0 { // Linux keeps the maximum of a round trip, and decays towards that.
+		change /= 4
+	}
+	t.variation += change
 	t.roundTrip += (sample - t.roundTrip) / 8
 }
 
@@ -297,11 +316,11 @@ func (t *TCP) detectLosses(now time.Duration) {
 	t.reorderAt = scenario.Forever
 	for index := range t.sent {
 		segment := &t.sent[index]
-		isOvertaken := segment.sentAt < t.deliveredSentAt || segment.sentAt == t.deliveredSentAt && segment.Number < t.deliveredNumber
+		isOvertaken := segment.timestamp < t.deliveredSentAt || segment.timestamp == t.deliveredSentAt && segment.Number < t.deliveredNumber
 		if segment.isAcknowledged || segment.isLost || !isOvertaken {
 			continue
 		}
-		if lostAt := segment.sentAt + t.roundTrip + t.minRoundTrip/4; now < lostAt {
+		if lostAt := segment.timestamp + t.roundTrip + t.minRoundTrip/4; now < lostAt {
 			t.reorderAt = min(t.reorderAt, lostAt)
 		} else {
 			segment.isLost, t.probeAt = true, scenario.Forever

@@ -94,14 +94,14 @@ func (a *access) notifyObserver(now time.Duration, l *Link) {
 
 // initializeAccess starts from the saved measurements, or else from the stated class.
 func (e *Endpoint) initializeAccess() {
-	stated, defaults := e.config.Session.Link, record.LinkClass{}.WithDefaults()
 	a := &e.access
+	uplink, downlink := e.newRateMeters()
 	*a = access{
-		uplink:        newRateMeter(directionUp, stated.UplinkKbit, defaults.UplinkKbit, e.config.IsUplinkCapped),
-		downlink:      newRateMeter(directionDown, stated.DownlinkKbit, defaults.DownlinkKbit, e.config.IsDownlinkCapped),
+		uplink:        uplink,
+		downlink:      downlink,
 		growth:        newUplinkGrowth(),
 		saturation:    saturationDetector{confirmAt: wire.Never},
-		mtu:           newMTUMeter(stated),
+		mtu:           newMTUMeter(e.config.Session.Link),
 		nat:           newNATMeter(),
 		sharing:       newSharingDetector(),
 		site:          siteAccess{measureAt: wire.Never},
@@ -116,6 +116,12 @@ func (e *Endpoint) initializeAccess() {
 	e.pacer, a.trainBudget = newPacer(a.getPacingRate(), a.estimate.MTU), newTrainBudget(a.estimate.Uplink)
 	a.echoBudget = a.trainBudget
 	e.downlink.setRate(0, a.estimate)
+}
+
+func (e *Endpoint) newRateMeters() (uplink, downlink rateMeter) {
+	stated, defaults := e.config.Session.Link, record.LinkClass{}.WithDefaults()
+	return newRateMeter(directionUp, stated.UplinkKbit, defaults.UplinkKbit, e.config.IsUplinkCapped),
+		newRateMeter(directionDown, stated.DownlinkKbit, defaults.DownlinkKbit, e.config.IsDownlinkCapped)
 }
 
 func (e *Endpoint) computeAccess() AccessEstimate {

@@ -206,3 +206,12 @@ func TestFullListenerEvictsOnlyTunnelsWithoutALink(t *testing.T) {
 		t.Errorf("accepted %t, tunnel count %d, expected a refusal at %d", isAccepted, len(f.tunnels), maxInboundCount)
 	}
 }
+
+// BenchmarkUDP is the cost of a sent and a received datagram at a peer without tunnels.
+func BenchmarkUDP(b *testing.B) {
+	f := newFixture()
+	for b.Loop() {
+		f.Send(0, hub, data)
+		f.HandleUDP(0, hub, data)
+	}
+}

@@ -1,6 +1,9 @@
 package link
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestReturnToUDPDiscardsTheMeasurementsOfTCP(t *testing.T) {
 	network, l, _ := newIdleLink(t)
@@ -11,7 +14,9 @@ func TestReturnToUDPDiscardsTheMeasurementsOfTCP(t *testing.T) {
 	}
 	e.setRate(network.Now(), &e.access.uplink, ConvertKbit(100))
 	e.finishMTUMeasurement(network.Now(), baseMTU)
-	if e.SetTunneled(network.Now(), false); e.GetAccessEstimate() != expected {
-		t.Errorf("estimate %+v after the return, expected %+v", e.GetAccessEstimate(), expected)
+	e.SetTunneled(network.Now(), false)
+	network.Run(time.Minute) // The first guess of the MTU is baseMTU too.
+	if estimate := e.GetAccessEstimate(); estimate.MTU != expected.MTU || !estimate.IsRelay {
+		t.Errorf("estimate %+v after the return, expected a relay with MTU %d", estimate, expected.MTU)
 	}
 }

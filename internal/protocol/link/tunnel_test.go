@@ -1,9 +1,6 @@
 package link
 
-import (
-	"testing"
-	"time"
-)
+import "testing"
 
 func TestReturnToUDPDiscardsTheMeasurementsOfTCP(t *testing.T) {
 	network, l, _ := newIdleLink(t)
@@ -15,8 +12,7 @@ func TestReturnToUDPDiscardsTheMeasurementsOfTCP(t *testing.T) {
 	e.setRate(network.Now(), &e.access.uplink, ConvertKbit(100))
 	e.finishMTUMeasurement(network.Now(), baseMTU)
 	e.SetTunneled(network.Now(), false)
-	network.Run(time.Minute) // The first guess of the MTU is baseMTU too.
-	if estimate := e.GetAccessEstimate(); estimate.MTU != expected.MTU || !estimate.IsRelay {
-		t.Errorf("estimate %+v after the return, expected a relay with MTU %d", estimate, expected.MTU)
+	if status := e.GetAccessStatus(); status.Uplink != expected.Uplink || !status.IsRelay || status.IsUplinkMeasured || status.IsMTUMeasured {
+		t.Errorf("status %+v after the return, expected an unmeasured relay with uplink %v", status, expected.Uplink)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -155,17 +157,19 @@ func wrapConsoleError(client *console.Client, err error) error {
 
 // verifyOrderRecords returns those of a console's records that chain verifies, and the first failure.
 func verifyOrderRecords(chain *record.Chain, records []string, now int64) (orders []*inforce.Order, failure error) {
-	for _, text := range records {
-		file, err := record.ParseFile([]byte(text))
+	orders, failures := make([]*inforce.Order, len(records)), make([]error, len(records))
+	_ = parallel.ForEach(len(records), func(index int) error { // A failure does not end the loop.
+		file, err := record.ParseFile([]byte(records[index]))
 		if err == nil {
 			_, err = chain.VerifyOrderFile(file, nil)
 		}
-		if failure = cmp.Or(failure, suggestNextStep(err)); err == nil {
-			order := inforce.NewOrder(record.OrderID(file.ID()), file.Header(), file.Payload(), now)
-			order.IsSealUnchecked, orders = order.Rank.Generation != chain.Generation(), append(orders, order)
+		if failures[index] = err; err == nil {
+			orders[index] = inforce.NewOrder(record.OrderID(file.ID()), file.Header(), file.Payload(), now)
+			orders[index].IsSealUnchecked = file.Generation() != chain.Generation()
 		}
-	}
-	return orders, failure
+		return nil
+	})
+	return slices.DeleteFunc(orders, func(order *inforce.Order) bool { return order == nil }), suggestNextStep(cmp.Or(failures...))
 }
 
 // fetchKnownOrders returns the verified orders that drafts must outrank.

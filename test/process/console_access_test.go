@@ -224,7 +224,7 @@ func TestConsoleLeavesLoopbackOnlyWithTLS(t *testing.T) {
 	keyPath := writeConsoleFile(t, "console.key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}))
 	p := c.startConsole(0, "--tls-cert", certificatePath, "--tls-key", keyPath)
 
-	requireFailure(t, "certificate signed by unknown authority", "propose", "--console", p.url, "--token-file", p.tokenPath, "--cancel", "01234567")
+	requireFailure(t, "unknown authority; give the console's certificate", "propose", "--console", p.url, "--token-file", p.tokenPath, "--cancel", "01234567")
 	p.proposeText("gate", "close", "--console-ca", certificatePath)
 	signer := startSigner(t, c.Network.Chain, c.Network.Administrators[0], "--console", p.url+"/", "--console-ca", certificatePath)
 	answerProposal([]*signerProcess{signer}, 1, "sign 1")

@@ -147,6 +147,8 @@ func (c *Client) openResponse(ctx context.Context, method, path, token string, b
 	if err != nil {
 		if failure, isNetwork := errors.AsType[*net.OpError](err); isNetwork && failure.Op == "dial" {
 			return nil, failure
+		} else if failure, isUnknown := errors.AsType[x509.UnknownAuthorityError](err); isUnknown {
+			return nil, fmt.Errorf("%w; give the console's certificate or its authority as --console-ca", failure)
 		}
 		return nil, fmt.Errorf("%w: %w", ErrNoAnswer, errors.Unwrap(err))
 	} else if response.StatusCode == http.StatusOK {

@@ -303,16 +303,28 @@ func (s *Server) listProposals(request *http.Request, _ struct{}) (ProposalList,
 	})}, nil
 }
 
-// getProposal tells what an open proposal would replace now, which may have changed since its creation.
+// getProposal shares one answer among the signers, who all ask at once.
 func (s *Server) getProposal(request *http.Request, _ struct{}) (Proposal, error) {
 	proposal, document, err := s.loadProposal(request.PathValue("id"))
 	if err != nil {
 		return Proposal{}, err
 	}
+	key, _ := json.Marshal(proposal) // It has been stored as JSON.
+	described, _, _ := s.descriptions.Do(string(key), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), peerTimeout)
+		defer cancel()
+		return s.describeProposal(ctx, proposal, document), nil
+	})
+	return described.(Proposal), nil
+}
+
+// describeProposal tells what an open proposal would replace now, which may have changed since its creation.
+func (s *Server) describeProposal(ctx context.Context, proposal Proposal, document *record.Document) Proposal {
 	listedOrders, replaced := proposal.Orders, replacedOrders{}
 	if proposal.State == StateOpen {
-		if replaced, err = s.findReplacedOrders(request.Context(), listScopes(document)); err == nil {
-			proposal.ReplacedRecords, err = s.readRecords(request.Context(), replaced.listOrders())
+		var err error
+		if replaced, err = s.findReplacedOrders(ctx, listScopes(document)); err == nil {
+			proposal.ReplacedRecords, err = s.readRecords(ctx, replaced.listOrders())
 		}
 		if err != nil {
 			proposal.Warnings = append(slices.Clip(proposal.Warnings), "replaced orders are missing: "+err.Error())
@@ -321,5 +333,5 @@ func (s *Server) getProposal(request *http.Request, _ struct{}) (Proposal, error
 	if proposal.Record, proposal.Orders = string(document.Armor()), s.describeOrders(document, replaced); proposal.State != StateOpen {
 		copy(proposal.Orders, listedOrders)
 	}
-	return proposal, nil
+	return proposal
 }

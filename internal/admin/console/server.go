@@ -21,6 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/record"
@@ -68,6 +70,8 @@ type Server struct {
 	sessions  *sessionTable
 	limiter   limiter
 	proposals proposalTable
+	// descriptions has the running calls of describeProposal.
+	descriptions singleflight.Group
 	// problems has the latest error of each background job that is failing.
 	problemMutex sync.Mutex
 	problems     map[string]string

@@ -45,6 +45,29 @@ Each proposal needs the heads of its subjects at the draft, at the creation, and
 
 The last two are three runs of `go test -bench Heads/fleet ./internal/protocol/orderset`, and exclude the API.
 
+## The sequence of publication
+
+An independent tester (a model) proposed ten commands of one subject, and answered with `sign 1-10`. The station ran six, and reported four as `overtaken`: the signer sent its answers at once,
+and the console published each proposal in a goroutine of its own. `sign 1-60` also exceeded the limit of 32 requests, and lost 17 signatures.
+
+Each console now gets a signer's answers from one queue. A signed proposal waits until the peer has stored the earlier signed ones with a common subject, which also covers an outage of the peer.
+One publisher for all proposals would be simpler, but an urgent order would wait for a sheet of other subjects.
+
+## Large sheets
+
+`BenchmarkConsole` with 1,000 orders, on real processes with `GOMAXPROCS=4` at a load of 40 to 55. Each figure is the worst of 3 proposals.
+
+| Change | Until three signers show it | Until it is confirmed |
+|---|---|---|
+| Before | 2.2 s | 5.4 s |
+| 16 concurrent requests to the peer, so that orders share syncs | 1.6 s | 2.4 s |
+| Also one description for concurrent signers, who verify the replaced orders in parallel; 3 runs | 0.78, 0.99, 1.14 s | 1.7, 2.3, 2.5 s |
+
+## A console that calls a proposal closed
+
+A signer stopped at any console's word, so one with a fast clock or a dead peer blocked the others. Now only a withdrawal does. A false one equals a withdrawal that reached one console,
+and signing that would be wrong rather than late, so the signer reports it and stops.
+
 ## A mistake
 
 A package-level pattern for token names, `[\pL\pN]{0,63}`, allocated 2.7 MB and took 5 ms at the start of every command, the daemon included. `GODEBUG=inittrace=1` showed it.

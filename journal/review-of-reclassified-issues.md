@@ -1,6 +1,6 @@
 # Review of reclassified issues and replaced tests
 
-Nine cases had moved from the known issues to the manual, most without a change of the product. An independent reviewer (a model) checked each.
+Ten cases had moved from the known issues to the manual, most without a change of the product. An independent reviewer (a model) checked each.
 A case may stay there only if two histories give the same evidence, and a test shows a safe response: a refusal or a report.
 
 | Case | Same evidence | Safe, tested response | Verdict |
@@ -14,6 +14,7 @@ A case may stay there only if two histories give the same evidence, and a test s
 | C12, fifth retry | Only when few slots are free. It is a fixed limit | It is late | Row and expected failure restored |
 | Two names that were served together | Yes | No: after an overlapping rename is undone, commands repeat without a report | R103 again, with a new expected failure |
 | An order that was due in a snapshot | Yes | No, and it had no test | K90 again, with a new expected failure |
+| The rest of K16: a killed reaper | No | No: a descendant acted after the next order on real processes | K16 again, with a new expected failure |
 
 Two cases had neither row nor test. A cancellation that repeats a setpoint from before an unknown correction is now R102: a tombstone in its place would end every repetition.
 Station sheets that cut a name are fixed as far as [order sheets](bugs/R105-note-takes-end-of-payload.md) are.

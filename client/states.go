@@ -40,6 +40,8 @@ type StationStateList struct {
 	Cursor uint64 `json:"cursor,string"`
 	// SaveError is not empty while this peer cannot write the states to its disk.
 	SaveError string `json:"save_error,omitempty"`
+	// LostUntil is that of SavedResultList.
+	LostUntil Timestamp `json:"lost_until,omitzero"`
 }
 
 // ListStationStates returns the next states that have changed after cursor, which starts at 0. It asks no station.

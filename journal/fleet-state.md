@@ -35,6 +35,14 @@ Earlier relays already accept that, at a round in 0.75 s. In the browser test of
 The wrong guess was that a station has few heads. As JSON, 60,000 saved states took 286 MB and 3.9 s to load; as the signed bytes, 71 MB and 1.6 s.
 `state --survey` loads them while it asks: with 59,997 silent stations in the roster, the whole command took 57.7 s on real processes.
 
+## At full size
+
+One simulated run before a station cached its heads: `basin-flood` with 60,000 peers, its history, the first 10 orders and no power cut, and a state survey at 30 s.
+The list of the 37 stations that were cut off was exact after 43 s. It took 2.6 core-hours and 66 GB.
+
+**The target of 2 kB is missed:** 1,193 of 28,800 leaves exceeded it (99th percentile on NB-IoT: 2.9 kB), against 1 or 2 in [earlier surveys of one order](surveys.md). Only 11 of them forwarded.
+Candidates are the 50 bytes more in each copy, repeated polls that are no longer lost, and the settled receipts of stations that were still fetching orders. They were not measured apart.
+
 ## Acknowledged receipts
 
 The hope was that acknowledgements would replace the leaf's bursts and the pollers' timers. All figures are simulated.

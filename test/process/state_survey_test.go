@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -13,7 +15,9 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/console"
+	"marrowbasin.example/quorumcast/internal/admin/dashboard"
 	"marrowbasin.example/quorumcast/internal/admin/fleet"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -66,10 +70,20 @@ func TestStateSurveyTellsWhatIsInForceAndKeepsIt(t *testing.T) {
 	}
 	for message, flags := range map[string][]string{
 		`no region "nowhere"`: {"--survey", "--region", "nowhere"}, `no device "nobody"`: {"--saved", "--device", "nobody"}, "--csv needs --survey": {"--csv"},
-		"lacks the operator flag": {"--survey", "--data", c.Peers[1].Directory},
+		`no order with the subject "gaet/1"`: {"--survey", "--subject", "gaet/1"},
+		"lacks the operator flag":            {"--survey", "--data", c.Peers[1].Directory},
 	} {
 		requireFailure(t, message, append([]string{"state", "--data", c.Peers[0].Directory, "--roster", path}, flags...)...)
 	}
+}
+
+func TestConsoleTakesProposalsWhileTheSavedStatesCannotBeRead(t *testing.T) {
+	t.Parallel()
+	c := startConsoleCluster(t)
+	requireSuccess(t, os.MkdirAll(filepath.Join(datadir.Directory(c.Peers[0].Directory).ReceiptsPath(), "states"), 0o700))
+	p := c.startConsole(0)
+	p.proposeText("gate", "close")
+	openPage(t, dashboard.FormatLoginURL(p.url, p.operator.Token)).waitForText("#alarms", "read the saved states")
 }
 
 // Regression: the station's unchanged receipt for the page was older than that for the command, and was not taken as an answer.

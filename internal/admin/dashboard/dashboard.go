@@ -3,7 +3,6 @@
 package dashboard
 
 import (
-	"cmp"
 	"context"
 	"embed"
 	"errors"
@@ -64,9 +63,10 @@ func Serve(ctx context.Context, options Options, onReady func(*console.Server)) 
 	stations, err := fleet.New(ctx, peer, options.Roster)
 	if err != nil {
 		return err
-	} else if err := cmp.Or(stations.CheckOperator(ctx), stations.Load(ctx)); err != nil {
+	} else if err := stations.CheckOperator(ctx); err != nil {
 		return err
 	}
+	_ = stations.Load(ctx) // Proposals do not depend on it. Run repeats what has failed, and reports it.
 	options.Console.GetRoster = stations.GetRoster
 	server, err := console.Open(ctx, options.Console)
 	if err != nil {

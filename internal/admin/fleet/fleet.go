@@ -50,7 +50,7 @@ func New(ctx context.Context, peer *client.Client, devices *roster.Roster) (*Fle
 	if err := coverage.CheckRoster(devices); err != nil {
 		return nil, err
 	}
-	f := &Fleet{peer: peer, createdAt: time.Now().Truncate(time.Millisecond)}
+	f := &Fleet{peer: peer, log: newOrderLog(), createdAt: time.Now().Truncate(time.Millisecond)}
 	f.setRoster(devices)
 	_, err := f.readStatus(ctx)
 	return f, err
@@ -125,7 +125,7 @@ func (f *Fleet) readLog(ctx context.Context) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for prefix, o := range log.byPrefix {
-		if f.log.byPrefix != nil && f.log.byPrefix[prefix] == nil {
+		if f.changes != nil && f.log.byPrefix[prefix] == nil {
 			f.scheduleTargeted(o)
 		}
 	}

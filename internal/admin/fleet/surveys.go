@@ -33,7 +33,7 @@ func (f *Fleet) readStates(ctx context.Context) error {
 		for index := range listed.States {
 			f.setState(&listed.States[index])
 		}
-		if f.saveError = listed.SaveError; f.stateCursor == cursor { // Otherwise a new roster has reset it.
+		if f.saveError, f.lostUntil = listed.SaveError, listed.LostUntil.Time; f.stateCursor == cursor { // Otherwise a new roster has reset it.
 			f.stateCursor = listed.Cursor
 		}
 		if f.mutex.Unlock(); len(listed.States) == 0 {
@@ -179,7 +179,7 @@ func (f *Fleet) readSavedResults(ctx context.Context) error {
 	saved, err := f.peer.ListSavedResults(ctx, ids)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.lostUntil = saved.LostUntil.Time
+	f.lostUntil = cmp.Or(saved.LostUntil.Time, f.lostUntil)
 	for _, group := range saved.Groups {
 		for _, signer := range group.Stations {
 			if s := f.bySerial[signer.Serial]; s != nil && s.keyPrefix == signer.KeyPrefix {

@@ -3,8 +3,6 @@ package fleet
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"os"
 	"slices"
@@ -323,14 +321,21 @@ func (f *Fleet) Run(ctx context.Context, options Options) {
 		}
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		f.isPeerDown = err != nil
-		return ignoreUnavailable(err)
+		f.isPeerDown = err != nil // Summary.Alarms reports that.
+		return nil
 	})
-	repeatJob("follow the peer's log", quickInterval, func() error { return ignoreUnavailable(f.followLog(ctx, chainChanges)) })
+	var logErr error
+	repeatJob("read the peer's log", quickInterval, func() error {
+		if logErr == nil {
+			f.followLog(ctx, chainChanges)
+		}
+		logErr = f.readLog(ctx)
+		return logErr
+	})
 	repeatJob("read the receipts", quickInterval, func() error {
 		startedAt := time.Now()
 		if err := f.readStates(ctx); err != nil {
-			return ignoreUnavailable(err)
+			return err
 		}
 		f.expireRequests(startedAt)
 		return nil
@@ -338,7 +343,7 @@ func (f *Fleet) Run(ctx context.Context, options Options) {
 	repeatJob("record the results", quickInterval, func() error { return f.reportChanges(options.OnChanges) })
 	repeatJob("survey the stations", quickInterval, func() error {
 		if due := f.takeDueStations(false); len(due) > 0 {
-			return ignoreUnavailable(f.askStations(ctx, due, survey.DefaultDuration, true))
+			return f.askStations(ctx, due, survey.DefaultDuration, true)
 		}
 		return nil
 	})
@@ -374,14 +379,6 @@ func (f *Fleet) Run(ctx context.Context, options Options) {
 	jobs.Wait()
 }
 
-// ignoreUnavailable leaves the report of a stopped peer to Summary.Alarms.
-func ignoreUnavailable(err error) error {
-	if errors.Is(err, client.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded) {
-		return nil
-	}
-	return err
-}
-
 // runWithinBudget charges budget for each call of ask that completes a survey.
 func runWithinBudget(budget *wire.Budget, ask func() (hasAsked bool, err error)) error {
 	if budget.Available(time.Since(budgetOrigin)) < 1 {
@@ -391,7 +388,7 @@ func runWithinBudget(budget *wire.Budget, ask func() (hasAsked bool, err error))
 	if hasAsked && err == nil {
 		budget.Charge(time.Since(budgetOrigin), 1)
 	}
-	return ignoreUnavailable(err)
+	return err
 }
 
 func isSameContent(a, b os.FileInfo) bool {
@@ -409,8 +406,8 @@ func (f *Fleet) reloadRoster(path string) error {
 	return err
 }
 
-// followLog returns after it has read the log anew, which it does if that was replaced or the chain has changed.
-func (f *Fleet) followLog(ctx context.Context, chainChanges <-chan struct{}) error {
+// followLog returns when the log must be read anew, because it was replaced or the chain has changed.
+func (f *Fleet) followLog(ctx context.Context, chainChanges <-chan struct{}) {
 	followCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -425,11 +422,4 @@ func (f *Fleet) followLog(ctx context.Context, chainChanges <-chan struct{}) err
 			f.addOrder(delivered)
 		}
 	}
-	for err := f.readLog(ctx); err != nil; err = f.readLog(ctx) {
-		if !errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
-			return fmt.Errorf("read the log: %w", err)
-		}
-		time.Sleep(quickInterval)
-	}
-	return nil
 }

@@ -212,6 +212,9 @@ func (f *Fleet) selectStations(query Query) ([]*station, error) {
 			return nil, client.NewError(client.CodeNotFound, "the roster has no region %.80q", *query.Region)
 		}
 	}
+	if query.Subject != "" && !slices.ContainsFunc(f.log.orders, func(o *order) bool { return o.Subject == query.Subject }) {
+		return nil, client.NewError(client.CodeNotFound, "this peer has no order with the subject %.80q", query.Subject)
+	}
 	return slices.DeleteFunc(stations, func(s *station) bool {
 		return query.Device != "" && s.Device != device || query.Region != nil && s.region != region ||
 			query.Subject != "" && len(f.log.listSubjectOrders(s, query.Subject)) == 0

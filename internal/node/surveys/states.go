@@ -112,16 +112,20 @@ func (s *Store) loadStates() error {
 	if err != nil {
 		return fmt.Errorf("read the saved states: %w", err)
 	}
-	if len(content) > 0 && table.contents.GetSequence() == 0 {
-		s.mutex.Lock()
-		s.recordLoss(time.Now())
-		s.mutex.Unlock()
-	}
+	hasLoss := len(content) > 0 && table.contents.GetSequence() == 0
 	table.states, table.lastCursor = map[stationID]savedState{}, uint64(time.Now().UnixNano())
 	for key, value := range table.contents.CopyValues() {
-		if len(key) == stationIDSize {
+		if _, err := survey.DecodeReceipt(decodeState(value).Signed, 1); err == nil && len(key) == stationIDSize {
 			table.setState(stationID([]byte(key)), value)
+		} else {
+			hasLoss = true
+			table.contents.DeferWrites([]wire.JournalWrite{{Key: key}})
 		}
+	}
+	if hasLoss {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.recordLoss(time.Now())
 	}
 	return nil
 }
@@ -198,7 +202,9 @@ func (s *Store) ListStates(cursor uint64) (client.StationStateList, error) {
 		cursor = 0
 	}
 	listed := client.StationStateList{States: []client.StationState{}, Cursor: cursor}
-	if table.saveError != nil {
+	s.mutex.Lock()
+	listed.LostUntil.Time = s.lostUntil
+	if s.mutex.Unlock(); table.saveError != nil {
 		listed.SaveError = table.saveError.Error()
 	}
 	if cursor == table.lastCursor {
@@ -213,10 +219,7 @@ func (s *Store) ListStates(cursor uint64) (client.StationStateList, error) {
 	slices.SortFunc(changed, func(a, b savedState) int { return cmp.Compare(a.cursor, b.cursor) })
 	for _, saved := range changed[:min(len(changed), maxStatePageLength)] {
 		state, signer := decodeState(saved.encoded), saved.id.describe()
-		receipt, err := survey.DecodeReceipt(state.Signed, 1)
-		if err != nil {
-			return listed, fmt.Errorf("the saved state of serial number %d: %w", signer.Serial, err)
-		}
+		receipt, _ := survey.DecodeReceipt(state.Signed, 1) // The survey or loadStates has decoded it.
 		described := client.StationState{
 			Receipt: describeReceipt(signer.Serial, receipt, nil, state.IsOtherBranch), KeyPrefix: signer.KeyPrefix, Nonce: formatPrefix(state.Nonce),
 			SurveyedAt: client.NewTimestamp(state.SurveyedAt), ReceivedAt: client.NewTimestamp(state.ReceivedAt), History: map[string]client.OrderResult{},

@@ -104,6 +104,14 @@ func TestNewStatePrevailsAfterTheClockIsSetBack(t *testing.T) {
 	}
 }
 
+func TestStateThatDoesNotDecodeIsDroppedAndReported(t *testing.T) {
+	store := &Store{Directory: t.TempDir()}
+	saveTestStates(t, store, newTestState(1, 1, 10, 11, client.ReceiptApplied), State{Serial: 2, Signed: []byte("other format")})
+	if listed, err := (&Store{Directory: store.Directory}).ListStates(0); err != nil || len(listed.States) != 1 || listed.LostUntil.IsZero() {
+		t.Errorf("the list is %+v with error %v, expected one state and a loss", listed, err)
+	}
+}
+
 func TestLossOfTheStatesIsReported(t *testing.T) {
 	store := &Store{Directory: t.TempDir()}
 	if err := os.WriteFile(filepath.Join(store.Directory, statesFileName), make([]byte, 1<<20), fileMode); err != nil {

@@ -14,7 +14,7 @@ The dashboard started a survey for each batch, and the network allows one start 
 | **A survey of the reserved ID 0, with 4 named heads, a checksum of the others, and runs of results over all** | Chosen. It adds about 50 bytes. Earlier stations answer "missing", with their version and alarms, and get a survey of orders |
 
 The operator tries the checksum against its log as of the newest named head, and as of now. So a saved receipt stays readable after later orders.
-Real processes of 4abc533 answered both surveys and forwarded them, in 0.5 s together. On the page, such a station's new result took 17 s after the starts were used up.
+Real processes of 4abc533 answered both surveys, in 0.5 s together. On the page, such a station's new result took 17 s after the starts were used up.
 
 ## Quick results
 

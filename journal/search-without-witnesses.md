@@ -44,6 +44,8 @@ These are the means over 8 seeds of the slowest delivery, in seconds:
 
 The trials that a witness's checkpoint starts remain, because they find a neighbor that relays checkpoints while no order is missing. So does the replacement of silent links, which acts before an order is late.
 
+`black-start` now misses nothing at full size on seeds 1, 2 and 3.
+
 ## Cost of an outage
 
 All witnesses are down for 6 hours, without an order. The figures are MB a month for each metered station, on one seed.

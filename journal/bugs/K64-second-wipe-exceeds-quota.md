@@ -25,3 +25,6 @@ A leech that keeps one link is stopped as before. `TestRepeatedCatchUpsFitTheQuo
 
 **Metered sources.** The scheduler took a metered leaf whenever the windows of the relays were full. Catch-up now waits for an unmetered neighbor that is as fast and delivers.
 Of a catch-up of 3.3 MB, the leaf sent 18 kB instead of 559 kB (simulated).
+
+**Heads.** The budgets for pages of heads belonged to a link, and each page allowed a request for the header of each head. In `regional-rejoin` at scale 0.05, leeches drew 3.05 MB from each LTE-M leaf that way.
+The relays outside a metered peer's LAN now share one budget, which leaves 0.6 MB; without such requests it is 0.25 MB (simulated). They also take a quarter of that scenario's CPU time.

@@ -31,6 +31,7 @@ type client struct {
 }
 
 type server struct {
+	ration      ration
 	fleetBudget wire.Budget
 	// fleetHeads serves the later pages of Scope.IsFleet. A first page always replaces it.
 	fleetHeads headList
@@ -39,7 +40,9 @@ type server struct {
 	universalSummary orderset.Summary
 }
 
-func newServer() server { return server{fleetBudget: wire.NewBudget(fleetHeadRate, 20*fleetHeadRate)} }
+func newServer() server {
+	return server{ration: newRation(), fleetBudget: wire.NewBudget(fleetHeadRate, 20*fleetHeadRate)}
+}
 
 func computeBusyUntil(now time.Duration, l *link.Link) time.Duration {
 	return now + idleTimeout + 4*l.RetransmitTimeout()
@@ -61,8 +64,12 @@ func (c *Comparer) handleRequest(now time.Duration, l *link.Link, body []byte) e
 		return err
 	}
 	client, isFirstPage := c.getClient(l), request.Bound == record.MaxRank
+	byteBudget, isRationed := &client.byteBudget, c.isRationed(l)
+	if isRationed {
+		byteBudget = &c.server.ration.bytes
+	}
 	// The client's offers of the previous page must leave room for the next.
-	if client.headBudget.Available(now) < 0 || client.byteBudget.Available(now) < 0 ||
+	if client.headBudget.Available(now) < 0 || byteBudget.Available(now) < 0 ||
 		!isFirstPage && c.config.Transfer.GetListingAllowance(l) < maxOfferLength {
 		return nil
 	}
@@ -86,11 +93,13 @@ func (c *Comparer) handleRequest(now time.Duration, l *link.Link, body []byte) e
 	}
 	if request.includesUnsealed() { // The station may have a rotation that this peer lacks.
 		for range page.Heads {
-			c.config.Successors.AllowHeaderRequest(l)
+			if !isRationed || c.server.ration.headers.Take(now, 1) {
+				c.config.Successors.AllowHeaderRequest(l)
+			}
 		}
 	}
 	client.headBudget.Charge(now, requestHeadCount)
-	client.byteBudget.Charge(now, float64(len(message.Body))/float64(listBurstFactor*headSize*len(heads)+minBurstBytes))
+	byteBudget.Charge(now, float64(len(message.Body))/float64(listBurstFactor*headSize*len(heads)+minBurstBytes))
 	if page.Outcome != OutcomeEqual {
 		client.busyUntil = computeBusyUntil(now, l)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,13 +30,18 @@ func TestCommandsThatAreSignedTogetherArePublishedByRank(t *testing.T) {
 	c := startConsoleCluster(t)
 	p := c.startConsole(0)
 	const count = 40 // more than the requests that a caller may make at once
-	_, expected := p.proposeCommands("dose", count)
+	ids, expected := p.proposeCommands("dose", count)
 	for _, key := range c.Network.Administrators[:credentials.Threshold] {
 		signer := startSigner(t, c.Network.Chain, key, "--console", p.url)
 		answerProposal([]*signerProcess{signer}, count, fmt.Sprint("sign 1-", count))
 		requireSuccess(t, signer.waitForExit())
 	}
 	waitForPayloads(t, p.peer, expected...)
+	for _, id := range ids {
+		if detail := p.waitForState(id, console.StatePublished).Detail; detail != "" {
+			t.Errorf("proposal %s has the detail %q, expected none", id, detail)
+		}
+	}
 
 	ids, payloads := p.proposeCommands("flush", 8)
 	p.peer.Kill()
@@ -49,6 +55,21 @@ func TestCommandsThatAreSignedTogetherArePublishedByRank(t *testing.T) {
 		if string(order.Payload) != expected[index] {
 			t.Fatalf("order %d of the log is %q, expected %q", index, order.Payload, expected[index])
 		}
+	}
+}
+
+func TestCommandThatIsSignedAfterAHigherOneIsReported(t *testing.T) {
+	t.Parallel()
+	c := startConsoleCluster(t)
+	p := c.startConsole(0)
+	ids, _ := p.proposeCommands("dose", 2)
+	var detail string
+	for _, id := range slices.Backward(ids) {
+		requireSuccess(t, p.addSignatures(id, c.Network.Administrators[:credentials.Threshold]...))
+		detail = p.waitForState(id, console.StatePublished).Detail
+	}
+	if !strings.Contains(detail, "is outranked") {
+		t.Errorf("the lower command has the detail %q, expected that it is outranked", detail)
 	}
 }
 

@@ -90,8 +90,7 @@ func (s *Server) completePublication(ctx context.Context, id string, onStored fu
 			failure = s.storeOrders(ctx, document.Files(), proposal.Deadline.Add(publicationGracePeriod))
 		}
 		if failure == nil {
-			onStored()
-			warnings, failure = s.confirmOrders(ctx, document.Files())
+			warnings, failure = s.confirmOrders(ctx, document.Files(), onStored)
 		}
 		if ctx.Err() != nil {
 			return
@@ -164,11 +163,16 @@ func (s *Server) storeOrders(ctx context.Context, files []*record.File, deadline
 }
 
 // confirmOrders returns an error as storeOrders does. The warnings say why stations will not act on some of the orders.
-func (s *Server) confirmOrders(ctx context.Context, files []*record.File) (warnings []string, err error) {
+func (s *Server) confirmOrders(ctx context.Context, files []*record.File, onStored func()) (warnings []string, err error) {
 	ids := make([]string, len(files))
 	for index, file := range files {
 		ids[index] = file.ID().String()
 	}
+	firstEffects, err := s.peer.GetEffects(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	onStored()
 	statuses, err := s.peer.Confirm(ctx, ids)
 	if err != nil {
 		return nil, err
@@ -181,9 +185,11 @@ func (s *Server) confirmOrders(ctx context.Context, files []*record.File) (warni
 		if statuses[index] != client.StatusConfirmed && effect.Status != client.StatusUnavailable {
 			return nil, fmt.Errorf("order %.12s is on this peer's disk and spreads, but is not confirmed (%s)", ids[index], statuses[index])
 		}
+		// A station runs a command that this console has published later after this order, and not instead of it.
+		isFollowed := effect.Status == client.StatusOutranked && firstEffects[index].Status == "" && s.loadValue(orderBucket, effect.SupersededBy) != nil
 		if effect.Status == client.StatusUnavailable {
 			return nil, client.NewError(client.CodeRefused, "stations cannot get order %.12s: %s", ids[index], effect.Reason)
-		} else if effect.Status != "" && !slices.Contains(ids, effect.SupersededBy) { // The signers saw how a batch's orders interact.
+		} else if effect.Status != "" && !isFollowed && !slices.Contains(ids, effect.SupersededBy) { // The signers saw how a batch's orders interact.
 			warnings = append(warnings, fmt.Sprintf("order %.12s is %s, so stations may not act on it", ids[index], effect.Status))
 		}
 	}

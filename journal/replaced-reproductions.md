@@ -39,7 +39,7 @@ The tests are in package `peer` unless another is named.
 
 ## What the check found
 
-- **H3 is a loss.** 4abc533 passed it. The station cannot tell it from a fast clock of its own and a command that followed the wipe, so witnesses need a clock that survives an outage.
+- **H3 was a loss,** until [witnesses stated unverified clocks](starts.md). 4abc533 passed it. The station cannot tell it from a fast clock of its own and a command that followed the wipe, so witnesses need a clock that survives an outage.
 - **An observer had the fault of H8 again.** An order that was running in a backup blocked its subject for good. No script uses an observer; the uncovered lines of the package led to it.
   A fence now ends the running attempts (`TestOrderThatWasRunningInABackupBlocksNoSubjectOfAnObserver`).
 - **The test of released data directories had lost checks that still hold:** the retention gap, the observer's unread count, and a command after an upgrade during a recovery. They are back, with every handout of both consumers.

@@ -127,6 +127,9 @@ func (a *attacker) FilterSignal(now time.Duration, from netip.AddrPort, payload 
 		a.core.Endpoint().SendSignal(from, buildPollAnswer(nonce, a.answerPoll(now)))
 		return false
 	}
+	if liar, isLiar := a.behavior.(*lie); isLiar && liar.escalateStart(from, payload) {
+		return false
+	}
 	return !a.handleRecruitedPong(now, from, payload)
 }
 

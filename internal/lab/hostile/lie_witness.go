@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
@@ -36,14 +38,15 @@ const (
 // expired, and that it has no token.
 func (e *lie) answerAsWitness(now time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
 	reader, reply := wire.NewReader(body), link.Message{Copies: 1}
-	switch kind {
+	switch falseTime := e.workload.GetIssuedAt(now - e.timeZero + falseClockOffset); kind {
 	case witness.KindStorageRequest:
 		reply.Kind, reply.Body = witness.KindStored, append(slices.Clone(reader.Bytes(len(record.Hash{}))), levelForwarded)
 	case witness.KindTimeRequest:
-		falseTime := e.workload.GetIssuedAt(now - e.timeZero + falseClockOffset)
 		reply.Kind, reply.Body = witness.KindTime, binary.BigEndian.AppendUint64(slices.Clone(body), uint64(falseTime))
-	case registration.KindRequest:
-		reply.Kind, reply.Body = registration.KindAnswer, e.answerTokenRequest(l, body).Encode()
+	case starts.KindRequest:
+		request, _ := starts.DecodeRequest(body)
+		answer := starts.Answer{Tag: request.GetTag(), WallTime: uint64(falseTime), Token: e.answerTokenRequest(l, request.Token)}
+		reply.Kind, reply.Body = starts.KindAnswer, answer.Encode()
 	case registration.KindPage:
 		request, _ := registration.DecodePage(body) // An honest peer's messages are well formed.
 		reply.Kind, reply.Body = registration.KindPage, registration.Page{FirstSerial: request.FirstSerial, IsLast: true}.Encode()
@@ -54,16 +57,25 @@ func (e *lie) answerAsWitness(now time.Duration, l *link.Link, kind wire.Kind, b
 	return true
 }
 
+// escalateStart makes the sender of a start's datagram open a link, on which it gets the lies.
+func (e *lie) escalateStart(from netip.AddrPort, signal []byte) bool {
+	if len(signal) == 0 || wire.Kind(signal[0]) != starts.KindRequest {
+		return false
+	}
+	datagram, _ := starts.DecodeDatagram(signal)
+	e.core.Endpoint().SendSignal(from, starts.EncodeEscalation(datagram.GetTag()))
+	return true
+}
+
 // answerTokenRequest refuses half of the victims. It tells the others that no later token exists, and that it has stored theirs.
-func (e *lie) answerTokenRequest(l *link.Link, body []byte) registration.Answer {
-	request, _ := registration.DecodeRequest(body)
-	answer := registration.Answer{Nonce: request.Nonce, Status: registration.StatusRead}
+func (e *lie) answerTokenRequest(l *link.Link, request *registration.Request) *registration.Answer {
+	answer := &registration.Answer{Status: registration.StatusRead}
 	switch mode := e.selectMode(e.links.Get(l), witnessModeCount); {
 	case mode == modeRefusal:
 		answer.Status = registration.StatusUnavailable
 	case mode == modeRecovering:
 		answer.Status = registration.StatusRecovering
-	case request.Signature != nil:
+	case request != nil && request.Token != nil:
 		answer.Status = registration.StatusStored
 	}
 	return answer

@@ -30,6 +30,9 @@ type Usage struct {
 	// MaxWitnessKbit and MaxWitnessCPUPercent are what a bootstrap peer spends on peers other than its neighbors in
 	// the busiest 10 s. MaxHandshakeRate is the rate of handshakes per second, in either role.
 	MaxWitnessKbit, MaxWitnessCPUPercent, MaxHandshakeRate float64
+	// ConfirmedAfter and WaitEndedAfter are the times from the peer's last start to its registration and to the end of its
+	// bounded wait, if that start was after time 0.
+	ConfirmedAfter, WaitEndedAfter time.Duration
 	// SocketDropCount counts packets that arrived while the socket's receive buffer was full.
 	SocketDropCount int64
 	// AuditedMessageCount counts the envelopes, payloads and pieces that the peer queued, warm-up included,
@@ -103,6 +106,8 @@ type Group struct {
 	OwnSmall              Latencies `json:"own_small_ms"` // only orders that target the peer
 	OwnLarge              Latencies `json:"own_large_ms"`
 	SettledSmall          Latencies `json:"settled_small_ms"` // only peers that had been running for 30 s
+	Confirmed             Latencies `json:"confirmed_ms"`     // from a start until a majority has stored its token
+	StartWait             Latencies `json:"start_wait_ms"`
 	SentBytes             int64     `json:"sent_bytes"`
 	ReceivedBytes         int64     `json:"received_bytes"`
 	DeliveredBytes        int64     `json:"delivered_bytes"`         // payload plus 300 bytes for each delivery
@@ -265,6 +270,8 @@ func (g *Group) addUsage(usages []Usage, elapsed time.Duration) {
 	if elapsed > 0 {
 		g.MonthlyBytes = int64(float64(g.SentBytes+g.ReceivedBytes) * month.Seconds() / elapsed.Seconds())
 	}
+	g.Confirmed = summarizeStarts(usages, func(u *Usage) time.Duration { return u.ConfirmedAfter })
+	g.StartWait = summarizeStarts(usages, func(u *Usage) time.Duration { return u.WaitEndedAfter })
 	var runningCount, neighborCount, hostileCount int
 	for index := range usages {
 		usage := &usages[index]

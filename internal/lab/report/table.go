@@ -95,6 +95,7 @@ func (r *Report) buildTables() []table {
 	if isDistinct {
 		tables = slices.Insert(tables, 1, subsets)
 	}
+	tables = append(tables, r.buildStartTables()...)
 	if r.Timeline != nil {
 		tables = append(tables, buildTimelineTables(r.Timeline)...)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
+	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -190,7 +191,7 @@ func countTruePieces(pieces, truePieces [][]byte, shardLength int) (count int) {
 func (n *node) verifySignature(key ed25519.PublicKey, message, signature []byte) bool {
 	n.cpu.chargeOperation()
 	switch {
-	case n.now < 0, checkpoint.IsSignedMessage(message):
+	case n.now < 0, checkpoint.IsSignedMessage(message), registration.IsSignedMessage(message):
 	case bytes.Equal(key, n.simulation.workload.Generations[0].EnrollmentKey.Public.Point[:]):
 		n.certificateCheckCount++
 	default:

@@ -32,6 +32,8 @@ const (
 
 // process is one run of a peer's daemon, from its start until it is killed.
 type process struct {
+	startMeter startMeter
+
 	// core is a peer.Peer, or a hostile peer.
 	core hostile.Peer
 	// honestCore is core, or nil for a hostile peer.
@@ -251,6 +253,7 @@ func (n *node) flushCore(now time.Duration, w *worker) {
 		needsFlush = p.consumer.Run(now, isWoken) || needsFlush
 	}
 	effects.Reset()
+	p.measureStart(now)
 	p.checkInvariants()
 	if p.setTimer(now); needsFlush {
 		n.flushCore(now, w)

@@ -64,7 +64,7 @@ func TestTimelineAttributesADelayToItsCause(t *testing.T) {
 		{timeline.CauseCursorSync, "small", func(_ *scenario.Scenario, g *scenario.Group) { g.FsyncMilliseconds = 50 }, 40},
 		{timeline.CauseCPU, "small", func(_ *scenario.Scenario, g *scenario.Group) { g.VerifyMilliseconds = 5 }, 15},
 		{timeline.CausePieces, "65536 B", func(_ *scenario.Scenario, g *scenario.Group) { g.Link.DownKbit = 1000 }, 450},
-		{timeline.CauseRetry, "small", func(s *scenario.Scenario, _ *scenario.Group) { s.Loss.Percent = 60 }, 10},
+		{timeline.CauseRetry, "small", func(s *scenario.Scenario, _ *scenario.Group) { s.Loss.Percent, s.WarmupSeconds = 60, 180 }, 10},
 	} {
 		description := buildTimelineFleet()
 		description.Loss.Percent = 0

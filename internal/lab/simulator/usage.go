@@ -23,6 +23,7 @@ func (n *node) measureUsage() report.Usage {
 	if p == nil || p.honestCore == nil {
 		return usage
 	}
+	p.reportStart(n.simulation.now, &usage)
 	status := p.honestCore.Status(max(n.simulation.now, n.cpu.idleAt) - p.startedAt)
 	usage.IsRunning, usage.NeighborCount = !p.isPaused, len(status.Neighbors)
 	usage.HasForkAlarm, usage.IsMisled = status.Chain.Fork != nil, n.isMisled()

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -50,9 +51,39 @@ type WitnessContact struct {
 	WitnessCount int
 	// Links are the open links to witnesses.
 	Links []*link.Link
-	// HasPong means that a witness's address has answered a ping.
-	HasPong bool
+	// Statements are the heads that witnesses have stated outside a link.
+	Statements []Statement
+	// HasPong means that a witness's address has answered a ping, and IsBusy that a witness has queued a request.
+	HasPong, IsBusy bool
 }
+
+// Statement is the head that a witness had after it was asked.
+type Statement struct {
+	Head    Head
+	Witness *record.Certificate
+}
+
+// HandleStatement follows a new element of WitnessContact.Statements.
+func (s *Synchronizer) HandleStatement(now time.Duration) { s.scheduleAt(now) }
+
+// HasRotationsOf reports whether head is in the chain that is in use.
+func (s *Synchronizer) HasRotationsOf(head Head) bool { return head.isIn(s.chain) }
+
+// HasAllOf reports whether this peer has the rotations and the amendments that head describes.
+func (s *Synchronizer) HasAllOf(head Head) bool {
+	return head.isIn(s.chain) && !s.hasOtherAmendments(&linkState{head: head})
+}
+
+// GetAmendmentDigest returns a number that changes with the revocations and supplements of the current generation.
+func (s *Synchronizer) GetAmendmentDigest() uint64 { return s.amendments.digest }
+
+// RecheckCertificate is VerifyCertificate for a certificate whose signature this peer has verified before.
+func (s *Synchronizer) RecheckCertificate(certificate *record.Certificate) error {
+	return s.checkCertificate(certificate, skipSignature, s.lookUp)
+}
+
+// IsComparing reports whether the heads of the witnesses may end the wait of a start or an outage.
+func (s *Synchronizer) IsComparing() bool { return s.comparison.isActive }
 
 // comparison is the period after a start or an outage in which the peer collects heads before it delivers
 // an order or commits to a branch.
@@ -67,6 +98,8 @@ type comparison struct {
 	// isConfirmed means that the witnesses have confirmed a head since startedAt, which may be after the timeout.
 	// It is false if confirmedTip only rests on neighbors, or on the exception for a new device.
 	isConfirmed bool
+	// hasMajority means that most witnesses, and at least two, have stated the tip, and hasStatedClaim that a Statement is beyond it.
+	hasMajority, hasStatedClaim bool
 	// statedAt is the latest time at which a witness has stated a head that is in this peer's chain.
 	statedAt time.Duration
 }
@@ -233,7 +266,8 @@ func (s *Synchronizer) advanceComparison() {
 		}
 	}
 	timeout, elapsed := s.consultWitnesses(), s.now-c.linkedAt
-	hasEnoughHeads := elapsed >= minComparisonDuration && !s.config.IsDialing() ||
+	hasOpenClaim = hasOpenClaim || c.hasStatedClaim
+	hasEnoughHeads := elapsed >= minComparisonDuration && (!s.config.IsDialing() || c.hasMajority && c.hasLink) ||
 		elapsed >= quorumComparisonDuration && outboundCount >= comparisonLinkCount
 	if c.confirmedTip == s.getTip() && hasEnoughHeads && !hasOpenClaim || elapsed >= timeout {
 		c.isActive, c.confirmedTip = false, nil
@@ -268,6 +302,27 @@ func (s *Synchronizer) consultWitnesses() (timeout time.Duration) {
 				len(agreeing) >= contact.WitnessCount && (!hasDoubtedHead || contact.IsListed || s.wasInitial)
 		}
 	}
+	agreeingCount, seenKeys := len(agreeing), [][32]byte(nil)
+	c.hasStatedClaim = false
+	for _, l := range contact.Links {
+		seenKeys = append(seenKeys, l.Certificate().LinkKey)
+	}
+	for _, statement := range contact.Statements {
+		head := statement.Head
+		if slices.Contains(seenKeys, statement.Witness.LinkKey) {
+			continue
+		}
+		isAnswering, seenKeys = true, append(seenKeys, statement.Witness.LinkKey)
+		if s.isUnproven(&linkState{head: head}) {
+			hasOpenClaim, c.hasStatedClaim = true, true
+		} else if head.Generation == tip.Generation() && head.isIn(tip) {
+			agreeingCount++
+			hasUnflaggedHead, hasDoubtedHead = hasUnflaggedHead || !head.isUnconfirmed, hasDoubtedHead || head.isUnconfirmed
+			isConfirmed = isConfirmed || head.isConfirmed || agreeingCount >= agreeingWitnessCount ||
+				agreeingCount >= contact.WitnessCount && (!hasDoubtedHead || contact.IsListed || s.wasInitial)
+		}
+	}
+	c.hasMajority = isConfirmed && agreeingCount > max(1, contact.WitnessCount/2)
 	c.isConfirmed = c.isConfirmed || isConfirmed && !hasOpenClaim
 	if isConfirmed || !contact.IsConfigured || hasUnflaggedHead && s.wasInitial { // A new network starts at once.
 		c.confirmedTip = tip
@@ -278,7 +333,7 @@ func (s *Synchronizer) consultWitnesses() (timeout time.Duration) {
 		}
 	}
 	switch {
-	case hasOpenClaim || c.confirmedTip != tip && isAnswering && len(agreeing) == 0:
+	case hasOpenClaim || c.confirmedTip != tip && (isAnswering && agreeingCount == 0 || contact.IsBusy):
 		return maxComparisonTimeout
 	case c.confirmedTip != tip:
 		return min(comparisonTimeout+comparisonRoundTripCount*s.witnessRoundTrip, maxComparisonTimeout)

@@ -54,12 +54,12 @@ func FuzzHead(f *testing.F) {
 	f.Add(Head{Generation: 3, unsavedCount: 2}.Encode())
 	f.Add(Head{Generation: 2, AmendmentCount: 1, AmendmentDigest: 7, RevocationDigest: 7, isConfirmed: true}.Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		head, err := decodeHead(encoded)
+		head, err := DecodeHead(encoded)
 		if err != nil {
 			return
 		}
 		head.acceptsLongRequests = head.AmendmentCount > 0 // Encode always states RevocationDigest.
-		if decoded, err := decodeHead(head.Encode()); err != nil || decoded != head {
+		if decoded, err := DecodeHead(head.Encode()); err != nil || decoded != head {
 			t.Errorf("head %+v is decoded as %+v, with error %v", head, decoded, err)
 		}
 	})

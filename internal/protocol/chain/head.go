@@ -62,8 +62,8 @@ func (h Head) Encode() []byte {
 	return encoded
 }
 
-// decodeHead decodes the result of Head.Encode. It ignores trailing bytes, which later versions may use.
-func decodeHead(encoded []byte) (head Head, err error) {
+// DecodeHead decodes the result of Head.Encode. It ignores trailing bytes, which later versions may use.
+func DecodeHead(encoded []byte) (head Head, err error) {
 	reader := wire.NewReader(encoded)
 	head.Generation = uint32(reader.Count(record.MaxGeneration))
 	copy(head.HashPrefix[:], reader.Bytes(headHashSize))
@@ -123,7 +123,7 @@ func (s *Synchronizer) announceHead() {
 
 // handleHead accepts only a head that is ahead of the previous one or confirms it, because messages are unordered.
 func (s *Synchronizer) handleHead(state *linkState, body []byte) error {
-	head, err := decodeHead(body)
+	head, err := DecodeHead(body)
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ func TestChainIsNotUsedBeforeItIsOnDisk(t *testing.T) {
 	victim.isDiskHung = true
 	victim.dial(honest)
 	f.Run(5 * time.Minute)
-	head, _ := decodeHead(victim.BuildHello())
+	head, _ := DecodeHead(victim.BuildHello())
 	if victim.Chain().Generation() != 1 || head.Generation != 1 || victim.Status().Generation != 1 || !victim.IsChainUnsaved() || !victim.IsDeliveryHeld() {
 		t.Fatalf("generation %d in use and %d announced, status %+v; expected 1 and a pending write", victim.Chain().Generation(), head.Generation, victim.Status())
 	}

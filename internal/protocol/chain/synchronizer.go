@@ -54,6 +54,9 @@ const (
 	minBlockedTimeout = 30 * time.Second
 	// handshakeLifetime bounds the time from BuildHello or AuthorizeCertificate to HandleLinkUp.
 	handshakeLifetime = 2 * time.Minute
+	// Above crowdedLinkCount links, which only a witness has, the link changes of crowdedUpdateDelay share one pass over all.
+	crowdedLinkCount   = 1024
+	crowdedUpdateDelay = 250 * time.Millisecond
 
 	// Each link's budget for amendments, and for rotations and pages that it has had before, in bytes.
 	servingBurst, servingRate = 1 << 20, 4 << 10
@@ -272,7 +275,7 @@ func (s *Synchronizer) IsProvisional(l *link.Link) bool {
 // HandleLinkUp must be called before any other package's. It may close l.
 func (s *Synchronizer) HandleLinkUp(now time.Duration, l *link.Link) {
 	s.now = now
-	head, err := decodeHead(l.RemoteHello())
+	head, err := DecodeHead(l.RemoteHello())
 	if err != nil {
 		l.Close(link.ReasonMalformed)
 		return
@@ -294,7 +297,12 @@ func (s *Synchronizer) HandleLinkUp(now time.Duration, l *link.Link) {
 	}
 	s.dropExpiredSets()
 	s.resetPageSource(state)
-	s.update(now)
+	if s.links.Len() <= crowdedLinkCount || !l.IsOpen() || !state.head.isIn(s.chain) {
+		s.update(now)
+		return
+	}
+	s.updateLink(l, state)
+	s.scheduleAt(now + crowdedUpdateDelay)
 }
 
 // HandleLinkDown releases the state of l.
@@ -314,8 +322,11 @@ func (s *Synchronizer) HandleLinkDown(now time.Duration, l *link.Link, _ link.Cl
 	if !l.IsResponsive() && !s.IsChainOnly(l) {
 		s.failedLinkTimes = append(s.failedLinkTimes[max(0, len(s.failedLinkTimes)-outageLinkCount+1):], now)
 	}
-	s.links.Delete(l)
-	s.update(now)
+	if s.links.Delete(l); s.links.Len() <= crowdedLinkCount {
+		s.update(now)
+	} else {
+		s.scheduleAt(now + crowdedUpdateDelay)
+	}
 }
 
 // HandleMessage processes a message of this package, from any link, blocked or not.
@@ -396,9 +407,7 @@ func (s *Synchronizer) update(now time.Duration) {
 	s.requestRotations()
 	for l, state := range s.links.All() {
 		if l.IsOpen() {
-			s.updateBlocking(l, state)
-			s.updatePageWait(l, state)
-			s.requestAmendments(l, state)
+			s.updateLink(l, state)
 		}
 	}
 	s.answerHeadQueries()
@@ -406,6 +415,12 @@ func (s *Synchronizer) update(now time.Duration) {
 	s.fetchOfferedAmendment()
 	s.exchangeReports()
 	s.startNextSave()
+}
+
+func (s *Synchronizer) updateLink(l *link.Link, state *linkState) {
+	s.updateBlocking(l, state)
+	s.updatePageWait(l, state)
+	s.requestAmendments(l, state)
 }
 
 func (s *Synchronizer) updateBlocking(l *link.Link, state *linkState) {

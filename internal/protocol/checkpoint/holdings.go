@@ -96,7 +96,8 @@ func (s *Service) hasAcceptedSince(since time.Duration) bool {
 // listRecentPrefixes returns the latest new orders that were accepted after since.
 func (s *Service) listRecentPrefixes(since time.Duration) (prefixes []uint64) {
 	for _, a := range slices.Backward(s.holdings.arrivals) {
-		if a.isNew && a.acceptedAt > since && !s.isPruned(a.key.Prefix) && len(prefixes) < MaxPrefixCount {
+		isInWindow := a.key.IssuedAt >= s.config.OrderSet.WindowStart() // A peer refuses an older head of another target.
+		if a.isNew && a.acceptedAt > since && isInWindow && !s.isPruned(a.key.Prefix) && len(prefixes) < MaxPrefixCount {
 			prefixes = append(prefixes, a.key.Prefix)
 		}
 	}

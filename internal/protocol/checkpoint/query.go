@@ -57,7 +57,7 @@ func (s *Service) isWitnessAlive(now time.Duration) bool {
 
 // pollWitnesses asks witnesses directly while no recent proof has arrived, and otherwise audits them in turn.
 func (s *Service) pollWitnesses(now time.Duration) {
-	if len(s.streams) == 0 {
+	if len(s.streams) == 0 || !s.isDue(now, s.config.Witnesses.GetQuietTime()) {
 		return
 	}
 	for _, w := range s.streams {
@@ -197,6 +197,9 @@ func (s *Service) sendQueryAs(now time.Duration, w *stream, isOptional bool) {
 	switch {
 	case isLinkUsable && w.failureCount%3 != 0: // The link may have ended without notice.
 		w.Link.Send(link.Message{Kind: KindQuery, Body: body, Unacknowledged: true})
+		if isOptional { // No round repeats an audit, so a visit of the overlay must not end before the answer.
+			w.visit.keptUntil = max(w.visit.keptUntil, now+2*s.getTimeout(2*QuerySize))
+		}
 	case w.isDoubted || w.certificate == nil && w.applicant == nil:
 		s.config.Overlay.SendSignal(w.Address, EncodeSignal(KindCertificateQuery, body[:CertificateQuerySize]))
 	default:
@@ -260,9 +263,18 @@ func (s *Service) handleAnswer(now time.Duration, l *link.Link, body []byte) err
 		return nil
 	}
 	signer := s.findSigner(w, l, &answer)
-	w.isDoubted = signer == nil
-	if w.isDoubted || !s.verifyProof(w, signer, answer.Proof) || !s.confirmIdentity(now, w, l, signer) {
-		return nil
+	if w.isDoubted = signer == nil; !w.isDoubted {
+		s.applyAnswer(now, w, l, signer, q.sentAt, &answer)
+	}
+	return nil
+}
+
+// applyAnswer takes an authentic answer that signer has built after sentAt.
+func (s *Service) applyAnswer(
+	now time.Duration, w *stream, l *link.Link, signer *record.Certificate, sentAt time.Duration, answer *Answer,
+) {
+	if !s.verifyProof(w, signer, answer.Proof) || !s.confirmIdentity(now, w, l, signer) {
+		return
 	}
 	if !s.isDiscredited(w) && now > s.findNewestIssueTime(now)+MaxCurrentAge { // The neighbors may have had nothing to relay.
 		s.feed.rounds = rounds{}
@@ -271,15 +283,14 @@ func (s *Service) handleAnswer(now time.Duration, l *link.Link, body []byte) err
 		}
 	}
 	w.hasRefused = false
-	w.failureCount, s.polling.roundTrip = 0, min(now-q.sentAt, cmp.Or(2*s.polling.roundTrip, maxRoundTrip))
+	w.failureCount, s.polling.roundTrip = 0, min(now-sentAt, cmp.Or(2*s.polling.roundTrip, maxRoundTrip))
 	if l == nil && s.isUnserved() { // Idle links do not show that the access link has slowed down.
-		s.polling.roundTrip = min(now-q.sentAt, maxRoundTrip)
+		s.polling.roundTrip = min(now-sentAt, maxRoundTrip)
 		s.config.Overlay.RaiseRoundTrip(s.polling.roundTrip)
 	}
-	w.setAnchor(q.sentAt, &answer)
-	s.config.Witnesses.HandleWitnessRun(now, signer, w.origin+(now-q.sentAt))
+	w.setAnchor(sentAt, answer)
+	s.config.Witnesses.HandleWitnessRun(now, signer, w.origin+(now-sentAt))
 	s.addProof(now, w, answer.Proof)
-	return nil
 }
 
 // findSigner returns the certificate of w, or that of its applicant, if it authenticates the answer.

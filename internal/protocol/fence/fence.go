@@ -19,6 +19,8 @@ const (
 	MinWaitTime = 10 * time.Second
 	// MaxWaitTime replaces it on the slowest links, and while the chain head is in doubt.
 	MaxWaitTime = 20 * time.Second
+	// MaxBusyWaitTime counts from the start itself, and replaces both once a witness has answered that it is busy.
+	MaxBusyWaitTime = 25 * time.Second
 	// The former neighbors of a device notice its restart within neighborSettleTime. Until then, one without configured
 	// witnesses needs minNeighborCount answers, and one whose witnesses have all lost their disks copies from the fleet.
 	minNeighborCount   = 3
@@ -102,6 +104,7 @@ type Tracker struct {
 	startedAt, waitBeganAt, waitEndedAt               time.Duration
 	hasLinked, hasEvidence, isFirstStart, hasTimedOut bool
 	timeoutCount                                      int
+	hasBusyWitness                                    bool
 
 	// fencedAt is the start that dates the fence, or wire.Never once a later one has begun. minDate is the previous fence's.
 	fencedAt time.Duration
@@ -137,7 +140,7 @@ func New(now time.Duration, config Config) *Tracker {
 // BeginStart follows a suspension or a forward step of the clock.
 func (t *Tracker) BeginStart(now time.Duration) {
 	t.startedAt, t.waitBeganAt, t.waitEndedAt, t.fencedAt = now, now, wire.Never, wire.Never
-	t.hasEvidence, t.isFirstStart, t.hasTimedOut = false, false, false
+	t.hasEvidence, t.isFirstStart, t.hasTimedOut, t.hasBusyWitness = false, false, false, false
 	if t.state.Fence.Time == decision.Undated {
 		t.fencedAt = now
 	}
@@ -152,6 +155,12 @@ func (t *Tracker) HandleFirstLink(now time.Duration) {
 	}
 	t.hasLinked = true
 }
+
+// GetStartTime returns the monotonic time of the latest start.
+func (t *Tracker) GetStartTime() time.Duration { return t.startedAt }
+
+// HandleBusyWitness prolongs a running wait for the confirmation.
+func (t *Tracker) HandleBusyWitness() { t.hasBusyWitness = true }
 
 // HandleLaterToken fences. The fence is dated by the latest start if its registration has found the token, and otherwise now.
 // A token from before the saved fence is that of a disk which the fence already covers, since GetMinToken bounds all later ones.
@@ -306,6 +315,9 @@ func (t *Tracker) Advance(now time.Duration, inputs Inputs) (deadline time.Durat
 		endsAt = t.waitBeganAt + MaxWaitTime
 	} else if !t.hasEvidence || inputs.IsTimeDisputed {
 		endsAt = t.waitBeganAt + min(max(inputs.WaitTime, MinWaitTime), MaxWaitTime)
+	}
+	if t.hasBusyWitness && !inputs.IsConfirmed {
+		endsAt = max(endsAt, t.startedAt+MaxBusyWaitTime)
 	}
 	if now < endsAt {
 		return min(deadline, endsAt)

@@ -109,6 +109,13 @@ func (c *Comparer) GetProgress(l *link.Link) (passedRank record.Rank, isDone boo
 // IsCompared reports whether this peer has had the header of every old head of some witness since its chain last changed.
 func (c *Comparer) IsCompared() bool { return c.comparedChain == c.config.Chain.Chain().HeadHash() }
 
+func (c *Comparer) markCompared(chainHash record.Hash) {
+	wasCompared := c.IsCompared()
+	if c.comparedChain = chainHash; !wasCompared && c.IsCompared() {
+		c.config.OnCompared()
+	}
+}
+
 // RequestComparison makes IsDue true.
 func (c *Comparer) RequestComparison() {
 	c.repairedAt, c.isRequested = wire.Past, true
@@ -117,10 +124,11 @@ func (c *Comparer) RequestComparison() {
 
 // IsDue reports whether this peer should compare its heads, which it does as soon as it has a link to a witness.
 func (c *Comparer) IsDue(now time.Duration) bool {
-	return c.isRequested || now >= c.repairedAt+comparisonInterval || c.needsFleetHeads() && !c.hasFleetHeads
+	return c.isRequested || now >= c.repairedAt+comparisonInterval || c.NeedsFleetHeads() && !c.hasFleetHeads
 }
 
-func (c *Comparer) needsFleetHeads() bool {
+// NeedsFleetHeads reports whether this peer keeps the heads of all targets, which no Digest covers.
+func (c *Comparer) NeedsFleetHeads() bool {
 	return c.config.OrderSet.GetKeptScope().IsAll && !c.config.HasDiskCap
 }
 
@@ -144,7 +152,7 @@ func (c *Comparer) startDueComparison(now time.Duration) {
 		return
 	}
 	// The first comparison of all heads follows that of a start at once.
-	followsStart := c.needsFleetHeads() && !c.hasFleetHeads && c.repairedAt >= c.startedAt
+	followsStart := c.NeedsFleetHeads() && !c.hasFleetHeads && c.repairedAt >= c.startedAt
 	if dueAt := c.startedAt + minComparisonInterval; now < dueAt && !followsStart {
 		c.wakeAt(dueAt)
 		return
@@ -152,7 +160,7 @@ func (c *Comparer) startDueComparison(now time.Duration) {
 	// The result of GetProgress stays, since a fence may read it.
 	l := links[c.config.Random.IntN(len(links))]
 	passedRank, isDone := c.GetProgress(l)
-	c.Compare(now, l, c.GetRoutineScope(now, c.needsFleetHeads()))
+	c.Compare(now, l, c.GetRoutineScope(now, c.NeedsFleetHeads()))
 	c.comparisons.Get(l).passedRank, c.comparisons.Get(l).isDone = passedRank, isDone
 }
 
@@ -265,11 +273,8 @@ func (c *Comparer) passHeads(now time.Duration, l *link.Link, comparison *compar
 	}
 	if len(passed) == len(page.Heads) {
 		if page.Outcome != OutcomeTruncated {
-			wasCompared := c.IsCompared()
-			comparison.passedRank, comparison.isDone, c.comparedChain = record.Rank{}, true, comparison.chainHash
-			if !wasCompared && c.IsCompared() {
-				c.config.OnCompared()
-			}
+			comparison.passedRank, comparison.isDone = record.Rank{}, true
+			c.markCompared(comparison.chainHash)
 		}
 		c.endPage(now, l, comparison)
 	}
@@ -319,13 +324,14 @@ func (c *Comparer) selectOffers(now time.Duration, comparison *comparison) (offe
 	return offered, floor
 }
 
-// getOwnHeads includes the heads that a disk cap has pruned and that no actuator needs, so that the fingerprints can match.
+// isOwned includes the heads that a disk cap has pruned and that no actuator needs, so that the fingerprints can match.
+func (c *Comparer) isOwned(entry *orderset.Entry) bool {
+	return !entry.Damaged && (!entry.Pruned || c.config.HasDiskCap) && c.config.Successors.IsHeaderDurable(entry.ID.Prefix())
+}
+
 func (c *Comparer) getOwnHeads(now time.Duration, comparison *comparison) []Head {
 	if now >= comparison.own.expiresAt {
-		devices := orderset.Scope{Targets: c.config.Targets}
-		comparison.own = c.listHeads(now, devices, comparison.request.Scope, func(entry *orderset.Entry) bool {
-			return !entry.Damaged && (!entry.Pruned || c.config.HasDiskCap) && c.config.Successors.IsHeaderDurable(entry.ID.Prefix())
-		})
+		comparison.own = c.listHeads(now, orderset.Scope{Targets: c.config.Targets}, comparison.request.Scope, c.isOwned)
 	}
 	return comparison.own.heads
 }

@@ -66,6 +66,9 @@ type Comparer struct {
 	comparisons link.Table[comparison]
 	clients     link.Table[client]
 	server      server
+	// universalLists is a cache, newest first. examinedCount counts the heads that were listed for one digest.
+	universalLists []*universalList
+	examinedCount  int
 	// comparedChain is the chainHash of the last comparison whose headers are complete.
 	comparedChain record.Hash
 	// repairedAt is when the orders of a comparison were last complete.
@@ -131,6 +134,10 @@ func (c *Comparer) HandleTimer(now time.Duration) {
 	c.startDueComparison(now)
 	for l, comparison := range c.comparisons.All() {
 		c.advanceComparison(now, l, comparison)
+	}
+	c.expireLists(now)
+	for _, list := range c.universalLists {
+		c.wakeAt(list.expiresAt)
 	}
 	if now >= c.server.fleetHeads.expiresAt {
 		c.server.fleetHeads = headList{}

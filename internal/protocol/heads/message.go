@@ -87,7 +87,10 @@ func summarizeHeads(heads []Head, issuedBefore int64) (summary orderset.Summary)
 }
 
 func computeFingerprint(salt uint32, heads []Head) uint64 {
-	summary := summarizeHeads(heads, orderset.AnyTime)
+	return hashSummary(salt, new(summarizeHeads(heads, orderset.AnyTime)))
+}
+
+func hashSummary(salt uint32, summary *orderset.Summary) uint64 {
 	hash := sha256.Sum256(summary.Append(binary.BigEndian.AppendUint32(nil, salt)))
 	return binary.BigEndian.Uint64(hash[:])
 }

@@ -35,9 +35,8 @@ type server struct {
 	fleetBudget wire.Budget
 	// fleetHeads serves the later pages of Scope.IsFleet. A first page always replaces it.
 	fleetHeads headList
-	// universalHeads has the heads for all devices of a routine scope, and universalSummary describes the orders before that.
-	universalHeads   headList
-	universalSummary orderset.Summary
+	// invitationBudget holds the bytes of the lists that VerdictDifferent invites.
+	invitationBudget wire.Budget
 }
 
 func newServer() server {
@@ -75,13 +74,14 @@ func (c *Comparer) handleRequest(now time.Duration, l *link.Link, body []byte) e
 	}
 	var heads []Head
 	if !request.IsFleet {
-		heads = c.listStationHeads(now, l, request.Scope)
+		universal, targeted := c.listStationHeads(now, l.Certificate().ListTargets(), request.Scope, false)
+		heads = universal.mergeHeads(targeted)
 		client.headBudget.Charge(now, float64(len(heads)))
 	} else if heads = c.server.fleetHeads.heads; isFirstPage || c.server.fleetHeads.scope != request.Scope {
 		if c.server.fleetBudget.Available(now) < 0 {
 			return nil
 		}
-		c.server.fleetHeads = c.listServedHeads(now, orderset.AllTargets, request.Scope)
+		c.server.fleetHeads = c.listHeads(now, orderset.AllTargets, request.Scope, request.isServed)
 		heads = c.server.fleetHeads.heads
 		c.server.fleetBudget.Charge(now, float64(len(heads)))
 		c.wakeAt(c.server.fleetHeads.expiresAt)
@@ -107,30 +107,10 @@ func (c *Comparer) handleRequest(now time.Duration, l *link.Link, body []byte) e
 	return nil
 }
 
-func (c *Comparer) listServedHeads(now time.Duration, devices orderset.Scope, scope Scope) headList {
-	// A fence must wait for a damaged head, which this witness or another will supply. No peer may be able to prove a pruned one.
-	return c.listHeads(now, devices, scope, func(entry *orderset.Entry) bool {
-		return !entry.Pruned && (!entry.Damaged || !scope.IsBeforeOnly)
-	})
-}
-
-// listStationHeads shares the heads for all devices among the routine comparisons of a mass restart.
-func (c *Comparer) listStationHeads(now time.Duration, l *link.Link, scope Scope) []Head {
-	devices := orderset.Scope{Targets: l.Certificate().ListTargets(), OmitsUniversal: scope.IsBeforeOnly}
-	heads := c.listServedHeads(now, devices, scope).heads
-	if !scope.IsBeforeOnly {
-		return heads
-	}
-	s, summary := &c.server, c.config.OrderSet.Index().Summarize(orderset.Range{To: orderset.Key{IssuedAt: scope.Before}})
-	if s.universalHeads.scope != scope || now >= s.universalHeads.expiresAt || summary != s.universalSummary {
-		s.universalHeads, s.universalSummary = c.listServedHeads(now, orderset.Scope{}, scope), summary
-	}
-	merged, universal := make([]Head, 0, len(heads)+len(s.universalHeads.heads)), s.universalHeads.heads
-	for _, head := range heads {
-		lower := selectBelow(universal, head.Rank)
-		merged, universal = append(append(merged, universal[:len(universal)-len(lower)]...), head), lower
-	}
-	return append(merged, universal...)
+// isServed includes a damaged head for a fence, which must wait until this witness or another supplies it.
+// No peer may be able to prove a pruned one.
+func (s Scope) isServed(entry *orderset.Entry) bool {
+	return !entry.Pruned && (!entry.Damaged || !s.IsBeforeOnly)
 }
 
 // BuildPage returns the answer to request of a witness with heads, which descend by rank.

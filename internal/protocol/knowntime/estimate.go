@@ -29,6 +29,8 @@ type sample struct {
 	witness [32]byte
 	name    string
 	at      time.Duration
+	// resumedAt is when the witness has started with an unverified clock, or wire.Past.
+	resumedAt time.Duration
 	interval
 }
 

@@ -28,6 +28,8 @@ const (
 	disputeTimeout = 10 * time.Second
 	// maxSlew is the largest gain of the wall clock on the monotonic one that is no start. It only widens the interval.
 	maxSlew = time.Second
+	// maxOutage limits how far the device's clock may date a start ahead of the known time; see DateStart.
+	maxOutage = 30 * 24 * time.Hour
 	// driftDivisor states the monotonic clock's error of 50 ppm.
 	driftDivisor = 20_000
 	// minPlausibleTime is 2020-01-01. An earlier clock was never set.
@@ -222,14 +224,19 @@ func (c *Clock) NeedsSample(witness [32]byte) bool {
 }
 
 // AddSample takes the answer of a witness to a request that was sent at sentAt. It returns false if that is too old.
-func (c *Clock) AddSample(now, sentAt time.Duration, witness [32]byte, name string, wallTime uint64) bool {
+// unverifiedFor is the witness's result of GetUnverifiedTime.
+func (c *Clock) AddSample(now, sentAt time.Duration, witness [32]byte, name string, wallTime uint64, unverifiedFor time.Duration) bool {
 	if sentAt < max(c.resetAt, now-MaxRoundTrip) || sentAt > now {
 		return false
 	}
 	reading := int64(min(wallTime, maxWallTime))
 	c.samples = slices.DeleteFunc(c.samples, func(s sample) bool { return s.witness == witness })
 	offsets := interval{reading - now.Milliseconds() - 1, reading - sentAt.Milliseconds() + 1}
-	c.samples = append(c.samples, sample{witness, name, now, offsets})
+	resumedAt := wire.Past
+	if unverifiedFor > 0 {
+		resumedAt = now - unverifiedFor
+	}
+	c.samples = append(c.samples, sample{witness, name, now, resumedAt, offsets})
 	if !c.hasCompleteRound {
 		c.disputeUntil = now + disputeTimeout
 	}
@@ -284,7 +291,21 @@ func (c *Clock) DateStart(at time.Duration) (unixMilliseconds int64, isKnown boo
 	if !known.IsKnown {
 		return 0, false
 	}
+	// Witnesses that have started since may all have resumed from the time of their shutdown, and be slow by the outage.
+	own := at.Milliseconds() + c.ownOffset + c.slew
+	mayBeRight := func(s sample) bool { return s.resumedAt < at && s.widen(at-s.at).agreesWith(c.estimate.getOffsets(at)) }
+	if lead := own - known.Latest; lead > Tolerance.Milliseconds() && lead < maxOutage.Milliseconds() && !slices.ContainsFunc(c.samples, mayBeRight) {
+		known.Latest = own
+	}
 	return known.Latest + Margin.Milliseconds() + 1, true
+}
+
+// GetUnverifiedTime returns the time since the latest start, at least 1 s, or 0 if the kernel or the operator vouches for the clock.
+func (c *Clock) GetUnverifiedTime(now time.Duration) time.Duration {
+	if c.isSynchronized || c.sources.IsWallClockTrusted {
+		return 0
+	}
+	return max(now-c.resetAt, time.Second)
 }
 
 // ListWrongClocks returns the clocks that are set and disagree.

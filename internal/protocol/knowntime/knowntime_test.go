@@ -35,7 +35,7 @@ func (d *testDevice) ask(index int, offset, uplinkDelay, downlinkDelay time.Dura
 	sentAt := d.now
 	d.now += uplinkDelay + downlinkDelay
 	return d.AddSample(d.now, sentAt, [32]byte{byte(index + 1)}, fmt.Sprint("witness-", index),
-		uint64(epoch+(sentAt+uplinkDelay+offset).Milliseconds()))
+		uint64(epoch+(sentAt+uplinkDelay+offset).Milliseconds()), 0)
 }
 
 func (d *testDevice) requireTime(t *testing.T, offset, maxWidth time.Duration) {
@@ -157,7 +157,7 @@ func TestForwardStepIsAStartAndVoidsEarlierRequests(t *testing.T) {
 	if !d.HasStepped(d.now) || d.Observe(d.now) != hour || d.GetTime(d.now).IsKnown {
 		t.Fatalf("time %+v after a suspension, expected a step and an unknown time", d.GetTime(d.now))
 	}
-	if d.AddSample(d.now, d.now-time.Millisecond, [32]byte{1}, "witness", epoch) {
+	if d.AddSample(d.now, d.now-time.Millisecond, [32]byte{1}, "witness", epoch, 0) {
 		t.Fatal("an answer from before the suspension counts")
 	}
 	d.ask(0, hour, time.Millisecond, time.Millisecond)

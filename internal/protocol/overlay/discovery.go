@@ -219,7 +219,7 @@ func (o *Overlay) selectGossipSource() (best *linkState) {
 // tries for minutes, since attackers may be its only neighbors.
 func (o *Overlay) queryBootstrap(now time.Duration) {
 	d := &o.discovery
-	if d.missingAnswerCount == 0 {
+	if d.missingAnswerCount == 0 || d.hasJoined && !o.access.IsSlow() && o.config.GetBusyTime != nil && !o.isDue(now, o.config.GetBusyTime()) {
 		return
 	}
 	pendingCount, isWaiting := 0, false

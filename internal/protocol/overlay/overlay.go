@@ -37,6 +37,8 @@ type Config struct {
 	IsBusy func(l *link.Link) bool
 	// IsWitnessing, if not nil, reports whether a visit must stay open for questions to or from a witness.
 	IsWitnessing func(now time.Duration, l *link.Link) bool
+	// GetBusyTime returns until when the witnesses are busy with starts. A peer with addresses spares them its handshakes. It may be nil.
+	GetBusyTime func() time.Duration
 	// HasEnoughSources reports that new orders would arrive in time without further links.
 	HasEnoughSources func(now time.Duration) bool
 	// IsSubscribed reports whether a link pushes new orders to this peer.

@@ -12,6 +12,8 @@ const (
 	// on such a link take 0.2 to 0.4 kbit/s. maxStandbyCount limits each kind for memory.
 	standbyUplinkKbit = 10
 	maxStandbyCount   = 2048
+	// Slow peers get slowStandbyFactor times as many, so that three hubs hold two links for each of 8,400.
+	slowStandbyFactor = 3
 
 	// StandbyRoundTrip is the least round trip at which a peer always keeps standby links. Without them, it needs about
 	// twelve round trips to notice an eclipse and to fetch an order from a witness, and more with jitter and loss.
@@ -43,6 +45,9 @@ func (o *Overlay) AdmitStandby(now time.Duration, l *link.Link) bool {
 		kind = standbyDistant
 	}
 	limit := min(int(o.access.Uplink.Kbit()/standbyUplinkKbit), maxStandbyCount)
+	if kind == standbySlow {
+		limit *= slowStandbyFactor
+	}
 	if state == nil || state.role != roleInboundVisit || state.standby != standbyNone || !o.access.IsRelay || o.admission.standbyCounts[kind] >= limit {
 		return false
 	}

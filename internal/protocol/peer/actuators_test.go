@@ -9,7 +9,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -337,8 +336,8 @@ func TestFencedCommandWithholdsItsSetpointUntilThatIsIssuedAnew(t *testing.T) {
 	}
 }
 
-// G47: only a record can tell a former member of a group from a station that never was one.
-func TestCommandOfAFormerGroupIsUndoneOnlyAfterTheLossOfItsRecord(t *testing.T) {
+// Only a record can tell a former member of a group from a station that never was one.
+func TestCommandOfAFormerGroupIsNotUndoneAfterTheLossOfTheDisk(t *testing.T) {
 	runPlantTest(t, cellularClass, func(f *plantFleet) {
 		f.issue("run", plainSetpoint)
 		f.issue("stop", record.Header{OneShot: true, TargetGroups: []string{"north"}})
@@ -351,12 +350,7 @@ func TestCommandOfAFormerGroupIsUndoneOnlyAfterTheLossOfItsRecord(t *testing.T) 
 		f.requireOutcome([]string{"run", "stop"}, "run: fenced")
 		f.wipeStation()
 		f.settle()
-		var violation error
-		if actions := f.station.actuator.actions; len(actions) > 0 {
-			violation = fmt.Errorf("the actions %q have undone the command", actions)
-			f.requireOutcome([]string{"run again"})
-		}
-		knownbug.ExpectFailure(f.t, "G47", violation)
+		f.requireOutcome(nil, "run: fenced")
 	})
 }
 

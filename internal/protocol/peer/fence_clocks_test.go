@@ -8,29 +8,21 @@ import (
 )
 
 // The witnesses return from an outage with the clocks of their shutdown, which precede the wipe.
-// If all are slow alike, the station cannot tell that from a fast clock of its own and a command that followed the wipe.
-func TestWitnessesThatReturnWithSlowClocksRepeatACommandOnlyIfAllAgree(t *testing.T) {
+func TestWitnessesThatReturnWithTheClocksOfTheirShutdownRepeatNoCommand(t *testing.T) {
 	const outage = 5 * time.Minute
-	for name, test := range map[string]struct {
-		slowCount int
-		expected  []string
-	}{
-		"one of three": {1, []string{"dose"}},
-		"two of three": {2, []string{"dose"}},
-		"all":          {3, []string{"dose", "dose"}},
-	} {
+	for name, slowCount := range map[string]int{"one of three": 1, "two of three": 2, "all": 3} {
 		t.Run(name, func(t *testing.T) {
 			runSite(t, func(_ *testing.T, s *site) {
 				s.publishCommand("dose")
 				setOffline(true, s.witnesses...)
 				s.wipeStation()
 				s.Run(outage)
-				for _, witness := range s.witnesses[:test.slowCount] {
+				for _, witness := range s.witnesses[:slowCount] {
 					witness.setClock(-outage)
 					s.restart(witness)
 				}
 				setOffline(false, s.witnesses...)
-				s.expectActions(2*outage, test.expected...)
+				s.expectActions(2*outage, "dose")
 			})
 		})
 	}

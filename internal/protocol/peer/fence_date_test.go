@@ -9,9 +9,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -81,7 +79,7 @@ func TestFirstWitnessesToReturnDoNotDateAFenceAgainstTheStation(t *testing.T) {
 		setOffline(true, s.witnesses...)
 		s.wipeStation()
 		s.Run(outage)
-		s.witnesses[2].filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != witness.KindTimeRequest }
+		s.witnesses[2].dropsRequest = dropAllRequests
 		for _, w := range s.witnesses[:2] {
 			w.setClock(-outage)
 			s.restart(w)
@@ -89,7 +87,7 @@ func TestFirstWitnessesToReturnDoNotDateAFenceAgainstTheStation(t *testing.T) {
 		setOffline(false, s.witnesses...)
 		s.RunUntil(time.Minute, func() bool { return s.getEvidence().Time.IsKnown })
 		s.Run(2 * time.Second)
-		s.witnesses[2].filterIncoming = nil
+		s.witnesses[2].dropsRequest = nil
 		s.expectActions(2*outage, "dose")
 	})
 }
@@ -191,11 +189,11 @@ func TestImageOfAWitnessHidesNoImageOfAStation(t *testing.T) {
 		s.publishCommand("dose")
 		s.Run(registrationDelay)
 		s.hideWitnesses(s.witnesses[1])
-		s.witnesses[0].filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != registration.KindAnswer }
+		s.witnesses[0].dropsAnswers = dropAllAnswers
 		restoreWitness()
 		restoreStation(s.relay)
 		s.Run(3 * time.Second)
-		s.witnesses[0].filterIncoming = nil
+		s.witnesses[0].dropsAnswers = nil
 		s.expectActions(2*time.Minute, "dose")
 	})
 }

@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/registration"
-	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -159,9 +157,7 @@ func TestFenceAmongSilentNeighborsIsReportedUntilAnOperatorClosesIt(t *testing.T
 	f.settle()
 	f.restore(bootstrap, nil)
 	for range 8 {
-		f.addPeer(wiredClass, bootstrap).filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
-			return kind != registration.KindRequest
-		}
+		f.addPeer(wiredClass, bootstrap).dropsRequest = dropRegistrations
 	}
 	if f.Run(time.Minute); !bootstrap.GetEvidence(f.Now()).IsFenceOpen {
 		t.Fatal("the fence has closed without an answer")
@@ -199,15 +195,14 @@ func TestNewWitnessesExposeAnImage(t *testing.T) {
 // The image has the token of the round that the first command has begun.
 func TestCommandDuringARegistrationGetsItsOwnRound(t *testing.T) {
 	runSite(t, func(_ *testing.T, s *site) {
-		isStoreLost := func(_ *link.Link, message *link.Message) bool {
-			request, _ := registration.DecodeRequest(message.Body)
-			return message.Kind == registration.KindRequest && request.Signature != nil
+		isStoreLost := true
+		for _, w := range s.witnesses {
+			w.dropsRequest = func(_ uint32, request *starts.Request) bool { return isStoreLost && isStore(request) }
 		}
-		s.station.filterOutgoing = func(l *link.Link, message *link.Message) bool { return !isStoreLost(l, message) }
 		s.publishCommand("flush")
 		restoreImage := s.takeDiskImage(s.station)
 		s.publishCommand("dose")
-		s.station.filterOutgoing = nil
+		isStoreLost = false
 		s.Run(15 * time.Minute)
 		restoreImage(s.relay)
 		s.expectActions(2*time.Minute, "flush", "dose")

@@ -73,6 +73,7 @@ type testPeer struct {
 	// filterOutgoing and filterIncoming are optional.
 	filterOutgoing func(*link.Link, *link.Message) bool
 	filterIncoming func(*link.Link, wire.Kind, []byte) bool
+	startFilters
 }
 
 // addPeer starts a peer whose neighbors are pinned.
@@ -213,6 +214,7 @@ func (p *testPeer) Flush(now time.Duration) time.Duration {
 		var effects Effects
 		p.Peer.Flush(now, &effects)
 		for _, packet := range effects.Packets {
+			p.observeDatagram(packet.Data)
 			p.host.Send(packet.To, packet.Data)
 		}
 		for _, write := range effects.OrderWrites {
@@ -281,7 +283,7 @@ func (testInterceptor) HandleTimer(time.Duration)                               
 func (testInterceptor) NextDeadline() time.Duration                                { return wire.Never }
 
 func (i testInterceptor) FilterSignal(_ time.Duration, _ netip.AddrPort, payload []byte) bool {
-	return len(payload) == 0 || !i.isIgnored(wire.Kind(payload[0]))
+	return len(payload) == 0 || !i.isIgnored(wire.Kind(payload[0])) && !i.dropsSignal(payload)
 }
 
 func (i testInterceptor) isIgnored(kind wire.Kind) bool {
@@ -289,7 +291,7 @@ func (i testInterceptor) isIgnored(kind wire.Kind) bool {
 }
 
 func (i testInterceptor) FilterIncoming(_ time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
-	return !i.isIgnored(kind) && (i.filterIncoming == nil || i.filterIncoming(l, kind, body))
+	return !i.isIgnored(kind) && !i.dropsMessage(l, kind, body) && (i.filterIncoming == nil || i.filterIncoming(l, kind, body))
 }
 
 // FilterOutgoing withholds addresses, so that the pinned links are the only ones.

@@ -38,16 +38,10 @@ func (p *Peer) newHeadComparer(random *rand.Rand) *heads.Comparer {
 			p.actuators.HandleUnsealedHead(now, entry.Subject.String(), entry.Rank())
 		},
 		ListWitnessLinks: func(now time.Duration) []*link.Link {
+			if evidence := p.GetEvidence(now); evidence.IsStartAwaited && !evidence.Time.IsKnown { // It would cover the window too.
+				return nil
+			}
 			return slices.DeleteFunc(slices.Clone(p.getWitnessContact(now).Links), func(l *link.Link) bool { return !l.SupportsRanks() })
 		},
 	})
-}
-
-// compareHeads starts the comparison that a start or a fence asks for.
-func (p *Peer) compareHeads(now time.Duration, l *link.Link, asked fence.Scope) {
-	scope := heads.Scope{Before: asked.Before, IsFleet: asked.IsFleet}
-	if scope == (heads.Scope{}) && !p.IsRecovering() {
-		scope = p.heads.GetRoutineScope(now, false)
-	}
-	p.heads.Compare(now, l, scope)
 }

@@ -18,6 +18,8 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/knowntime"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -105,6 +107,7 @@ func newHistory(t *testing.T, seed uint64) *history {
 	}
 	for _, p := range h.peers {
 		h.disks[p] = newDelayedDisk(p, h.draws)
+		p.onSignalSent = func(signal []byte) { h.checkSignal(p, signal) }
 		p.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
 			h.checkMessage(p, message)
 			return true
@@ -545,17 +548,25 @@ func (h *history) checkEvidence() {
 // checkMessage requires that a token is on disk before it is sent, and that a wiped witness copies before it answers.
 func (h *history) checkMessage(sender *testPeer, message *link.Message) {
 	switch {
-	case message.Kind == registration.KindRequest:
-		request, _ := registration.DecodeRequest(message.Body)
-		if saved := decodeTokenValue(sender.journal[registration.JournalKey]); request.Signature != nil && uint64(request.Value) > saved {
-			h.failCheck("peer %d sends token %d, and has %d on its disk", sender.getSerial(), request.Value, saved)
+	case message.Kind == starts.KindRequest:
+		request, _ := starts.DecodeRequest(message.Body)
+		if saved := decodeTokenValue(sender.journal[registration.JournalKey]); isStore(&request) && uint64(request.Token.Token.Value) > saved {
+			h.failCheck("peer %d sends token %d, and has %d on its disk", sender.getSerial(), request.Token.Token.Value, saved)
 		}
-	case message.Kind == registration.KindAnswer && h.wipedWitnessCount == 1:
-		answer, _ := registration.DecodeAnswer(message.Body)
-		if _, isKnown := sender.FindOrder(h.orders[0].ID); !isKnown && !answer.Status.IsRefusal() {
+	case message.Kind == starts.KindAnswer && h.wipedWitnessCount == 1:
+		answer, _ := starts.DecodeAnswer(message.Body)
+		if _, isKnown := sender.FindOrder(h.orders[0].ID); !isKnown && answer.Token != nil && !answer.Token.Status.IsRefusal() {
 			h.failCheck("witness %d accepts a registration without the old head", sender.getSerial())
 		}
 	}
+}
+
+func (h *history) checkSignal(sender *testPeer, signal []byte) {
+	message := link.Message{Kind: wire.Kind(signal[0]), Body: signal[1:]}
+	if datagram, _ := starts.DecodeDatagram(signal); message.Kind == starts.KindRequest {
+		message.Body = datagram.Encode()
+	}
+	h.checkMessage(sender, &message)
 }
 
 // expectStart requires a new token for the next confirmation.

@@ -50,9 +50,12 @@ func (p *linkHandler) HandleSignal(now time.Duration, from netip.AddrPort, paylo
 	if interceptor := p.config.Interceptor; interceptor != nil && !interceptor.FilterSignal(now, from, payload) {
 		return
 	}
-	if len(payload) > 0 && wire.Kind(payload[0]).Protocol() == wire.KindCheckpoint {
-		p.checkpoints.HandleSignal(now, from, wire.Kind(payload[0]), payload[1:])
-	} else {
+	switch kind := wire.Kind(wire.NewReader(payload).Byte()); kind.Protocol() {
+	case wire.KindCheckpoint:
+		p.checkpoints.HandleSignal(now, from, kind, payload[1:])
+	case wire.KindWitness:
+		p.witnesses.HandleSignal(now, from, payload)
+	default:
 		p.overlay.HandleSignal(now, from, payload)
 	}
 }

@@ -7,9 +7,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
-	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 	"marrowbasin.example/quorumcast/record"
@@ -19,9 +16,7 @@ func TestBackdatedOrderIsHeldIfTheClocksAnswerAfterTheRotation(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t, 1)
 	station, gateway, genuine, forged := f.addBackdatedStation(0)
-	station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
-		return kind != witness.KindTime || station.Chain().Generation() == 2
-	}
+	station.dropsAnswers = func() bool { return station.Chain().Generation() != 2 }
 	f.restart(station, gateway)
 	setOffline(false, station)
 	f.Run(2 * time.Minute)
@@ -149,7 +144,7 @@ func TestBackdatedOrderIsHeldWithoutTheClocksOfWitnesses(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t, 1)
 	station, gateway, genuine, forged := f.addBackdatedStation(0)
-	station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != witness.KindTime }
+	station.dropsAnswers = dropAllAnswers
 	f.restart(station, gateway)
 	setOffline(false, station)
 	for range 2 {

@@ -159,15 +159,16 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		Bootstrap: config.Bootstrap, Pinned: config.Pinned, SavedState: config.State[addressBookName], Logger: config.Logger,
 		OnNeighbor: p.handleNeighbor, OnFeedEnded: p.transfer.RemoveNeighbor,
 		HasEnoughSources: func(now time.Duration) bool { return p.checkpoints.HasEnoughSources(now) },
+		GetBusyTime:      func() time.Duration { return p.witnesses.GetBusyTime() },
 		IsBusy:           p.isBusy, IsWitnessing: p.isWitnessing, IsSubscribed: p.transfer.IsSubscribed,
 		GetLatestOrder: p.getLatestOrder, KnowsOrder: p.knowsOrder,
 		HasListedOrder: func(l *link.Link) bool { return p.transfer.CountProven(l) > 0 },
 		SaveState:      func(encoded []byte) { p.saveState(addressBookName, encoded) },
 	})
+	p.heads = p.newHeadComparer(random)
 	p.witnesses = p.newWitnessService(now, &config, random)
 	p.checkpoints = p.newCheckpointService(now, &config)
 	p.surveyor = p.newSurveyor(random)
-	p.heads = p.newHeadComparer(random)
 	p.orderSet.UpdateWindow() // A synchronized clock already gives the time.
 	p.requireSeals()
 	p.protocols = []protocol{p.overlay, p.chain, p.transfer, p.reconciler, p.surveyor, p.witnesses, p.successors, p.checkpoints, p.heads}

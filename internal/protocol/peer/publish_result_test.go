@@ -21,9 +21,7 @@ func TestConfirmationWaitsForTheClocksThatDecideAnExpiry(t *testing.T) {
 	entry, order := f.addClockedStation(0, witnesses...), f.newExpiringOrder("flush", time.Second)
 	f.settle()
 	answeredAt := f.Now() + 7*time.Second
-	entry.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
-		return kind != witness.KindTime || f.Now() >= answeredAt
-	}
+	entry.dropsAnswers = func() bool { return f.Now() < answeredAt }
 	f.restart(entry, witnesses...)
 	f.requirePublication(entry, order.File, nil)
 	confirmation := f.confirmRecord(entry, record.Hash(order.ID))

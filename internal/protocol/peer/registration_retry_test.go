@@ -8,7 +8,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
-	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -31,37 +31,32 @@ func checkRegistrationAfterRefusals(t *testing.T, seed uint64, status registrati
 	f := newTestFleet(t, seed)
 	witnesses, _ := f.addListedWitnesses(2)
 	station := f.addPeer(wiredClass)
-	witnesses[0].filterIncoming = func(l *link.Link, kind wire.Kind, body []byte) bool {
-		if kind != registration.KindRequest {
-			return true
+	witnesses[0].filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+		if answer, _ := starts.DecodeAnswer(message.Body); message.Kind == starts.KindAnswer && answer.Token != nil {
+			answer.Token = &registration.Answer{Status: status}
+			message.Body = answer.Encode()
 		}
-		request, _ := registration.DecodeRequest(body)
-		answer := registration.Answer{Nonce: request.Nonce, Status: status}
-		l.Send(link.Message{Kind: registration.KindAnswer, Body: answer.Encode(), Unacknowledged: true})
-		return false
+		return true
 	}
+	witnesses[0].dropsDatagrams = true
 	isConfirmed := func() bool { return station.GetEvidence(f.Now()).IsConfirmed }
 	station.setWitnesses(witnesses...)
 	if f.enrollAnew(station); f.RunUntil(refusalTime, isConfirmed) {
 		t.Fatal("the station is confirmed by one of two witnesses")
 	}
-	witnesses[0].filterIncoming = nil
+	witnesses[0].filterOutgoing, witnesses[0].dropsDatagrams = nil, false
 	if timeout := refusalTime*3/2 + 5*time.Second; !f.RunUntil(timeout, isConfirmed) {
 		t.Errorf("the station is unconfirmed %v after refusals for %v", timeout, refusalTime)
 	}
 }
 
-// limitRegistration drops p's reads and stores at all witnesses but the listed ones.
-func (p *testPeer) limitRegistration(readable, writable []*testPeer) {
-	p.filterOutgoing = func(l *link.Link, message *link.Message) bool {
-		if message.Kind != registration.KindRequest {
-			return true
+// limitRegistration drops the station's reads and stores at all witnesses but the listed ones.
+func (s *site) limitRegistration(readable, writable []*testPeer) {
+	for _, w := range s.witnesses {
+		w.dropsRequest = func(serial uint32, request *starts.Request) bool {
+			return serial == s.station.getSerial() && request.Token != nil &&
+				(!slices.Contains(readable, w) || isStore(request) && !slices.Contains(writable, w))
 		}
-		allowed := readable
-		if request, _ := registration.DecodeRequest(message.Body); request.Signature != nil {
-			allowed = writable
-		}
-		return slices.ContainsFunc(allowed, func(w *testPeer) bool { return w.getSerial() == l.Certificate().Serial })
 	}
 }
 
@@ -72,7 +67,7 @@ func runOverlappingRegistrations(s *site, isReadBeforeStore bool) (violation err
 	spare.config.Certificate, spare.config.DeviceKey = device.Certificate, device.Key
 	spare.setWitnesses(s.witnesses...)
 	setOffline(true, predecessor)
-	spare.limitRegistration(s.witnesses, nil)
+	s.limitRegistration(s.witnesses, nil)
 	s.station = spare
 	s.enrollAnew(spare, s.relay)
 	s.settle()
@@ -82,7 +77,7 @@ func runOverlappingRegistrations(s *site, isReadBeforeStore bool) (violation err
 		setOffline(true, predecessor, spare)
 		setOffline(false, unit)
 		s.station = unit
-		unit.limitRegistration(witnesses, witnesses)
+		s.limitRegistration(witnesses, witnesses)
 	}
 	if switchTo(predecessor); isReadBeforeStore {
 		switchTo(predecessor, s.witnesses[0])

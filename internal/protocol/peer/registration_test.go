@@ -7,10 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
-	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -199,85 +200,66 @@ func TestFailingDiskSendsNoToken(t *testing.T) {
 	})
 }
 
-// visitFleet has a UHF station with so many witnesses that it must visit some after each command.
-type visitFleet struct {
+// largeQuorumFleet has a UHF station with so many witnesses that it has no link to most of them.
+type largeQuorumFleet struct {
 	*testFleet
 	station             *testPeer
 	witnesses, unlinked []*testPeer
-	// visitTimes has the arrival of the first request on each link to one of unlinked.
-	visitTimes []time.Duration
 }
 
-const visitFleetDelay = 300 * time.Millisecond
-
-func newVisitFleet(t *testing.T) *visitFleet {
-	f := &visitFleet{testFleet: newTestFleet(t, 1)}
+func newLargeQuorumFleet(t *testing.T) *largeQuorumFleet {
+	f := &largeQuorumFleet{testFleet: newTestFleet(t, 1)}
 	for f.witnesses = f.addRelays(0); len(f.witnesses) < 31; {
 		f.witnesses = append(f.witnesses, f.addPeer(wiredClass, f.witnesses[0]))
 	}
 	neighbor := f.addPeer(wiredClass, f.witnesses[0])
 	f.station = f.addStation(uhfClass)
-	f.station.host.Delay, f.LossRate = visitFleetDelay, 0
+	f.station.host.Delay, f.LossRate = 300*time.Millisecond, 0
 	f.station.setWitnesses(f.witnesses...)
 	f.enrollAnew(f.station, neighbor)
 	f.Run(10 * time.Minute)
-	for _, w := range f.witnesses {
-		if f.station.endpoint.FindLink(w.getSerial()) != nil {
-			continue
-		}
-		var lastLink *link.Link
-		w.filterIncoming = func(l *link.Link, kind wire.Kind, _ []byte) bool {
-			if kind == registration.KindRequest && l != lastLink && l.Certificate().Serial == f.station.getSerial() {
-				lastLink, f.visitTimes = l, append(f.visitTimes, f.Now())
-			}
-			return true
-		}
-		f.unlinked = append(f.unlinked, w)
-	}
+	f.unlinked = slices.DeleteFunc(slices.Clone(f.witnesses), func(w *testPeer) bool { return f.station.endpoint.FindLink(w.getSerial()) != nil })
 	return f
 }
 
-// register reports a command, and returns the number of witnesses that have a new token after duration.
-func (f *visitFleet) register(duration time.Duration) (holderCount int) {
+// register reports a command, and returns the number of witnesses that have a new token after duration, and that of the handshakes.
+func (f *largeQuorumFleet) register(duration time.Duration) (holderCount int, handshakeCount int) {
+	isQuery, beganAt := map[*link.Link]bool{}, f.Now()
 	key, before := registration.TableKeyPrefix+"33", map[*testPeer][]byte{}
 	for _, w := range f.witnesses {
 		before[w] = w.journal[key]
 	}
-	f.visitTimes = nil
+	// The overlay opens links for queries of its own, and a round uses those too.
+	f.station.filterOutgoing = func(l *link.Link, message *link.Message) bool {
+		isQuery[l] = isQuery[l] || message.Kind == overlay.KindQuery || message.Kind == checkpoint.KindStandby || l.OpenedAt() < beganAt
+		return true
+	}
 	f.station.handleCommandHandedOut(f.Now())
 	f.Run(duration)
-	return len(slices.DeleteFunc(slices.Clone(f.witnesses), func(w *testPeer) bool { return slices.Equal(w.journal[key], before[w]) }))
+	holders := slices.DeleteFunc(slices.Clone(f.witnesses), func(w *testPeer) bool { return slices.Equal(w.journal[key], before[w]) })
+	maps.DeleteFunc(isQuery, func(l *link.Link, isQuery bool) bool { return isQuery || f.station.overlay.IsNeighbor(l) })
+	return len(holders), len(isQuery)
 }
 
 // Regression: the concurrent handshakes after a command overflowed a UHF downlink, so small orders of a burst were late.
-func TestSlowStationVisitsOneWitnessAtATimeAndWithinItsBudget(t *testing.T) {
+func TestSlowStationRegistersWithoutHandshakesAndWithinItsBudget(t *testing.T) {
 	t.Parallel()
-	f := newVisitFleet(t)
+	f := newLargeQuorumFleet(t)
 	for round := range 3 {
-		if holderCount := f.register(90 * time.Second); holderCount < 16 || len(f.visitTimes) < 3 || len(f.visitTimes) >= len(f.unlinked) {
-			t.Fatalf("round %d: %d holders after %d visits, expected a majority after 3 to %d", round, holderCount, len(f.visitTimes), len(f.unlinked)-1)
-		}
-		concurrentCount := 0
-		for index, visitedAt := range f.visitTimes[1:] {
-			if visitedAt-f.visitTimes[index] < 4*visitFleetDelay { // An answer, a handshake and a request lie between two visits.
-				concurrentCount++
-			}
-		}
-		if concurrentCount > 1 { // A round escalates if a visit stalls.
-			t.Errorf("%d of the visits at %v overlapped the previous one, expected at most 1", concurrentCount, f.visitTimes)
+		if holderCount, handshakeCount := f.register(90 * time.Second); holderCount < 16 || handshakeCount > 0 {
+			t.Fatalf("round %d: %d holders after %d handshakes, expected a majority without any", round, holderCount, handshakeCount)
 		}
 	}
-	// The round also uses a link that the overlay opens for its own query.
-	if holderCount := f.register(90 * time.Second); holderCount > 0 || len(f.visitTimes) > 1 {
-		t.Errorf("a fourth round has %d holders after visits at %v, expected none until the budget has refilled", holderCount, f.visitTimes)
+	if holderCount, _ := f.register(90 * time.Second); holderCount > 0 {
+		t.Errorf("a fourth round has %d holders, expected none until the budget has refilled", holderCount)
 	}
 }
 
-func TestSequentialVisitsPassDeadWitnesses(t *testing.T) {
+func TestRegistrationPassesDeadWitnesses(t *testing.T) {
 	t.Parallel()
-	f := newVisitFleet(t)
+	f := newLargeQuorumFleet(t)
 	setOffline(true, f.unlinked[:len(f.unlinked)/2]...)
-	if holderCount := f.register(3 * time.Minute); holderCount < 16 {
+	if holderCount, _ := f.register(3 * time.Minute); holderCount < 16 {
 		t.Errorf("%d witnesses have the new token, expected a majority", holderCount)
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/internal/protocol/registration"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
@@ -195,9 +195,11 @@ func TestOneHostilePartnerCannotRepeatOldCommand(t *testing.T) {
 		f.requireDelivery(command, liveDeadline, append(relays, station)...)
 		f.Run(time.Hour)
 		relays[2].filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-			if message.Kind == registration.KindAnswer {
-				answer, _ := registration.DecodeAnswer(message.Body)
-				answer.Later = nil
+			if message.Kind == starts.KindAnswer {
+				answer, _ := starts.DecodeAnswer(message.Body)
+				if answer.Token != nil {
+					answer.Token.Later = nil
+				}
 				message.Body = answer.Encode()
 			}
 			return true

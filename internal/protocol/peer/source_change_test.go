@@ -77,9 +77,8 @@ func TestRequestedOrderOvertakesNewerPushes(t *testing.T) {
 	f.Run(time.Second)
 	source.filterOutgoing = nil
 	newer := f.publishOrders(36, 128, source)
-	for _, order := range slices.Insert(newer, 0, older) {
-		f.requireDelivery(order, liveDeadline, f.target)
-	}
+	f.requireDelivery(older, liveDeadline, f.target)
+	f.requireDeliveries(newer, 2*liveDeadline, f.target) // They take about 40 s of the link, in any sequence.
 	if index := slices.Index(f.target.deliveries, older.ID); index >= 4 {
 		t.Errorf("the requested order was delivery %d of 37, expected one of the first 4", index+1)
 	}

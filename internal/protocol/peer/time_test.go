@@ -7,6 +7,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
@@ -160,6 +161,14 @@ func TestLiveOrdersCauseNoTimeRequestAndDoNotWait(t *testing.T) {
 						t.Error("the station asks for the time")
 					}
 					return true
+				}
+				for _, w := range s.witnesses {
+					w.dropsRequest = func(serial uint32, request *starts.Request) bool {
+						if serial == s.station.getSerial() && request.Token == nil {
+							t.Error("the station asks a witness for something other than its registration")
+						}
+						return false
+					}
 				}
 				command := s.signOrder("flush", record.Header{OneShot: true, ExpiresAt: time.Minute.Milliseconds()})
 				s.publishAt(command, s.relay)

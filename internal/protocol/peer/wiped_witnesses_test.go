@@ -12,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
@@ -150,9 +151,7 @@ func TestWitnessIsWipedWhileAnotherCopiesFromIt(t *testing.T) {
 		first, second := s.witnesses[0], s.witnesses[1]
 		s.publishSetpoint("open")
 		setOffline(true, s.relay, s.station)
-		s.witnesses[2].filterOutgoing = func(l *link.Link, message *link.Message) bool {
-			return message.Kind != registration.KindRequest || l.Certificate().Serial != first.getSerial()
-		}
+		first.dropsRequest = func(serial uint32, _ *starts.Request) bool { return serial == s.witnesses[2].getSerial() }
 		first.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != registration.KindPage }
 		for _, w := range []*testPeer{first, second} { // Only a request can tell them that they are witnesses.
 			w.config.Bootstrap = slices.DeleteFunc(w.config.Bootstrap, func(address netip.AddrPort) bool { return address == w.host.Address })
@@ -172,12 +171,12 @@ func TestWitnessIsWipedWhileAnotherCopiesFromIt(t *testing.T) {
 func TestHeadsCountOnlyOnceTheirWitnessHasAcceptedTheRegistration(t *testing.T) {
 	runSite(t, func(_ *testing.T, s *site) {
 		s.publishSetpoint("open")
-		s.witnesses[0].filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != registration.KindRequest }
+		s.witnesses[0].dropsRequest = dropRegistrations
 		s.hideWitnesses(s.witnesses[1])
 		s.station.setSynchronized()
 		s.wipeStation()
 		s.expectActions(2*time.Minute, "open")
-		s.witnesses[0].filterIncoming = nil
+		s.witnesses[0].dropsRequest = nil
 		s.expectActions(2*time.Minute, "open", "open again")
 	})
 }
@@ -338,18 +337,20 @@ func TestCappedNeighborNeitherCountsNorReports(t *testing.T) {
 	}
 }
 
-// The witnesses ignore the registration and the heads, as those of the previous release do.
+// The witnesses ignore the requests of a start and the heads, as those of the previous release do.
 func TestStationOfSilentWitnessesRunsSetpointsAndNewCommandsCheaply(t *testing.T) {
 	runSiteAs(t, meteredClass, func(t *testing.T, s *site) {
 		requestCount := 0
 		for _, w := range s.witnesses {
-			w.filterIncoming = func(l *link.Link, kind wire.Kind, _ []byte) bool {
-				if kind == registration.KindRequest && l.Certificate().Serial == s.station.getSerial() {
+			w.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() != wire.KindHeads }
+			w.dropsRequest = func(serial uint32, request *starts.Request) bool {
+				if request.Token != nil && serial == s.station.getSerial() {
 					requestCount++
 				}
-				return kind != registration.KindRequest && kind.Protocol() != wire.KindHeads
+				return true
 			}
 		}
+		s.station.setSynchronized()
 		s.publishWhileOff(s.signOrder("open", record.Header{}))
 		s.publishWhileOff(s.signOrder("dose", record.Header{Subject: "pump", OneShot: true, ExpiresAt: (10 * time.Minute).Milliseconds()}))
 		s.restartStation()
@@ -368,10 +369,10 @@ func TestStationOfSilentWitnessesRunsSetpointsAndNewCommandsCheaply(t *testing.T
 func FuzzWitnessAndSuccessorMessages(fuzzer *testing.F) {
 	token := &registration.Token{Value: 1 << 50, Signature: make([]byte, 64)}
 	for kind, body := range map[wire.Kind][]byte{
-		registration.KindRequest: registration.Request{IsNamed: true}.Encode(),
-		registration.KindAnswer:  registration.Answer{Status: registration.StatusRead, Later: token}.Encode(),
-		registration.KindPage:    registration.Page{IsRequest: true}.Encode(),
-		witness.KindTime:         make([]byte, 16), witness.KindStorageRequest: make([]byte, 33), witness.KindStored: make([]byte, 33),
+		starts.KindRequest:    (&starts.Request{IsNamed: true, Token: &registration.Request{Token: token}}).Encode(),
+		starts.KindAnswer:     (&starts.Answer{Token: &registration.Answer{Status: registration.StatusRead, Later: token}}).Encode(),
+		registration.KindPage: registration.Page{IsRequest: true}.Encode(),
+		witness.KindTime:      make([]byte, 16), witness.KindStorageRequest: make([]byte, 33), witness.KindStored: make([]byte, 33),
 		wire.KindSuccessor: {1, 0, 0, 0, 0, 0, 0, 0, 9, 0x71, 1}, wire.KindSuccessor + 1: {1},
 	} {
 		fuzzer.Add(byte(kind-wire.KindWitness), body)
@@ -380,10 +381,10 @@ func FuzzWitnessAndSuccessorMessages(fuzzer *testing.F) {
 		f := newTestFleet(t, 1)
 		witnesses, station := f.addRelays(1), f.addStation(cellularClass)
 		witnesses[0].filterIncoming = func(l *link.Link, received wire.Kind, request []byte) bool {
-			if received == registration.KindRequest {
+			if received == starts.KindRequest {
 				message := link.Message{Kind: wire.KindWitness + wire.Kind(kind&0x1f), Body: slices.Clone(body)}
-				if message.Kind == registration.KindAnswer {
-					copy(message.Body, request[:8]) // the nonce
+				if message.Kind == starts.KindAnswer {
+					copy(message.Body, request[4:8]) // the tag
 				}
 				l.Send(message)
 			}

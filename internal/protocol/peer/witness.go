@@ -2,6 +2,7 @@ package peer
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -39,11 +40,13 @@ func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand
 		State: config.State, SaveState: p.saveState, Journal: config.Journal, WriteJournal: p.WriteJournal,
 		VerifySignature: config.VerifySignature, IsCaughtUp: p.isCaughtUp, IsOrderWaiting: p.isOrderAwaitingWitnesses,
 		OnEvidenceChanged: p.reportEvidence,
-		CompareHeads:      p.compareHeads,
-		GetHeadProgress:   func(l *link.Link) (record.Rank, bool) { return p.heads.GetProgress(l) },
-		AreHeadsDue:       func(now time.Duration) bool { return p.heads.IsDue(now) },
-		OnContact:         func(now time.Duration) { p.heads.HandleWitnessContact(now) },
-		Offer:             p.transfer.Offer, Compare: p.reconciler.Compare, OnStored: p.transfer.HandleHolder,
+		Heads:             p.heads, PublicKeyCost: config.PublicKeyCost, GetTokenNote: p.actuators.EncodeFloors, OnTokenNote: p.actuators.MergeFloors,
+		NeedsCheckpoint: func(now time.Duration, address netip.AddrPort) bool { return p.checkpoints.NeedsAnswer(now, address) },
+		BuildCheckpoint: func(now time.Duration) []byte { return p.checkpoints.BuildAnswer(now) },
+		OnCheckpoint: func(now time.Duration, address netip.AddrPort, signer *record.Certificate, builtAfter time.Duration, encoded []byte) {
+			p.checkpoints.HandleAuthenticAnswer(now, address, signer, builtAfter, encoded)
+		},
+		Offer: p.transfer.Offer, Compare: p.reconciler.Compare, OnStored: p.transfer.HandleHolder,
 		OnStorageRequested: func(now time.Duration, l *link.Link, id record.OrderID) { p.heads.HandleStorageRequest(now, l, id) },
 	})
 }

@@ -115,10 +115,7 @@ func TestReplaysCauseNoDeliveryAndNoGossip(t *testing.T) {
 	simulation := startSimulation(t, description)
 	result := finishSimulation(t, simulation)
 	for _, group := range result.Groups {
-		expected := 5 * 3.0
-		if group.Name == "wired" { // Three of these five are witnesses, and check the token of each of the ten restarts.
-			expected += 3 * 10.0 / 5
-		}
+		const expected = 5 * 3.0
 		if group.SignatureCheckCount != expected {
 			t.Errorf("group %s: %.1f signature checks, expected %.0f for the new orders alone", group.Name, group.SignatureCheckCount, expected)
 		}

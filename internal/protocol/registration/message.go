@@ -1,6 +1,7 @@
 package registration
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
@@ -9,17 +10,15 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// The kinds of messages. They share the range of package witness, which carries them.
-const (
-	KindRequest = wire.KindWitness + 0xd // Request
-	KindAnswer  = wire.KindWitness + 0xe // Answer
-	KindPage    = wire.KindWitness + 0xf // Page
-)
+// KindPage is the kind of a Page. It shares the range of package witness, which carries it.
+const KindPage = wire.KindWitness + 0xf
 
 const (
 	tokenContext = "quorumcast token 1\x00"
 	// maxValue keeps the successor of a token from overflowing.
 	maxValue = 1 << 62
+	// MaxNoteSize limits Token.Note.
+	MaxNoteSize = 512
 	// MaxPageSize limits the tokens of a Page, in bytes. Their verification takes about 20 ms.
 	MaxPageSize = 32 << 10
 )
@@ -27,19 +26,24 @@ const (
 // Token is one registration of a serial number.
 type Token struct {
 	// Value exceeds that of every earlier token that the device knew.
-	Value     int64
-	Signature []byte
+	Value int64
+	// Note is what the device leaves for its next disk. It is signed too.
+	Note, Signature []byte
 	// Certificate is the signer's, encoded. An Answer omits the one of the device that asked.
 	Certificate []byte
 }
 
-func buildSignedMessage(network record.NetworkID, serial uint32, value int64) []byte {
+// IsSignedMessage reports whether the argument of a record.SignatureVerifier comes from this package.
+func IsSignedMessage(message []byte) bool { return bytes.HasPrefix(message, []byte(tokenContext)) }
+
+func buildSignedMessage(network record.NetworkID, serial uint32, token Token) []byte {
 	message := binary.BigEndian.AppendUint32(slices.Concat([]byte(tokenContext), network[:]), serial)
-	return binary.BigEndian.AppendUint64(message, uint64(value))
+	return append(binary.BigEndian.AppendUint64(message, uint64(token.Value)), token.Note...)
 }
 
 func (t Token) appendTo(encoded []byte) []byte {
-	return wire.AppendLengthPrefixed(append(binary.AppendUvarint(encoded, uint64(t.Value)), t.Signature...), t.Certificate)
+	encoded = append(wire.AppendLengthPrefixed(appendValues(encoded, t.Value), t.Note), t.Signature...)
+	return wire.AppendLengthPrefixed(encoded, t.Certificate)
 }
 
 func appendValues(encoded []byte, values ...int64) []byte {
@@ -58,42 +62,44 @@ func readValue(reader *wire.Reader) int64 {
 }
 
 func readToken(reader *wire.Reader) Token {
-	return Token{Value: readValue(reader), Signature: reader.Bytes(ed25519.SignatureSize), Certificate: reader.LengthPrefixed()}
+	return Token{
+		Value: readValue(reader), Note: reader.Bytes(reader.Count(MaxNoteSize)), Signature: reader.Bytes(ed25519.SignatureSize),
+		Certificate: reader.LengthPrefixed(),
+	}
 }
 
 // Request asks for a token that its sender does not know: one above Floor, other than Seen.
-// With a Signature, it asks to store Value unless the witness has such a token, which is a compare-and-swap.
+// With a Token, it asks to store that unless the witness has such a token, which is a compare-and-swap.
 type Request struct {
-	Nonce uint64
-	// IsNamed means that the sender's configuration names the receiver, which is otherwise just a neighbor.
-	IsNamed     bool
+	// Nonce identifies the step of the registration. It is not sent.
+	Nonce       uint64
 	Floor, Seen int64
-	Value       int64
-	Signature   []byte
+	Token       *Token
 }
 
-// Encode returns the body of a message of KindRequest.
-func (r Request) Encode() []byte {
-	encoded := append(binary.BigEndian.AppendUint64(nil, r.Nonce), wire.EncodeFlags(r.IsNamed, r.Signature != nil, r.Seen != 0))
-	if r.Seen != 0 {
-		encoded = appendValues(encoded, r.Floor, r.Seen)
-	}
-	return append(appendValues(encoded, r.Value), r.Signature...)
+// Append appends the encoding of r.
+func (r *Request) Append(encoded []byte) []byte {
+	return appendOptionalToken(appendValues(encoded, r.Floor, r.Seen), r.Token)
 }
 
-// DecodeRequest is the inverse of Request.Encode. The result aliases body.
-func DecodeRequest(body []byte) (r Request, err error) {
-	reader, isSigned, hasSeen := wire.NewReader(body), false, false
-	r.Nonce = reader.Uint64()
-	if reader.Flags(&r.IsNamed, &isSigned, &hasSeen); hasSeen {
-		if r.Floor, r.Seen = readValue(reader), readValue(reader); r.Seen == 0 {
-			reader.Fail()
-		}
+// ReadRequest is the inverse of Request.Append. The result aliases the input of reader.
+func ReadRequest(reader *wire.Reader) Request {
+	return Request{Floor: readValue(reader), Seen: readValue(reader), Token: readOptionalToken(reader)}
+}
+
+func appendOptionalToken(encoded []byte, token *Token) []byte {
+	if encoded = append(encoded, wire.EncodeFlags(token != nil)); token != nil {
+		return token.appendTo(encoded)
 	}
-	if r.Value = readValue(reader); isSigned {
-		r.Signature = reader.Bytes(ed25519.SignatureSize)
+	return encoded
+}
+
+func readOptionalToken(reader *wire.Reader) *Token {
+	hasToken := false
+	if reader.Flags(&hasToken); hasToken {
+		return new(readToken(reader))
 	}
-	return r, reader.Finish()
+	return nil
 }
 
 // Status is the result of a Request. A receiver treats a value that it does not know like StatusUnavailable.
@@ -116,29 +122,20 @@ const (
 // IsRefusal reports whether s says nothing about the witness's tokens.
 func (s Status) IsRefusal() bool { return s != StatusRead && s != StatusStored }
 
-// Answer is the reply to the Request with the same Nonce.
+// Answer is the reply to a Request.
 type Answer struct {
-	Nonce  uint64
 	Status Status
 	Later  *Token
 }
 
-// Encode returns the body of a message of KindAnswer.
-func (a Answer) Encode() []byte {
-	encoded := append(binary.BigEndian.AppendUint64(nil, a.Nonce), byte(a.Status))
-	if a.Later != nil {
-		encoded = a.Later.appendTo(encoded)
-	}
-	return encoded
+// Append appends the encoding of a.
+func (a *Answer) Append(encoded []byte) []byte {
+	return appendOptionalToken(append(encoded, byte(a.Status)), a.Later)
 }
 
-// DecodeAnswer is the inverse of Answer.Encode. The result aliases body.
-func DecodeAnswer(body []byte) (a Answer, err error) {
-	reader := wire.NewReader(body)
-	if a.Nonce, a.Status = reader.Uint64(), Status(reader.Byte()); reader.Len() > 0 {
-		a.Later = new(readToken(reader))
-	}
-	return a, reader.Finish()
+// ReadAnswer is the inverse of Answer.Append. The result aliases the input of reader.
+func ReadAnswer(reader *wire.Reader) Answer {
+	return Answer{Status: Status(reader.Byte()), Later: readOptionalToken(reader)}
 }
 
 // Page is a part of a witness's table, or the request for it.

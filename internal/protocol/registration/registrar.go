@@ -24,9 +24,9 @@ const (
 	maxKnownCount = 16
 	// writeRetryDelay follows a failed write to the journal.
 	writeRetryDelay = 2 * time.Second
-	// A round without haste visits the witnesses in the slot of the device's serial number. So a command for the whole
-	// fleet brings a witness at most 200 handshakes a second.
-	slotTime  = 5 * time.Millisecond
+	// A round without haste asks the witnesses in the slot of the device's serial number. So a command for the whole
+	// fleet brings a witness at most 1,000 registrations a second.
+	slotTime  = time.Millisecond
 	slotCount = 60_000
 	// After roundBurst such rounds, a device begins one in each of these intervals.
 	roundBurst           = 3
@@ -42,8 +42,8 @@ type Authority struct {
 	VerifyCertificate func(encoded []byte) (certificate *record.Certificate, isExcluded bool, err error)
 }
 
-func (a *Authority) isSignedBy(certificate *record.Certificate, value int64, signature []byte) bool {
-	return a.VerifySignature(certificate.DeviceKey[:], buildSignedMessage(a.Network, certificate.Serial, value), signature)
+func (a *Authority) isSignedBy(certificate *record.Certificate, token Token) bool {
+	return a.VerifySignature(certificate.DeviceKey[:], buildSignedMessage(a.Network, certificate.Serial, token), token.Signature)
 }
 
 // Config holds the dependencies of a Registrar.
@@ -56,6 +56,9 @@ type Config struct {
 	Saved []byte
 	// WriteJournal must write the fence that OnLaterToken has caused before the token, or with it.
 	WriteJournal wire.JournalWriter
+	// GetNote returns the Token.Note of the next token. OnNote takes that of another disk's, before OnLaterToken.
+	GetNote func() []byte
+	OnNote  func(now time.Duration, note []byte)
 	// OnLaterToken reports that another disk has registered. isFromStart means that the round of a start has found it,
 	// or one that has already reported a later token.
 	OnLaterToken func(now time.Duration, value int64, isFromStart bool)
@@ -90,7 +93,7 @@ type Registrar struct {
 	isStored    bool // by a majority, in this round
 	isConfirmed bool
 
-	// visitAt is the time from which the round is worth a handshake, and dueAt that of the next round, or wire.Never.
+	// visitAt is the time from which the round is worth a datagram, and dueAt that of the next round, or wire.Never.
 	visitAt, dueAt time.Duration
 	roundBudget    wire.Budget
 }
@@ -130,7 +133,7 @@ func (r *Registrar) beginRound(now, visitAt time.Duration) {
 	r.isStart, r.isStored, r.visitAt, r.dueAt, r.seenValues = false, false, visitAt, wire.Never, map[[32]byte]int64{}
 }
 
-// Repeat schedules a round without haste, which uses open links after delay, and visits witnesses in its slot.
+// Repeat schedules a round without haste, which uses open links after delay, and asks further witnesses in its slot.
 func (r *Registrar) Repeat(now, delay time.Duration) {
 	if r.phase != phaseReading { // Otherwise this round's token has yet to be chosen.
 		r.dueAt = min(r.dueAt, now+delay)
@@ -162,8 +165,8 @@ func (r *Registrar) Advance(now time.Duration, majority int, minValue int64) (de
 }
 
 func (r *Registrar) writeToken(value int64) {
-	signature := ed25519.Sign(r.config.DeviceKey, buildSignedMessage(r.config.Network, r.config.Certificate.Serial, value))
-	r.token, r.latestValue, r.phase = Token{Value: value, Signature: signature}, value, phaseSyncing
+	r.token, r.latestValue, r.phase = Token{Value: value, Note: r.config.GetNote()}, value, phaseSyncing
+	r.token.Signature = ed25519.Sign(r.config.DeviceKey, buildSignedMessage(r.config.Network, r.config.Certificate.Serial, r.token))
 	for _, seen := range r.seenValues {
 		r.knownValues = append(r.knownValues, min(seen, value))
 	}
@@ -195,7 +198,7 @@ func (r *Registrar) countStatus(status Status) (count int) {
 	return count
 }
 
-// CountMissing returns how many more witnesses must answer BuildRequest, and from when that is worth a handshake.
+// CountMissing returns how many more witnesses must answer BuildRequest, and from when that is worth a datagram.
 func (r *Registrar) CountMissing(majority int) (count int, visitAt time.Duration) {
 	switch {
 	case r.isStored || r.phase == phaseSyncing:
@@ -216,16 +219,16 @@ func (r *Registrar) BuildRequest(witness [32]byte) (request Request, isNeeded bo
 	} else if seen, isStated := r.seenValues[witness]; isStated {
 		request.Seen = seen
 	}
-	request.Nonce, request.Value, request.Signature = r.getStoreNonce(), r.token.Value, r.token.Signature
+	request.Nonce, request.Token = r.getStoreNonce(), new(r.token)
 	return request, r.phase == phaseStoring && status != StatusStored
 }
 
 func (r *Registrar) getStoreNonce() uint64 { return r.nonce + uint64(r.token.Value) }
 
-// HandleAnswer reports whether answer belongs to the question for that witness. Its error is proof of misbehavior.
-func (r *Registrar) HandleAnswer(now time.Duration, witness [32]byte, answer Answer) (isCurrent bool, err error) {
+// HandleAnswer reports whether asked is still the question for that witness. Its error is proof of misbehavior.
+func (r *Registrar) HandleAnswer(now time.Duration, witness [32]byte, asked *Request, answer *Answer) (isCurrent bool, err error) {
 	request, isNeeded := r.BuildRequest(witness)
-	if !isNeeded || answer.Nonce != request.Nonce {
+	if !isNeeded || asked.Nonce != request.Nonce {
 		return false, nil
 	} else if answer.Status.IsRefusal() {
 		return true, nil
@@ -239,7 +242,7 @@ func (r *Registrar) HandleAnswer(now time.Duration, witness [32]byte, answer Ans
 	if r.statuses == nil {
 		r.statuses = map[[32]byte]Status{}
 	}
-	if r.statuses[witness] = StatusRead; request.Signature != nil && answer.Status == StatusStored && answer.Later == nil {
+	if r.statuses[witness] = StatusRead; request.Token != nil && answer.Status == StatusStored && answer.Later == nil {
 		r.statuses[witness] = StatusStored
 	}
 	return true, nil
@@ -252,7 +255,7 @@ func (r *Registrar) handleLaterToken(now time.Duration, later Token) (err error)
 			return fmt.Errorf("certificate of a token: %w", err) // This peer's chain may lack its issuer, so that proves nothing.
 		}
 	}
-	if signer.Serial != r.config.Certificate.Serial || !r.config.isSignedBy(signer, later.Value, later.Signature) {
+	if signer.Serial != r.config.Certificate.Serial || !r.config.isSignedBy(signer, later) {
 		return fmt.Errorf("%w: token %d has no signature of serial number %d", wire.ErrMisbehavior, later.Value,
 			r.config.Certificate.Serial)
 	}
@@ -261,6 +264,7 @@ func (r *Registrar) handleLaterToken(now time.Duration, later Token) (err error)
 	if isKnown && (later.Value != r.token.Value || signer.DeviceKey == r.config.Certificate.DeviceKey) {
 		return nil
 	}
+	r.config.OnNote(now, later.Note)
 	wasStart := r.isStart && (!r.isConfirmed || later.Value < r.token.Value)
 	if !wasStart {
 		r.isStart, r.isConfirmed, r.visitAt = true, false, now

@@ -88,6 +88,7 @@ type testStation struct {
 	knownTime int64
 	// fences has the argument isFromStart of each OnLaterToken.
 	fences []bool
+	note   string
 }
 
 func (n *testNetwork) enroll(name string) credentials.Device {
@@ -99,6 +100,7 @@ func (n *testNetwork) startStation(device credentials.Device, disk map[string][]
 	maps.Copy(s.journal.values, disk)
 	s.Registrar = NewRegistrar(n.now, Config{
 		Authority: n.authority, Certificate: device.Certificate, DeviceKey: device.Key, Random: n.random, Saved: disk[JournalKey],
+		GetNote: func() []byte { return []byte(device.Certificate.Name) }, OnNote: func(_ time.Duration, note []byte) { s.note = string(note) },
 		WriteJournal: s.journal.write, OnLaterToken: func(_ time.Duration, _ int64, isFromStart bool) {
 			s.fences = append(s.fences,
 				isFromStart)
@@ -117,10 +119,10 @@ func (n *testNetwork) ask(s *testStation, indexes ...int) {
 			continue
 		}
 		w := n.witnesses[index]
-		request, _ = DecodeRequest(request.Encode())
-		err := w.HandleRequest(n.now, s.device.Certificate, request, func(answer Answer) {
-			answer, _ = DecodeAnswer(answer.Encode())
-			if _, err := s.HandleAnswer(n.now, [32]byte{byte(index)}, answer); err != nil {
+		received := ReadRequest(wire.NewReader(request.Append(nil)))
+		err := w.HandleRequest(n.now, s.device.Certificate, &received, func(answer Answer) {
+			answer = ReadAnswer(wire.NewReader(answer.Append(nil)))
+			if _, err := s.HandleAnswer(n.now, [32]byte{byte(index)}, &request, &answer); err != nil {
 				n.t.Fatal(err)
 			}
 		})
@@ -178,7 +180,7 @@ func TestTokenIsSentOnlyAfterTheReadAndTheSync(t *testing.T) {
 	}
 	n.register(s, 0, 1)
 	requireState(t, s, true)
-	if request, _ := s.BuildRequest([32]byte{2}); request.Signature != nil {
+	if request, _ := s.BuildRequest([32]byte{2}); request.Token != nil {
 		t.Fatal("a witness gets the token before it was read")
 	}
 }
@@ -253,7 +255,9 @@ func TestSpareFindsTheTokenOfItsRevokedPredecessor(t *testing.T) {
 		n.revoked = predecessor.device.Certificate.DeviceKey
 		spare := n.startStation(tested.device, tested.journal.values)
 		n.register(spare, 0, 1)
-		requireState(t, spare, true, true)
+		if requireState(t, spare, true, true); spare.note != "predecessor" {
+			t.Fatalf("note %q, expected that of the predecessor", spare.note)
+		}
 		restarted := n.startStation(tested.device, spare.journal.values)
 		n.register(restarted, 0, 1)
 		requireState(t, restarted, true)
@@ -304,25 +308,26 @@ func TestWitnessCanNeitherReplayNorInventAToken(t *testing.T) {
 		expectedErr error
 	}{
 		"invented":       {Token{Value: 1000, Signature: replayed.Signature}, s.nonce, wire.ErrMisbehavior},
+		"another note":   {Token{Value: replayed.Value, Note: []byte("forged"), Signature: replayed.Signature}, s.nonce, wire.ErrMisbehavior},
 		"another serial": {foreign, s.nonce, wire.ErrMisbehavior},
 		"another nonce":  {Token{Value: 1000}, s.nonce + 1, nil},
 	} {
-		isCurrent, err := s.HandleAnswer(n.now, [32]byte{2}, Answer{test.nonce, StatusRead, &test.token})
+		isCurrent, err := s.HandleAnswer(n.now, [32]byte{2}, &Request{Nonce: test.nonce}, &Answer{StatusRead, &test.token})
 		if isCurrent || !errors.Is(err, test.expectedErr) {
 			t.Errorf("%s: isCurrent %v and error %v, expected false and %v", name, isCurrent, err, test.expectedErr)
 		}
 	}
-	if _, err := s.HandleAnswer(n.now, [32]byte{2}, Answer{s.nonce, StatusRead, &replayed}); err != nil {
+	if _, err := s.HandleAnswer(n.now, [32]byte{2}, &Request{Nonce: s.nonce}, &Answer{StatusRead, &replayed}); err != nil {
 		t.Fatal(err)
 	}
 	n.register(s, 0, 1)
 	requireState(t, s, true)
 }
 
-func (n *testNetwork) buildStoreRequest(serial uint32, value int64) (*record.Certificate, Request) {
+func (n *testNetwork) buildStoreRequest(serial uint32, value int64) (*record.Certificate, *Request) {
 	device := n.keys.NewDevice(serial, record.LinkClass{})
-	return device.Certificate, Request{Value: value, Signature: ed25519.Sign(device.Key, buildSignedMessage(n.authority.Network,
-		serial, value))}
+	signature := ed25519.Sign(device.Key, buildSignedMessage(n.authority.Network, serial, Token{Value: value}))
+	return device.Certificate, &Request{Token: &Token{Value: value, Note: []byte{}, Signature: signature}}
 }
 
 func TestTableAnswersABatchAfterOneSync(t *testing.T) {
@@ -348,7 +353,7 @@ func TestTableAnswersABatchAfterOneSync(t *testing.T) {
 		t.Fatalf("answers %v after %d syncs of %d tokens, expected %v, 2 and 100",
 			statuses, w.journal.syncCount, len(w.journal.values), expected)
 	}
-	request.Seen, request.Value = request.Value, request.Value+1
+	request.Seen, request.Token.Value = request.Token.Value, request.Token.Value+1
 	if err := w.HandleRequest(n.now, certificate, request, nil); !errors.Is(err, wire.ErrMisbehavior) {
 		t.Fatalf("error %v for a wrong signature, expected ErrMisbehavior", err)
 	}
@@ -379,12 +384,8 @@ func TestPagesCopyOnlyLaterAndSignedTokens(t *testing.T) {
 
 func FuzzMessages(f *testing.F) {
 	token := Token{Value: 7, Signature: bytes.Repeat([]byte{1}, ed25519.SignatureSize), Certificate: []byte("certificate")}
-	f.Add(Request{Nonce: 1, IsNamed: true, Value: 7, Signature: token.Signature}.Encode())
-	f.Add(Answer{Nonce: 1, Status: StatusRead, Later: &token}.Encode())
 	f.Add(Page{NextSerial: 2, Tokens: []Token{token, token}}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
-		checkRoundTrip(t, body, DecodeRequest)
-		checkRoundTrip(t, body, DecodeAnswer)
 		checkRoundTrip(t, body, DecodePage)
 		NewTable(Authority{}, map[string][]byte{TableKeyPrefix + "1": body}, nil)
 	})

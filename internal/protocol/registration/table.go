@@ -80,6 +80,14 @@ func (t *Table) findEntry(serial uint32) *entry {
 	return &entry{serial: serial, budget: newStoreBudget()}
 }
 
+// FindCertificate returns the encoded certificate of the token of a serial number, or nil.
+func (t *Table) FindCertificate(serial uint32) []byte {
+	if index, isFound := t.findIndex(serial); isFound {
+		return t.entries[index].token.Certificate
+	}
+	return nil
+}
+
 // setToken returns false if the table is full.
 func (t *Table) setToken(e *entry, token Token) bool {
 	if index, isFound := t.findIndex(e.serial); !isFound {
@@ -88,7 +96,7 @@ func (t *Table) setToken(e *entry, token Token) bool {
 		}
 		t.entries = slices.Insert(t.entries, index, e)
 	}
-	e.token, e.isSynced, e.onSynced = Token{token.Value, bytes.Clone(token.Signature), bytes.Clone(token.Certificate)}, false, nil
+	e.token, e.isSynced, e.onSynced = Token{token.Value, bytes.Clone(token.Note), bytes.Clone(token.Signature), bytes.Clone(token.Certificate)}, false, nil
 	t.markUnsaved(e)
 	return true
 }
@@ -101,11 +109,11 @@ func (t *Table) markUnsaved(e *entry) {
 
 // HandleRequest answers a device whose certificate is valid. It calls reply at most once, and for a new token only
 // after the sync. Its error is proof of misbehavior.
-func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, request Request, reply func(Answer)) error {
+func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, request *Request, reply func(Answer)) error {
 	e := t.findEntry(sender.Serial)
-	replyStatus := func(status Status) { reply(Answer{Nonce: request.Nonce, Status: status}) }
-	isStore := request.Signature != nil
-	isHeld := isStore && e.token.Value == request.Value && bytes.Equal(e.token.Signature, request.Signature)
+	replyStatus := func(status Status) { reply(Answer{Status: status}) }
+	isStore := request.Token != nil
+	isHeld := isStore && e.token.Value == request.Token.Value && bytes.Equal(e.token.Signature, request.Token.Signature)
 	isUnseen := e.token.Value > request.Floor && e.token.Value != request.Seen && t.isVerifiable(e.token, sender)
 	switch {
 	case isHeld && e.isSynced:
@@ -116,15 +124,15 @@ func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, req
 		e.onSynced = replyStatus
 	case !isStore && !isUnseen:
 		replyStatus(StatusRead)
-	case isUnseen || e.token.Value >= request.Value && !t.isExcluded(e.token):
+	case isUnseen || e.token.Value >= request.Token.Value && !t.isExcluded(e.token):
 		later := e.token
 		if bytes.Equal(later.Certificate, sender.Encode()) {
 			later.Certificate = nil
 		}
-		reply(Answer{Nonce: request.Nonce, Status: StatusRead, Later: &later})
-	case !t.authority.isSignedBy(sender, request.Value, request.Signature):
-		return fmt.Errorf("%w: token %d has no signature of its sender", wire.ErrMisbehavior, request.Value)
-	case t.setToken(e, Token{request.Value, request.Signature, sender.Encode()}):
+		reply(Answer{Status: StatusRead, Later: &later})
+	case !t.authority.isSignedBy(sender, *request.Token):
+		return fmt.Errorf("%w: token %d has no signature of its sender", wire.ErrMisbehavior, request.Token.Value)
+	case t.setToken(e, Token{request.Token.Value, request.Token.Note, request.Token.Signature, sender.Encode()}):
 		e.onSynced = replyStatus
 	default:
 		replyStatus(StatusUnavailable)
@@ -195,7 +203,7 @@ func (t *Table) BuildPage(request Page) Page {
 	page, size := Page{FirstSerial: request.FirstSerial}, 0
 	index, _ := t.findIndex(request.FirstSerial)
 	for _, e := range t.entries[index:] {
-		if size += len(e.token.Signature) + len(e.token.Certificate); size > request.SizeLimit && len(page.Tokens) > 0 {
+		if size += len(e.token.Note) + len(e.token.Signature) + len(e.token.Certificate); size > request.SizeLimit && len(page.Tokens) > 0 {
 			page.NextSerial = e.serial
 			return page
 		}
@@ -214,7 +222,7 @@ func (t *Table) MergePage(page Page) {
 		}
 		if e := t.findEntry(claimed.Serial); token.Value > e.token.Value {
 			signer, _, err := t.authority.VerifyCertificate(token.Certificate)
-			if err == nil && t.authority.isSignedBy(signer, token.Value, token.Signature) {
+			if err == nil && t.authority.isSignedBy(signer, token) {
 				t.setToken(e, token)
 			}
 		}

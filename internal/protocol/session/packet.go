@@ -42,7 +42,7 @@ const (
 	// MaxHelloSize limits the result of Host.BuildHello.
 	MaxHelloSize = 40
 	// MaxSignalSize limits the payload of Table.SendSignal.
-	MaxSignalSize = 384
+	MaxSignalSize = maxHandshakeSize - 1 - macSize
 	// MaxCleartextSize limits the body of Session.SendCleartext.
 	MaxCleartextSize = 64
 

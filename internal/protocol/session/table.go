@@ -9,6 +9,8 @@ package session
 import (
 	"container/heap"
 	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -194,6 +196,17 @@ func (t *Table) SendSignal(to netip.AddrPort, payload []byte) {
 		panic(fmt.Sprintf("session: signal size %d, limit %d", len(payload), MaxSignalSize))
 	}
 	t.sendDatagram(to, t.networkMAC.appendMAC(append(append(t.buffer[:0], typeSignal), payload...), nil))
+}
+
+// DeriveSharedKey returns a key that only this device and remote can compute, and that differs for each context.
+// It takes one key agreement, of the two static keys, which no handshake combines.
+func (t *Table) DeriveSharedKey(remote *record.Certificate, context []byte) ([32]byte, error) {
+	secret, err := t.config.CipherSuite.DH(t.staticKey.Private, remote.LinkKey[:])
+	if err != nil {
+		return [32]byte{}, fmt.Errorf("agree on a key with device %q: %w", remote.Name, err)
+	}
+	key, err := hkdf.Key(sha256.New, secret, t.config.Network[:], "quorumcast shared key 1\x00"+string(context), keySize)
+	return [32]byte(key), err
 }
 
 func (t *Table) handleSignal(now time.Duration, from netip.AddrPort, datagram []byte) {

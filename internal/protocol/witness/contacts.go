@@ -44,6 +44,14 @@ func newContact() *contact {
 	return &contact{keptUntil: wire.Past, exchange: newExchange()}
 }
 
+// identify takes the device that has answered. The answers of an earlier one no longer count.
+func (w *contact) identify(certificate *record.Certificate) {
+	if w.certificate != nil && w.key != certificate.LinkKey {
+		w.exchange = newExchange()
+	}
+	w.certificate, w.key, w.name = certificate, certificate.LinkKey, certificate.Name
+}
+
 // backoff spaces the attempts to get an answer. The zero value allows one at once.
 type backoff struct {
 	firstFailedAt, failedAt, delay time.Duration
@@ -108,7 +116,8 @@ func (c *contacts) forgetLink(l *link.Link) {
 
 func (c *contacts) resetBackoff() {
 	for _, w := range c.list {
-		w.visits, w.exchange.refusals, w.exchange.timeRefusals = backoff{}, backoff{}, backoff{}
+		w.visits = backoff{}
+		w.exchange.resetBackoff()
 	}
 }
 
@@ -177,15 +186,13 @@ func (s *Service) refreshContacts() {
 	for _, update := range current {
 		w := s.findOrAddContact(update.Address)
 		if update.Link != nil && update.Link != w.Link {
-			certificate := update.Link.Certificate()
-			if w.key != certificate.LinkKey {
-				w.exchange = newExchange()
-			}
-			w.certificate, w.key, w.name = certificate, certificate.LinkKey, certificate.Name
+			w.identify(update.Link.Certificate())
 			w.visits.count, w.visits.delay = 0, min(w.visits.delay, minRetryDelay)
-			w.exchange.resetRequests()
+			e := &w.exchange
+			e.linkRequest, e.pageRequest, e.applicant, e.hasHead = request{}, request{}, nil, false
+			e.needsLink = !update.Link.SupportsRanks()
 		}
-		w.Contact, w.isNeeded = update, false
+		w.Contact, w.isNeeded, w.exchange.isAsked = update, false, false
 	}
 	c.deviceCount = s.countWitnesses()
 }
@@ -228,31 +235,40 @@ func (w *contact) rank() int {
 	case w.Link == nil && w.IsConnecting:
 		return 1
 	}
-	return 2 + w.visits.count
+	return 2 + w.visits.count + w.exchange.silenceCount/2
 }
 
-// acquireWitnesses opens links to as many witnesses as d needs, and returns those that can be asked now.
-func (s *Service) acquireWitnesses(now time.Duration, d demand) (ready []*contact) {
+// selectWitnesses returns as many witnesses as d needs.
+func (s *Service) selectWitnesses(now time.Duration, d demand) []*contact {
 	candidates := slices.DeleteFunc(s.contacts.listDistinct(), func(w *contact) bool { return !d.isEligible(w) })
 	slices.SortStableFunc(candidates, func(a, b *contact) int { return a.rank() - b.rank() })
-	for _, w := range candidates[:s.escalate(now, d.progressAt, d.count, len(candidates))] {
-		w.isNeeded = true
-		switch {
-		case w.Link != nil:
+	return candidates[:s.escalate(now, d.progressAt, d.count, len(candidates))]
+}
+
+// acquireWitnesses opens links to as many witnesses as d needs, and returns those that have one.
+func (s *Service) acquireWitnesses(now time.Duration, d demand) (ready []*contact) {
+	for _, w := range s.selectWitnesses(now, d) {
+		if s.visit(now, w, d.maxRetryDelay); w.Link != nil {
 			ready = append(ready, w)
-		case s.contacts.usesNeighbors():
-		case w.IsConnecting:
-			s.wakeAt(now + minEscalationDelay)
-		case now < w.visits.getRetryTime(d.maxRetryDelay):
-			s.wakeAt(w.visits.getRetryTime(d.maxRetryDelay))
-		default:
-			s.config.Overlay.VisitContact(now, w.Address)
-			w.visits.addFailure(now, s.config.Random, 2, d.maxRetryDelay)
-			w.IsConnecting, w.exchange.contactedAt = true, now
-			s.wakeAt(now + minEscalationDelay)
 		}
 	}
 	return ready
+}
+
+// visit opens a link to w, or keeps it open.
+func (s *Service) visit(now time.Duration, w *contact, maxRetryDelay time.Duration) {
+	switch w.isNeeded = true; {
+	case w.Link != nil, s.contacts.usesNeighbors():
+	case w.IsConnecting:
+		s.wakeAt(now + minEscalationDelay)
+	case now < w.visits.getRetryTime(maxRetryDelay):
+		s.wakeAt(w.visits.getRetryTime(maxRetryDelay))
+	default:
+		s.config.Overlay.VisitContact(now, w.Address)
+		w.visits.addFailure(now, s.config.Random, 2, maxRetryDelay)
+		w.IsConnecting, w.exchange.contactedAt = true, now
+		s.wakeAt(now + minEscalationDelay)
+	}
 }
 
 // takeTurn reports whether the question r must be sent on l now, and if so schedules its repetition. Questions are

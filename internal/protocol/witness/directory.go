@@ -179,6 +179,7 @@ func (s *Service) findWitnessLink(c overlay.Contact) *link.Link {
 
 // HandleCertificatesChanged discards what the witnesses that the chain now excludes have said.
 func (s *Service) HandleCertificatesChanged(now time.Duration) {
+	s.server.starts.HandleCertificatesChanged()
 	for index := range s.directory {
 		w := &s.directory[index]
 		if w.isExcluded = s.config.Chain.IsExcluded(w.certificate); w.isExcluded {

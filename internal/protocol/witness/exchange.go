@@ -1,10 +1,11 @@
 package witness
 
 import (
-	"errors"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/fence"
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -12,27 +13,36 @@ import (
 )
 
 const (
-	// These limit the backoff of visits and of refused questions: during a start's wait, while an order or a fence waits
-	// after that, and otherwise.
+	// These limit the backoff of datagrams, visits and refused questions: during a start's wait, while an order or a fence
+	// waits after that, and otherwise.
 	maxStartRetryDelay  = time.Second
 	maxUrgentRetryDelay = 20 * time.Second
 	maxIdleRetryDelay   = 12 * time.Hour
-	// After maxSendCount unanswered copies of a question, the backoff grows by silenceFactor.
+	// After maxSendCount unanswered copies of a question on a link, the backoff grows by silenceFactor.
 	maxSendCount  = 16
 	silenceFactor = 64
+	// maxDeferralDelay separates the digests for a witness that has deferred a comparison.
+	maxDeferralDelay = 4 * time.Second
 )
 
 // exchange is the state of a start's questions to one witness.
 type exchange struct {
-	// These are the questions on the contact's link.
-	timeRequest, tokenRequest, pageRequest request
+	carrier
+	// isAsked means that the latest HandleTimer has chosen this witness for a question, which then needs no link.
+	isAsked bool
 	// status is that of the latest answer to the registration.
 	status registration.Status
-	// These space the registrations and the time requests to a witness that refuses or ignores them.
-	refusals, timeRefusals backoff
+	// refusals spaces the questions to a witness that refuses the registration, and silences those to one that ignores its link.
+	refusals, silences backoff
 	// contactedAt is the time of the latest visit or answer. keptUntil keeps the link for the next step.
 	contactedAt, keptUntil time.Duration
+	statement
 
+	// verdict is the answer to the latest digest. deferrals spaces its repetitions.
+	verdict             heads.Verdict
+	hasVerdict          bool
+	deferrals           backoff
+	wasDeferredCaughtUp bool
 	// comparedLink carries the comparison of the heads for start.scope, and answer is its progress.
 	comparedLink *link.Link
 	answer       fence.Answer
@@ -40,29 +50,32 @@ type exchange struct {
 	// isAccepted means that the witness has accepted the registration since the scope began.
 	isAccepted bool
 	// nextSerial is that of the next page of tokens.
-	nextSerial uint32
-	hasTokens  bool
+	pageRequest request
+	nextSerial  uint32
+	hasTokens   bool
 }
 
 func newExchange() exchange {
-	return exchange{
-		contactedAt: wire.Never, keptUntil: wire.Past, answer: fence.Answer{PassedRank: record.MaxRank},
-	}
+	return exchange{contactedAt: wire.Never, keptUntil: wire.Past, answer: fence.Answer{PassedRank: record.MaxRank}}
 }
 
+// discardHeads keeps a verdict other than VerdictEqual, which a new scope rarely changes.
 func (e *exchange) discardHeads() {
 	e.comparedLink, e.answer, e.isAccepted = nil, fence.Answer{PassedRank: record.MaxRank}, false
 	e.nextSerial, e.hasTokens, e.pageRequest = 0, false, request{}
+	e.hasVerdict = e.hasVerdict && e.verdict != heads.VerdictEqual
 }
 
-func (e *exchange) resetRequests() {
-	e.timeRequest, e.tokenRequest, e.pageRequest = request{}, request{}, request{}
+func (e *exchange) isDeferred() bool { return e.hasVerdict && e.verdict == heads.VerdictDeferred }
+
+func (e *exchange) resetBackoff() {
+	e.refusals, e.silences, e.attempts = backoff{}, backoff{}, backoff{}
 }
 
 // getMaxRetryDelay returns how long the device may leave a witness alone.
 func (s *Service) getMaxRetryDelay(needsHeads bool) time.Duration {
 	switch {
-	case s.start.tracker.IsStartAwaited():
+	case s.start.tracker.IsStartAwaited() || s.needsHead():
 		return maxStartRetryDelay
 	case needsHeads || s.config.IsOrderWaiting():
 		return maxUrgentRetryDelay
@@ -70,47 +83,84 @@ func (s *Service) getMaxRetryDelay(needsHeads bool) time.Duration {
 	return maxIdleRetryDelay
 }
 
-// askWitnesses sends the open questions on all open links, and visits as many further witnesses as they need.
+// askWitnesses sends the open questions on all open links, and to as many further witnesses as they need.
 func (s *Service) askWitnesses(now time.Duration, witnesses fence.Witnesses, distinct []*contact) {
 	st := &s.start
 	roundAt, needsTime := st.clock.GetRound()
 	tokenCount, visitAt := st.registrar.CountMissing(fence.CountMajority(witnesses.Count))
 	headCount := st.tracker.CountRequired(now, witnesses)
-	st.maxRetryDelay = s.getMaxRetryDelay(headCount > 0)
+	st.maxRetryDelay, st.needsHeads = s.getMaxRetryDelay(headCount > 0), headCount > 0
 	st.isActive = needsTime || tokenCount > 0 || headCount > 0 || st.tracker.IsRecovering() || st.isComparing
 	for _, w := range distinct {
 		if w.exchange.answer.IsDone && w.exchange.isAccepted && headCount > 1 {
 			headCount--
 		}
-		if w.Link != nil {
-			s.askWitness(now, w)
-		}
 	}
-	visit := func(count int, progressAt time.Duration, hasQuestion func(*contact) bool) {
-		s.acquireWitnesses(now, demand{count, progressAt, st.maxRetryDelay, hasQuestion})
+	ask := func(count int, progressAt time.Duration, hasQuestion func(*contact) bool) []*contact {
+		return s.selectForQuestion(now, demand{count, progressAt, st.maxRetryDelay, hasQuestion})
 	}
+	s.askForHead(now)
 	if needsTime {
-		visit(1, roundAt, func(w *contact) bool {
-			return st.clock.NeedsSample(w.key) && s.isDue(now, &w.exchange.timeRefusals)
-		})
+		ask(1, roundAt, func(w *contact) bool { return st.clock.NeedsSample(w.key) && s.isDue(now, &w.exchange.silences) })
 	}
 	if tokenCount > 0 && now >= visitAt {
-		if st.maxRetryDelay == maxIdleRetryDelay && s.config.Endpoint.GetAccessEstimate().IsSlow() {
-			tokenCount = 1 // Concurrent handshakes would overflow the downlink's queue, which then drops live orders.
-		}
-		visit(tokenCount, max(visitAt, st.tokenProgressAt), func(w *contact) bool {
-			_, isNeeded := st.registrar.BuildRequest(w.key)
-			return isNeeded && s.isDue(now, &w.exchange.refusals)
-		})
-	}
-	if headCount == 0 && tokenCount == 0 && !st.isComparing {
-		s.visitForHeads(now)
+		s.askForTokens(now, tokenCount, max(visitAt, st.tokenProgressAt), distinct)
 	}
 	if headCount > 0 {
-		visit(headCount, st.headsProgressAt, func(w *contact) bool {
-			return !w.exchange.answer.IsDone && s.isDue(now, &w.exchange.refusals)
-		})
+		lacksHeads := func(w *contact) bool { return !w.exchange.answer.IsDone && s.mayRegister(now, w) }
+		for _, w := range ask(headCount, st.headsProgressAt, lacksHeads) {
+			if e := &w.exchange; st.scope.IsFleet || e.hasVerdict && !e.isDeferred() {
+				s.visit(now, w, st.maxRetryDelay)
+			}
+		}
 	}
+	if tokenCount == 0 && !st.isComparing {
+		s.compareRoutinely(now, distinct)
+	}
+	for _, w := range distinct {
+		if w.Link != nil || w.exchange.isAsked {
+			s.sendQuestion(now, w)
+		}
+		if w.Link != nil {
+			s.requestHeads(now, w)
+		}
+	}
+}
+
+// askForTokens asks one witness more than the majority needs, since loss ends one exchange in three. But a further token
+// would only prolong the queue of a busy witness, whose time goes into signature checks.
+func (s *Service) askForTokens(now time.Duration, count int, progressAt time.Duration, distinct []*contact) {
+	st := &s.start
+	isStoring := func(w *contact) bool {
+		request, isNeeded := st.registrar.BuildRequest(w.key)
+		e := &w.exchange
+		return isNeeded && request.Token != nil && e.last.token.nonce == request.Nonce && e.silenceCount < registeredSilenceCount/2
+	}
+	hasQuestion := func(w *contact) bool {
+		_, isNeeded := st.registrar.BuildRequest(w.key)
+		return isNeeded && s.mayRegister(now, w)
+	}
+	if s.areWitnessesBusy(now) && len(slices.DeleteFunc(slices.Clone(distinct), func(w *contact) bool { return !isStoring(w) })) >= count {
+		hasQuestion = isStoring
+		s.wakeAt(st.busyUntil)
+	} else if st.maxRetryDelay < maxIdleRetryDelay {
+		count++
+	}
+	s.selectForQuestion(now, demand{count, progressAt, st.maxRetryDelay, hasQuestion})
+}
+
+// selectForQuestion marks the witnesses that d needs, and returns them.
+func (s *Service) selectForQuestion(now time.Duration, d demand) []*contact {
+	selected := s.selectWitnesses(now, d)
+	for _, w := range selected {
+		w.exchange.isAsked = true
+		w.isNeeded = w.isNeeded || !w.exchange.isDeferred()
+	}
+	return selected
+}
+
+func (s *Service) mayRegister(now time.Duration, w *contact) bool {
+	return s.isDue(now, &w.exchange.refusals) && s.isDue(now, &w.exchange.silences)
 }
 
 // isDue reports whether the backoff after a refusal has ended, and otherwise sets the timer.
@@ -122,78 +172,42 @@ func (s *Service) isDue(now time.Duration, refusals *backoff) bool {
 	return now >= retryAt
 }
 
-func (s *Service) askWitness(now time.Duration, w *contact) {
-	st, e := &s.start, &w.exchange
-	if st.clock.NeedsSample(w.key) && s.isDue(now, &e.timeRefusals) && s.takeLimitedTurn(now, w, &e.timeRequest, &e.timeRefusals) {
-		s.requestTime(now, w.Link)
-	}
-	if request, isNeeded := st.registrar.BuildRequest(w.key); isNeeded && s.isDue(now, &e.refusals) && s.takeTokenTurn(now, w) {
-		request.IsNamed = !s.contacts.usesNeighbors()
-		s.send(w.Link, link.Message{Kind: registration.KindRequest, Body: request.Encode(), Unacknowledged: true})
-	}
-	s.requestHeads(now, w)
-}
-
-// takeTokenTurn is takeLimitedTurn, but asks no witness of an earlier release.
-func (s *Service) takeTokenTurn(now time.Duration, w *contact) bool {
-	if !w.Link.SupportsRanks() {
-		s.recordSilence(now, &w.exchange.refusals)
-		return false
-	}
-	return s.takeLimitedTurn(now, w, &w.exchange.tokenRequest, &w.exchange.refusals)
-}
-
-// takeLimitedTurn is takeTurn, but gives up after maxSendCount copies.
-func (s *Service) takeLimitedTurn(now time.Duration, w *contact, r *request, refusals *backoff) bool {
-	if r.sentCount < maxSendCount || now < r.retryAt {
-		return s.takeTurn(now, w.Link, r)
-	}
-	*r = request{}
-	s.recordSilence(now, refusals)
-	return false
-}
-
-func (s *Service) recordSilence(now time.Duration, refusals *backoff) {
-	refusals.addFailure(now, s.config.Random, silenceFactor, s.start.maxRetryDelay)
-	s.wakeAt(now)
-}
-
+// handleTime takes the answer to a probe, or the clock of a witness of an earlier release.
 func (s *Service) handleTime(now time.Duration, l *link.Link, body []byte) error {
 	reader, w := wire.NewReader(body), s.contacts.findByLink(l)
 	sentAt, wallTime := time.Duration(reader.Uint64()), reader.Uint64()
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	if s.finishProbe(now, l, wallTime); w == nil || w.exchange.timeRequest.sentCount == 0 {
-		return nil
-	}
-	if s.start.clock.AddSample(now, sentAt, w.key, w.name, wallTime) {
-		w.exchange.timeRequest, w.exchange.timeRefusals, w.exchange.contactedAt = request{}, backoff{}, now
-		if len(s.start.clock.ListWrongClocks(now)) > 0 { // The other witnesses must have their say in time.
-			for _, other := range s.contacts.list {
-				other.visits, other.exchange.timeRefusals = backoff{}, backoff{}
-			}
-		}
-		s.wakeAt(now)
-		s.reportEvidence(now)
+	if s.finishProbe(now, l, wallTime); w != nil && !l.SupportsRanks() && w.exchange.linkRequest.sentCount > 0 {
+		w.exchange.linkRequest = request{}
+		s.addSample(now, w, sentAt, wallTime, 0)
 	}
 	return nil
 }
 
-func (s *Service) handleTokenAnswer(now time.Duration, l *link.Link, body []byte) error {
-	answer, err := registration.DecodeAnswer(body)
-	w := s.contacts.findByLink(l)
-	if err != nil || w == nil {
-		return err
+func (s *Service) addSample(now time.Duration, w *contact, sentAt time.Duration, wallTime uint64, unverifiedFor time.Duration) {
+	if !s.start.clock.AddSample(now, sentAt, w.key, w.name, wallTime, unverifiedFor) {
+		return
 	}
-	isCurrent, err := s.start.registrar.HandleAnswer(now, w.key, answer)
-	if errors.Is(err, wire.ErrMisbehavior) {
+	w.exchange.contactedAt = now
+	if len(s.start.clock.ListWrongClocks(now)) > 0 { // The other witnesses must have their say in time.
+		for _, other := range s.contacts.list {
+			other.visits, other.exchange.silences, other.exchange.attempts = backoff{}, backoff{}, backoff{}
+		}
+	}
+	s.wakeAt(now)
+	s.reportEvidence(now)
+}
+
+// handleTokenAnswer's error is that of registration.Registrar.HandleAnswer.
+func (s *Service) handleTokenAnswer(now time.Duration, w *contact, asked *registration.Request, answer *registration.Answer) error {
+	isCurrent, err := s.start.registrar.HandleAnswer(now, w.key, asked, answer)
+	if !isCurrent {
 		return err
-	} else if !isCurrent {
-		return nil
 	}
 	e := &w.exchange
-	e.status, e.tokenRequest, e.contactedAt = answer.Status, request{}, now
+	e.status, e.contactedAt, e.last.token = answer.Status, now, tokenStep{}
 	if answer.Status.IsRefusal() {
 		if e.comparedLink = nil; !e.isAccepted {
 			e.discardHeads()
@@ -202,14 +216,12 @@ func (s *Service) handleTokenAnswer(now time.Duration, l *link.Link, body []byte
 	} else {
 		e.refusals, s.start.tokenProgressAt = backoff{}, now
 	}
-	switch {
-	case answer.Status == registration.StatusRead,
-		answer.Status == registration.StatusRecovering && s.start.tracker.IsStartAwaited():
-		e.keptUntil = now + linkRetention
-	case e.comparedLink != l || e.answer.IsDone:
+	if answer.Status == registration.StatusStored {
+		e.hasCertificate = true
+	}
+	if e.comparedLink == nil || e.answer.IsDone {
 		e.keptUntil = wire.Past
 	}
-	s.wakeAt(now)
 	return nil
 }
 
@@ -221,7 +233,8 @@ func (s *Service) HandleWitnessRun(now time.Duration, certificate *record.Certif
 		if !isWitness || runStartedAt <= w.exchange.contactedAt {
 			continue
 		}
-		w.visits, w.exchange.refusals, w.exchange.contactedAt = backoff{}, backoff{}, now
+		w.visits, w.exchange.contactedAt, w.exchange.needsLink = backoff{}, now, false
+		w.exchange.resetBackoff()
 		s.start.clock.BeginRound(now)
 		if s.start.tracker.CountRequired(now, s.describeWitnesses(nil)) == 0 {
 			s.start.tracker.RenewScope(now)

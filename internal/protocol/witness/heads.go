@@ -1,9 +1,11 @@
 package witness
 
 import (
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/fence"
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/record"
@@ -40,16 +42,70 @@ func (s *Service) applyScope(now time.Duration) {
 	}
 }
 
+// convertScope returns the heads that a start or a fence asks for.
+func (s *Service) convertScope(now time.Duration) heads.Scope {
+	scope := heads.Scope{Before: s.start.scope.Before, IsFleet: s.start.scope.IsFleet}
+	if scope == (heads.Scope{}) && !s.IsRecovering() {
+		return s.config.Heads.GetRoutineScope(now, false)
+	}
+	return scope
+}
+
+// needsDigest reports whether w should get a digest, which may replace a comparison and its link.
+func (s *Service) needsDigest(now time.Duration, w *contact) (isNeeded bool) {
+	st, e := &s.start, &w.exchange
+	switch {
+	case st.scope.IsFleet || s.contacts.usesNeighbors() || e.comparedLink != nil && e.comparedLink.IsOpen():
+	case st.needsHeads && e.hasVerdict && !e.answer.IsDone: // The neighbors may supply the rest sooner than a link does.
+		retryAt := e.deferrals.getRetryTime(maxUrgentRetryDelay)
+		if isNeeded = now >= retryAt; !isNeeded {
+			s.wakeAt(retryAt)
+		}
+	case st.needsHeads:
+		isNeeded = !e.hasVerdict && !e.answer.IsDone
+	default:
+		isNeeded = w.Link == nil && !e.hasVerdict && s.isRoutineDigestDue(now) && (st.isRoutineDue || !st.registrar.IsConfirmed())
+	}
+	return isNeeded && s.isDue(now, &e.refusals)
+}
+
+func (s *Service) isRoutineDigestDue(now time.Duration) bool {
+	return s.config.Heads.IsDue(now) && !s.config.Heads.NeedsFleetHeads() && s.start.clock.GetTime(now).IsKnown
+}
+
+func (s *Service) handleVerdict(now time.Duration, w *contact, sent *sentRequest, verdict heads.Verdict) {
+	st, e := &s.start, &w.exchange
+	if e.last.hasDigest = false; verdict == heads.VerdictEqual && sent.round != 0 && sent.round != st.scope.Round || e.answer.IsDone && st.needsHeads {
+		return
+	}
+	switch e.verdict, e.hasVerdict = verdict, true; verdict {
+	case heads.VerdictDeferred:
+		e.wasDeferredCaughtUp = sent.wasCaughtUp
+		e.deferrals.delay = max(e.deferrals.delay, maxDeferralDelay/4)
+		e.deferrals.addFailure(now, s.config.Random, 2, maxDeferralDelay)
+		st.headsProgressAt = min(st.headsProgressAt, now-minEscalationDelay)
+	case heads.VerdictEqual:
+		if e.hasVerdict = false; sent.round != 0 {
+			e.answer.IsDone, e.answer.PassedRank = true, record.Rank{}
+		}
+		s.config.Heads.HandleEqualDigest(now, sent.Heads.Scope, sent.chainHash)
+	default:
+		e.deferrals.delay = max(e.deferrals.delay, maxDeferralDelay/2)
+		e.deferrals.addFailure(now, s.config.Random, 2, maxUrgentRetryDelay)
+	}
+}
+
 // requestHeads compares the heads with a witness that has not refused the registration, and for a new witness copies its tokens.
 func (s *Service) requestHeads(now time.Duration, w *contact) {
 	st, e := &s.start, &w.exchange
-	isEarly := st.tracker.IsUrgent() && e.refusals.count == 0 && w.Link.SupportsRanks()
-	if e.answer.IsDone || !st.registrar.HasRead(w.key) && !isEarly {
+	isEarly := st.tracker.IsUrgent() && e.refusals.count == 0 && w.Link.SupportsRanks() &&
+		!slices.ContainsFunc(s.contacts.list, func(other *contact) bool { return other.exchange.isDeferred() })
+	if e.answer.IsDone || e.isDeferred() && e.comparedLink != w.Link || !st.registrar.HasRead(w.key) && !isEarly {
 		return
 	}
 	if e.comparedLink != w.Link {
 		e.comparedLink, e.keptUntil, e.progressAt = w.Link, now+linkRetention, now
-		s.config.CompareHeads(now, w.Link, st.scope)
+		s.config.Heads.Compare(now, w.Link, s.convertScope(now))
 		s.wakeAt(now)
 	}
 	s.repeatReadAfterStall(now, w)
@@ -90,11 +146,18 @@ func (s *Service) isCostlyGateway(now time.Duration) bool {
 	return (access.IsSlow() || access.IsMetered) && !s.GetWitnessContact(now).IsListed
 }
 
-// visitForHeads opens a link to one witness if a comparison is due apart from a start.
-func (s *Service) visitForHeads(now time.Duration) {
-	visits := &s.start.headVisits
-	if !s.config.AreHeadsDue(now) {
+// compareRoutinely asks one witness if a comparison is due apart from a fence, and opens a link unless the digests are equal.
+// A deferred fence does that too once it has the orders of its neighbors, since only older heads are then missing.
+func (s *Service) compareRoutinely(now time.Duration, distinct []*contact) {
+	st, visits := &s.start, &s.start.headVisits
+	lacksOldHeads := func(w *contact) bool { return w.exchange.isDeferred() && w.exchange.wasDeferredCaughtUp }
+	if st.isRoutineDue = false; st.needsHeads && !slices.ContainsFunc(distinct, lacksOldHeads) {
+		return
+	} else if !s.config.Heads.IsDue(now) {
 		*visits = backoff{}
+		for _, w := range distinct {
+			w.exchange.hasVerdict = w.exchange.hasVerdict && st.needsHeads
+		}
 		return
 	} else if retryAt := visits.getRetryTime(maxIdleRetryDelay); now < retryAt {
 		s.wakeAt(retryAt)
@@ -102,10 +165,16 @@ func (s *Service) visitForHeads(now time.Duration) {
 	}
 	isServing := func(w *contact) bool { return !w.exchange.status.IsRefusal() || w.exchange.refusals.count == 0 }
 	progressAt := max(visits.getRetryTime(maxIdleRetryDelay), s.start.tokenProgressAt)
-	for _, w := range s.acquireWitnesses(now, demand{1, progressAt, maxIdleRetryDelay, isServing}) {
+	d := demand{1, progressAt, maxIdleRetryDelay, isServing}
+	hasVerdict := func(w *contact) bool { return w.exchange.hasVerdict || w.Link != nil }
+	if st.isRoutineDue = s.isRoutineDigestDue(now) && !slices.ContainsFunc(distinct, hasVerdict); st.isRoutineDue {
+		s.selectForQuestion(now, d)
+		return
+	}
+	for _, w := range s.acquireWitnesses(now, d) {
 		w.exchange.keptUntil, visits.delay = now+linkRetention, max(visits.delay, minHeadVisitDelay)
 		visits.addFailure(now, s.config.Random, 2, maxIdleRetryDelay)
-		s.config.OnContact(now)
+		s.config.Heads.HandleWitnessContact(now)
 		s.wakeAt(now)
 		return
 	}
@@ -116,7 +185,7 @@ func (s *Service) visitForHeads(now time.Duration) {
 func (s *Service) updateAnswer(now time.Duration, w *contact) (answer fence.Answer, hasAnswered bool) {
 	e := &w.exchange
 	if e.comparedLink != nil && e.comparedLink.IsOpen() && !e.answer.IsDone {
-		passedRank, hasHeads := s.config.GetHeadProgress(e.comparedLink)
+		passedRank, hasHeads := s.config.Heads.GetProgress(e.comparedLink)
 		if hasHeads {
 			passedRank = record.Rank{}
 		}
@@ -163,12 +232,12 @@ func (s *Service) copyFromFleet(now time.Duration) (isCopied bool) {
 		isCandidate := s.config.Overlay.IsNeighbor(l) && s.contacts.findByLink(l) == nil && fleet.passedRanks.Get(l) == nil
 		if isCandidate && fleet.passedRanks.Len() < maxNeighborWitnessCount {
 			*fleet.passedRanks.Add(l), fleet.progressAt = record.MaxRank, now
-			s.config.CompareHeads(now, l, s.start.scope)
+			s.config.Heads.Compare(now, l, s.convertScope(now))
 		}
 	}
 	isCopied = true
 	for l, passedRank := range fleet.passedRanks.All() {
-		rank, isDone := s.config.GetHeadProgress(l)
+		rank, isDone := s.config.Heads.GetProgress(l)
 		if isCopied = isCopied && isDone; passedRank.IsAbove(rank) {
 			*passedRank, fleet.progressAt = rank, now
 		}

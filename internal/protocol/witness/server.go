@@ -1,12 +1,16 @@
 package witness
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -14,10 +18,14 @@ const (
 	refusalReportTime = 24 * time.Hour
 	// Pages of tokens for others than this peer's own witnesses may take pageUplinkShare of the uplink.
 	pageUplinkShare = 0.25
+	// Listing headsPerOperation heads takes about as long as a public-key operation.
+	headsPerOperation    = 100
+	defaultPublicKeyCost = 100 * time.Microsecond
 )
 
 // server is the state of a peer as a witness.
 type server struct {
+	starts     *starts.Server
 	tokens     *registration.Table
 	pageBudget wire.Budget
 	// refusedName is the latest station that the disk cap has kept this peer from serving.
@@ -25,8 +33,24 @@ type server struct {
 	refusedAt   time.Duration
 }
 
-func newServer(tokens *registration.Table) server {
-	return server{tokens: tokens, refusedAt: wire.Past}
+func (s *Service) newServer(tokens *registration.Table) server {
+	endpoint, chain := s.config.Endpoint, s.config.Chain
+	return server{tokens: tokens, refusedAt: wire.Past, starts: starts.NewServer(starts.Config{
+		PublicKeyCost: cmp.Or(s.config.PublicKeyCost, defaultPublicKeyCost), IsWitness: s.IsNamed, FindCertificate: tokens.FindCertificate,
+		Certificate: s.config.Certificate,
+		GetUplink:   func() link.Rate { return endpoint.GetAccessEstimate().Uplink },
+		CheckCertificate: func(certificate *record.Certificate, wasVerified bool) error {
+			if wasVerified {
+				return chain.RecheckCertificate(certificate)
+			}
+			return chain.VerifyCertificate(certificate)
+		},
+		DeriveKey: func(station *record.Certificate) (starts.Key, error) {
+			return endpoint.Sessions().DeriveSharedKey(station, station.Signature)
+		},
+		// The overlay must not take a reply for a contact: the sender's next packet is its proof that this peer is public.
+		Serve: s.serveStart, SendSignal: endpoint.SendSignal,
+	})}
 }
 
 // CanServe reports whether the peer may answer a registration or a request for heads.
@@ -44,34 +68,48 @@ func (s *Service) handleTimeRequest(now time.Duration, l *link.Link, body []byte
 	return reader.Finish()
 }
 
-func (s *Service) handleTokenRequest(now time.Duration, l *link.Link, body []byte) error {
-	request, err := registration.DecodeRequest(body)
-	if err != nil {
-		return err
+// serveStart is starts.Config.Serve.
+func (s *Service) serveStart(now time.Duration, sender *record.Certificate, request *starts.Request, reply func(starts.Answer)) (operationCount float64) {
+	answer := starts.Answer{WallTime: uint64(s.start.clock.ReadWallClock(now)), UnverifiedFor: s.start.clock.GetUnverifiedTime(now)}
+	if request.NeedsHead {
+		answer.Head = s.config.Chain.BuildHello()
 	}
-	l.RecordRequest()
-	reply := func(answer registration.Answer) {
-		l.Send(link.Message{Kind: registration.KindAnswer, Body: answer.Encode(), Unacknowledged: true})
+	if request.NeedsCheckpoint {
+		answer.Checkpoint = s.config.BuildCheckpoint(now)
 	}
-	if s.config.HasDiskCap {
-		if request.IsNamed {
-			s.server.refusedName, s.server.refusedAt = l.Certificate().Name, now
-		}
-		reply(registration.Answer{Nonce: request.Nonce, Status: registration.StatusCapped})
-		return nil
-	}
-	if request.IsNamed && !s.IsNamed() {
+	if request.IsNamed && s.config.HasDiskCap {
+		s.server.refusedName, s.server.refusedAt = sender.Name, now
+	} else if request.IsNamed && !s.IsNamed() {
 		s.start.tracker.HandleNamed(now)
 		s.wakeAt(now)
 	}
-	if !s.CanServe() {
-		reply(registration.Answer{Nonce: request.Nonce, Status: registration.StatusRecovering})
-		return nil
+	if request.Heads != nil {
+		verdict, headCount := s.config.Heads.CompareDigest(now, sender, *request.Heads, request.GetSalt())
+		answer.Heads, operationCount = verdict, float64(headCount)/headsPerOperation
 	}
-	if s.isDiskUnchecked() && s.contacts.findByLink(l) == nil { // The station repeats its request.
-		return nil
+	replyWithToken := func(token registration.Answer) {
+		answer.Token = &token
+		reply(answer)
 	}
-	return s.server.tokens.HandleRequest(now, l.Certificate(), request, reply)
+	isOwnWitness := func(w *contact) bool { return w.key == sender.LinkKey }
+	switch {
+	case request.Token == nil:
+		reply(answer)
+	case s.config.HasDiskCap:
+		replyWithToken(registration.Answer{Status: registration.StatusCapped})
+	case !s.CanServe():
+		replyWithToken(registration.Answer{Status: registration.StatusRecovering})
+	case s.isDiskUnchecked() && !slices.ContainsFunc(s.contacts.list, isOwnWitness): // The station repeats its request.
+		reply(answer)
+	default:
+		if request.Token.Token != nil {
+			operationCount++
+		}
+		if err := s.server.tokens.HandleRequest(now, sender, request.Token, replyWithToken); err != nil {
+			s.config.Logger.Debug("token refused", "device", sender.Name, "error", err)
+		}
+	}
+	return operationCount
 }
 
 // isDiskUnchecked reports whether a start still waits for the first witness that could expose this disk as an image.

@@ -46,15 +46,20 @@ type start struct {
 	scope fence.Scope
 	fleet fleetCopy
 	probe probe
-	// headVisits spaces the visits of visitForHeads.
-	headVisits backoff
+	// headVisits spaces the visits of compareRoutinely, and isRoutineDue means that it waits for a digest's verdict.
+	headVisits   backoff
+	isRoutineDue bool
+	// busyUntil is busyTime after the latest answer of a busy witness.
+	busyUntil time.Duration
+	// quietUntil follows the latest datagram that has asked for a checkpoint.
+	quietUntil time.Duration
 	// The latest answers to the registration and to the requests for heads came at these times.
 	tokenProgressAt, headsProgressAt time.Duration
 	// maxRetryDelay is the latest result of getMaxRetryDelay.
 	maxRetryDelay time.Duration
-	// isActive means that a question is open, isComparing that a comparison of heads is,
-	// and isChainAwaited that the start's wait may end with that of the chain.
-	isActive, isComparing, isChainAwaited bool
+	// isActive means that a question is open, isComparing that a comparison of heads is, needsHeads that a fence or a copy
+	// waits for those, and isChainAwaited that the start's wait may end with that of the chain.
+	isActive, isComparing, needsHeads, isChainAwaited bool
 }
 
 func (s *Service) restoreStart(now time.Duration, journal map[string][]byte) {
@@ -72,6 +77,7 @@ func (s *Service) restoreStart(now time.Duration, journal map[string][]byte) {
 	st.registrar = registration.NewRegistrar(now, registration.Config{
 		Authority: authority, Certificate: config.Certificate, DeviceKey: config.DeviceKey, Random: config.Random,
 		Saved: journal[registration.JournalKey], WriteJournal: s.writeWithFence, OnLaterToken: s.handleLaterToken,
+		GetNote: config.GetTokenNote, OnNote: config.OnTokenNote,
 	})
 	st.savedState, _ = fence.DecodeState(journal[fence.JournalKey])
 	st.saveAt, st.wasUnregistered, st.tokenProgressAt, st.isActive = wire.Never, !st.registrar.HasToken(), now, true
@@ -80,12 +86,13 @@ func (s *Service) restoreStart(now time.Duration, journal map[string][]byte) {
 		st.hasOldOrder = st.hasOldOrder || write.Origin == orderset.OriginCatchUp
 		s.probeForCommand(now, write.Order.Header())
 	})
-	s.server = newServer(registration.NewTable(authority, journal, s.writeTokens))
+	st.busyUntil, st.quietUntil, s.server = wire.Past, wire.Past, s.newServer(registration.NewTable(authority, journal, s.writeTokens))
 }
 
 // writeTokens is the wire.JournalWriter of the table. A copy of the tokens ends only once they are on disk.
 func (s *Service) writeTokens(onSynced func(time.Duration, error), writes ...wire.JournalWrite) {
 	s.config.WriteJournal(func(now time.Duration, err error) {
+		s.server.starts.SetTime(now)
 		if onSynced(now, err); s.start.tracker.IsCopying() {
 			s.wakeAt(now)
 		}
@@ -137,6 +144,9 @@ func (s *Service) ObserveClock(now time.Duration, wasPaused bool) {
 		st.tracker.BeginStart(now)
 		st.wasUnregistered, st.tokenProgressAt = !st.registrar.HasToken(), now
 		s.contacts.resetBackoff()
+		for _, w := range s.contacts.list {
+			w.exchange.sent, w.exchange.last = nil, question{}
+		}
 	} else if revision, _ := st.clock.GetRevision(); revision == st.clockRevision {
 		return
 	}

@@ -1,5 +1,5 @@
-// Package witness connects a peer with its witnesses, the peers that its operator named. It finds their links, and on
-// them asks for the time, registers, requests the heads for a fence, and confirms published records.
+// Package witness connects a peer with its witnesses, the peers that its operator named. It asks them for the time and
+// the chain head, registers, requests the heads for a fence, and confirms published records.
 // Every peer also answers these questions. A witness has no authority over orders.
 //
 // The package does no I/O and is not safe for concurrent use. docs/protocol.md describes the protocol.
@@ -9,22 +9,24 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
-	"marrowbasin.example/quorumcast/internal/protocol/fence"
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/knowntime"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// The kinds of messages, apart from those of package registration. Earlier releases have used the other kinds of this range.
+// The kinds of messages, apart from those of packages starts and registration. Earlier releases have used the other kinds of this range.
 const (
 	KindTimeRequest    = wire.KindWitness + 2 // the sender's monotonic time (8 bytes)
 	KindTime           = wire.KindWitness + 3 // that time, and the sender's Unix time in milliseconds (8 bytes each)
@@ -40,14 +42,16 @@ type Clocks = knowntime.Sources
 
 // Config holds the dependencies of a Service.
 type Config struct {
-	Endpoint   *link.Endpoint
-	Overlay    *overlay.Overlay
-	Chain      *chain.Synchronizer
-	OrderSet   *orderset.OrderSet
-	Successors *successor.Tracker
-	Random     *rand.Rand
-	Logger     *slog.Logger
-	Clocks     knowntime.Sources
+	Endpoint      *link.Endpoint
+	Overlay       *overlay.Overlay
+	Chain         *chain.Synchronizer
+	OrderSet      *orderset.OrderSet
+	Successors    *successor.Tracker
+	Heads         *heads.Comparer
+	Random        *rand.Rand
+	Logger        *slog.Logger
+	Clocks        knowntime.Sources
+	PublicKeyCost time.Duration
 	// VerifySignature may be nil.
 	VerifySignature record.SignatureVerifier
 
@@ -76,12 +80,14 @@ type Config struct {
 	IsCaughtUp func(now time.Duration) bool
 	// IsOrderWaiting reports whether an order of this device waits for the time, the fence or the confirmation.
 	IsOrderWaiting func() bool
-	// CompareHeads begins a comparison of the heads on l, and GetHeadProgress describes the latest one.
-	CompareHeads    func(now time.Duration, l *link.Link, scope fence.Scope)
-	GetHeadProgress func(l *link.Link) (passedRank record.Rank, isDone bool)
-	// AreHeadsDue reports whether a comparison is due apart from a start. OnContact then begins it on an open link.
-	AreHeadsDue func(now time.Duration) bool
-	OnContact   func(now time.Duration)
+	// GetTokenNote and OnTokenNote are GetNote and OnNote of registration.Config.
+	GetTokenNote func() []byte
+	OnTokenNote  func(now time.Duration, note []byte)
+	// NeedsCheckpoint reports whether a request to that witness should ask for one. BuildCheckpoint returns this peer's, or nil.
+	NeedsCheckpoint func(now time.Duration, address netip.AddrPort) bool
+	BuildCheckpoint func(now time.Duration) []byte
+	// OnCheckpoint takes the result of BuildCheckpoint at a witness, which was after builtAfter.
+	OnCheckpoint func(now time.Duration, address netip.AddrPort, signer *record.Certificate, builtAfter time.Duration, encoded []byte)
 	// Offer makes the remote end of l fetch a held order.
 	Offer func(now time.Duration, l *link.Link, id record.OrderID)
 	// Compare makes this peer look for the orders that it lacks at the remote end of l.
@@ -165,10 +171,11 @@ func (s *Service) hasResponsiveLink(excluded *link.Link) bool {
 // HandleMessage processes one message. It ignores unknown kinds.
 func (s *Service) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
 	switch kind {
-	case registration.KindRequest:
-		return s.handleTokenRequest(now, l, body)
-	case registration.KindAnswer:
-		return s.handleTokenAnswer(now, l, body)
+	case starts.KindRequest:
+		l.RecordRequest()
+		return s.server.starts.HandleMessage(now, l, body)
+	case starts.KindAnswer:
+		return s.handleLinkAnswer(now, l, body)
 	case registration.KindPage:
 		return s.handlePage(now, l, body)
 	case KindTimeRequest:
@@ -195,7 +202,7 @@ func (s *Service) IsBusy(now time.Duration, l *link.Link) bool {
 
 // Wake makes the Service reconsider unfinished work, after a change of the links, the chain or the log.
 func (s *Service) Wake(now time.Duration) {
-	if s.needsHead() || s.start.isActive || s.config.AreHeadsDue(now) || len(s.confirmations.jobs) > 0 || s.clients.Len() > 0 {
+	if s.needsHead() || s.start.isActive || s.config.Heads.IsDue(now) || len(s.confirmations.jobs) > 0 || s.clients.Len() > 0 {
 		s.wakeAt(now)
 	}
 }
@@ -204,20 +211,24 @@ func (s *Service) wakeAt(deadline time.Duration) { s.deadline = min(s.deadline, 
 
 // NextDeadline returns the time at which HandleTimer must be called.
 func (s *Service) NextDeadline() time.Duration {
+	return min(s.getClientDeadline(), s.server.starts.NextDeadline(), s.server.tokens.NextDeadline())
+}
+
+func (s *Service) getClientDeadline() time.Duration {
 	if s.start.isChainAwaited && !s.config.Chain.IsDeliveryHeld() {
 		return wire.Past
 	}
-	return min(s.deadline, s.server.tokens.NextDeadline())
+	return s.deadline
 }
 
 // HandleTimer derives all work from the state.
 func (s *Service) HandleTimer(now time.Duration) {
-	if s.server.tokens.WriteBatch(now); now < s.NextDeadline() {
+	s.server.starts.HandleTimer(now)
+	if s.server.tokens.WriteBatch(now); now < s.getClientDeadline() {
 		return
 	}
 	s.deadline = wire.Never
 	s.refreshContacts()
-	s.advanceHeadComparison(now)
 	s.advanceConfirmations(now)
 	s.saveRepublications()
 	s.answerWatches(now)

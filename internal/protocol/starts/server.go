@@ -1,0 +1,368 @@
+package starts
+
+import (
+	"bytes"
+	"net/netip"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// A witness gives its answers these shares of one core and of its uplink, and any other peer ordinaryShare of both.
+	witnessCPUShare    = 0.8
+	witnessUplinkShare = 0.7
+	ordinaryShare      = 0.1
+	// Answers with RetryAfter, and escalations, take further parts of that share of the uplink.
+	retryShare      = 0.1
+	escalationShare = 0.2
+	// Datagrams whose certificate or MAC proves false may take forgeryCPUShare of one core. New devices then need a link.
+	forgeryCPUShare = 0.01
+	// cpuBurst limits how long one HandleTimer runs, and uplinkBurst how long it delays an order on the uplink.
+	cpuBurst    = 5 * time.Millisecond
+	uplinkBurst = 20 * time.Millisecond
+	// minBurstSize lets a slow gateway answer some stations at once.
+	minBurstSize = 2048
+	// signalOverhead is the size of the headers of a signal over IPv4.
+	signalOverhead = 37
+	// packetCost is the CPU time of a request and its answer, in public-key operations.
+	packetCost = 0.2
+
+	// minBusyDelay is the shortest wait that an answer reports.
+	minBusyDelay = 500 * time.Millisecond
+	// maxClientCount limits the keys, and so the queued requests, of known certificates. maxStrangerCount limits the other
+	// requests. A datagram beyond either is dropped, and its sender repeats it.
+	maxClientCount   = 1 << 19
+	maxStrangerCount = 1 << 16
+	// A device may send clientBurst datagrams at once, and then clientRate a second.
+	clientBurst = 32
+	clientRate  = 4
+)
+
+// The queues of a Server.
+const (
+	queueUrgent = iota
+	queueOrdinary
+	queueStranger
+	queueCount
+)
+
+// turns is the order in which the queues are served, so that no sender starves a queue by claiming urgency.
+var turns = [...]int{queueUrgent, queueUrgent, queueUrgent, queueOrdinary, queueUrgent, queueUrgent, queueOrdinary, queueStranger}
+
+// Config holds the dependencies of a Server.
+type Config struct {
+	Certificate   *record.Certificate
+	PublicKeyCost time.Duration
+	GetUplink     func() link.Rate
+	// IsWitness reports whether stations name this peer.
+	IsWitness func() bool
+	// FindCertificate returns the encoded certificate of the stored token of a serial number, or nil.
+	FindCertificate func(serial uint32) []byte
+	// CheckCertificate applies the chain's rules. It skips the signature if wasVerified is set.
+	CheckCertificate func(certificate *record.Certificate, wasVerified bool) error
+	// DeriveKey takes one public-key operation.
+	DeriveKey func(station *record.Certificate) (Key, error)
+	// Serve calls reply at most once, possibly after a sync. It returns its number of public-key operations.
+	Serve      func(now time.Duration, sender *record.Certificate, request *Request, reply func(Answer)) (operationCount float64)
+	SendSignal func(to netip.AddrPort, signal []byte)
+}
+
+// Server queues the latest request of each device, and answers as fast as its shares of the CPU and the uplink allow.
+// A repeated request keeps the position of the earlier one, and none is evicted.
+type Server struct {
+	config  Config
+	clients map[uint32]*client
+	// revision counts the calls of HandleCertificatesChanged.
+	revision int
+
+	jobs   map[jobKey]*job
+	queues [queueCount][]*job
+	turn   int
+	// serviceTime is the mean time of the budgets that one job takes, in seconds.
+	serviceTime float64
+
+	now, deadline time.Duration
+	// The CPU's budgets are in seconds, and the others in bytes.
+	cpuBudget, forgeryBudget                    wire.Budget
+	uplinkBudget, retryBudget, escalationBudget wire.Budget
+	cpuShare, uplinkRate                        float64
+}
+
+// client is a certificate that was valid at revision.
+type client struct {
+	certificate *record.Certificate
+	key         Key
+	revision    int
+	budget      wire.Budget
+}
+
+// jobKey keeps a forged certificate from replacing the request of a known one.
+type jobKey struct {
+	serial     uint32
+	isStranger bool
+}
+
+type job struct {
+	key jobKey
+	Datagram
+	// Either link is set, or from and signal. client is nil until the MAC is checked.
+	link   *link.Link
+	from   netip.AddrPort
+	signal []byte
+	client *client
+
+	receivedAt, dueAt time.Duration
+	queue             int
+}
+
+// NewServer returns a Server without keys.
+func NewServer(config Config) *Server {
+	return &Server{
+		config: config, clients: map[uint32]*client{}, jobs: map[jobKey]*job{}, deadline: wire.Never,
+		forgeryBudget: wire.NewBudget(forgeryCPUShare, max(0.1, 16*config.PublicKeyCost.Seconds())),
+	}
+}
+
+// HandleCertificatesChanged makes the Server check each certificate again at its next request.
+func (s *Server) HandleCertificatesChanged() { s.revision++ }
+
+// SetTime must precede a late call of a reply function.
+func (s *Server) SetTime(now time.Duration) { s.now = now }
+
+func (s *Server) updateLimits(now time.Duration) {
+	cpuShare, rate := ordinaryShare, ordinaryShare*float64(s.config.GetUplink())
+	if s.now = now; s.config.IsWitness() {
+		cpuShare, rate = witnessCPUShare, rate*witnessUplinkShare/ordinaryShare
+	}
+	if cpuShare == s.cpuShare && rate == s.uplinkRate {
+		return
+	}
+	s.cpuShare, s.uplinkRate = cpuShare, rate
+	burst := max(rate*uplinkBurst.Seconds(), minBurstSize)
+	s.cpuBudget.SetLimits(now, wire.NewBudget(cpuShare, max(cpuBurst, 8*s.config.PublicKeyCost).Seconds()))
+	s.uplinkBudget.SetLimits(now, wire.NewBudget(rate, burst))
+	s.retryBudget.SetLimits(now, wire.NewBudget(rate*retryShare, burst*retryShare))
+	s.escalationBudget.SetLimits(now, wire.NewBudget(rate*escalationShare, burst*escalationShare))
+}
+
+// HandleMessage takes a message of KindRequest from a link whose certificate is valid.
+func (s *Server) HandleMessage(now time.Duration, l *link.Link, body []byte) error {
+	request, err := DecodeRequest(bytes.Clone(body))
+	if s.updateLimits(now); err == nil {
+		serial := l.Certificate().Serial
+		s.enqueue(&job{key: jobKey{serial: serial}, Datagram: Datagram{Serial: serial, Request: request}, link: l})
+	}
+	return err
+}
+
+// HandleSignal takes a signal of KindRequest. It does no public-key operation.
+func (s *Server) HandleSignal(now time.Duration, from netip.AddrPort, signal []byte) {
+	d, err := DecodeDatagram(signal)
+	if err != nil || len(signal) < minRequestSize {
+		return
+	}
+	s.updateLimits(now)
+	j, c := job{key: jobKey{serial: d.Serial}, Datagram: d, from: from}, s.clients[d.Serial]
+	stored := s.config.FindCertificate(d.Serial)
+	switch {
+	case c != nil && c.key.IsAuthentic(d.Nonce, signal):
+		if j.client = c; !c.budget.Take(now, 1) {
+			return
+		}
+	case c == nil && stored != nil && (len(d.Certificate) == 0 || bytes.Equal(d.Certificate, stored)):
+	case len(d.Certificate) == 0 || s.forgeryBudget.Available(now) <= 0:
+		s.escalate(&j)
+		return
+	default:
+		if j.key.isStranger = true; len(s.queues[queueStranger]) >= maxStrangerCount {
+			return
+		}
+	}
+	j.signal = bytes.Clone(signal)
+	j.Datagram, _ = DecodeDatagram(j.signal)
+	s.enqueue(new(j))
+}
+
+// HandleCertificateRequest takes a signal of KindCertificateRequest.
+func (s *Server) HandleCertificateRequest(now time.Duration, from netip.AddrPort, signal []byte) {
+	if s.updateLimits(now); s.escalationBudget.Available(now) <= 0 {
+		return
+	}
+	if reply := append(EncodeEscalation(ReadTag(signal)), s.config.Certificate.Encode()...); len(reply) <= len(signal) {
+		s.escalationBudget.Charge(now, float64(len(reply)+signalOverhead))
+		s.config.SendSignal(from, reply)
+	}
+}
+
+func (s *Server) enqueue(update *job) {
+	update.receivedAt, update.queue = s.now, queueOrdinary
+	if update.key.isStranger {
+		update.queue = queueStranger
+	} else if update.IsUrgent || update.Token != nil && update.Token.Token != nil { // Reads load the uplink, and stores the CPU.
+		update.queue = queueUrgent
+	}
+	j := s.jobs[update.key]
+	switch {
+	case j != nil && j.link != nil && update.link == nil && update.client == nil: // Its MAC may be forged.
+		return
+	case j != nil && update.queue >= j.queue:
+		update.queue, update.dueAt = j.queue, j.dueAt
+		*j = *update
+	default: // A job that becomes urgent leaves a stale one in the other queue.
+		j, s.jobs[update.key] = update, update
+		s.queues[j.queue] = append(s.queues[j.queue], j)
+		j.dueAt = s.now + s.estimateDelay(j.queue)
+	}
+	s.deadline = min(s.deadline, s.getReadyTime())
+	if s.estimateDelay(j.queue) >= minBusyDelay && (j.link != nil || j.client != nil) && s.retryBudget.Available(s.now) > 0 {
+		s.send(j, &Answer{RetryAfter: max(j.dueAt-s.now, minBusyDelay)}, &s.retryBudget)
+	}
+}
+
+// estimateDelay returns the time until the last job of a queue is served.
+func (s *Server) estimateDelay(queue int) time.Duration {
+	count := len(s.jobs)
+	if queue == queueUrgent {
+		count = min(count, len(s.queues[queue])*3/2)
+	}
+	return time.Duration(float64(count) * s.serviceTime * float64(time.Second))
+}
+
+func (s *Server) getReadyTime() time.Duration {
+	return max(s.cpuBudget.ReadyAt(s.now, 0), s.uplinkBudget.ReadyAt(s.now, 0))
+}
+
+// NextDeadline returns the time at which HandleTimer must be called.
+func (s *Server) NextDeadline() time.Duration { return s.deadline }
+
+// HandleTimer serves the jobs that the budgets allow.
+func (s *Server) HandleTimer(now time.Duration) {
+	if now < s.deadline {
+		return
+	}
+	for s.updateLimits(now); len(s.jobs) > 0 && s.getReadyTime() <= now; {
+		j := s.dequeue()
+		cost := s.serve(j) * s.config.PublicKeyCost.Seconds()
+		s.cpuBudget.Charge(now, cost)
+		const smoothingCount = 64
+		s.serviceTime += (max(cost/s.cpuShare, (minRequestSize+signalOverhead)/s.uplinkRate) - s.serviceTime) / smoothingCount
+	}
+	if s.deadline = wire.Never; len(s.jobs) > 0 {
+		s.deadline = s.getReadyTime() + cpuBurst/5 // One wake-up serves several jobs.
+	} else {
+		s.queues = [queueCount][]*job{}
+	}
+}
+
+// dequeue requires a job.
+func (s *Server) dequeue() *job {
+	for ; ; s.turn = (s.turn + 1) % len(turns) {
+		for queue := &s.queues[turns[s.turn]]; len(*queue) > 0; {
+			j := (*queue)[0]
+			if (*queue)[0], *queue = nil, (*queue)[1:]; s.jobs[j.key] == j {
+				delete(s.jobs, j.key)
+				s.turn = (s.turn + 1) % len(turns)
+				return j
+			}
+		}
+	}
+}
+
+// serve returns its number of public-key operations.
+func (s *Server) serve(j *job) (operationCount float64) {
+	var sender *record.Certificate
+	if j.link != nil {
+		if sender = j.link.Certificate(); !j.link.IsOpen() {
+			return packetCost
+		} else if s.clients[j.Serial] == nil && s.config.IsWitness() { // Its next start then needs no key agreement.
+			s.addClient(s.newClient(sender))
+			operationCount++
+		}
+	} else if operationCount = s.authenticate(j); j.client != nil {
+		sender = j.client.certificate
+	} else {
+		s.escalate(j)
+		return operationCount + packetCost
+	}
+	heldFor := s.now - j.receivedAt
+	return operationCount + packetCost + s.config.Serve(s.now, sender, &j.Request, func(answer Answer) {
+		answer.HeldFor, answer.IsBusy = heldFor, max(heldFor, s.estimateDelay(queueOrdinary)) >= minBusyDelay
+		s.send(j, &answer, &s.uplinkBudget)
+	})
+}
+
+// authenticate sets j.client, to nil unless its certificate is valid and its MAC right.
+func (s *Server) authenticate(j *job) (operationCount float64) {
+	c := j.client
+	switch known := s.clients[j.Serial]; {
+	case c != nil:
+	case known != nil && known.key.IsAuthentic(j.Nonce, j.signal):
+		c = known
+	case !j.key.isStranger && known == nil: // A forged MAC costs this key agreement only once for each stored token.
+		if certificate, err := record.DecodeCertificate(s.config.FindCertificate(j.Serial)); err == nil {
+			c, operationCount = s.addClient(s.newClient(certificate)), 1
+		}
+		if c == nil || !c.key.IsAuthentic(j.Nonce, j.signal) {
+			return operationCount
+		}
+	case j.key.isStranger && s.forgeryBudget.Available(s.now) > 0:
+		certificate, err := record.DecodeCertificate(j.Certificate)
+		if operationCount = 2; err == nil && certificate.Serial == j.Serial && s.config.CheckCertificate(certificate, false) == nil {
+			c = s.newClient(certificate)
+		}
+		if c == nil || !c.key.IsAuthentic(j.Nonce, j.signal) {
+			s.forgeryBudget.Charge(s.now, operationCount*s.config.PublicKeyCost.Seconds())
+			return operationCount
+		}
+		c.revision = s.revision
+		s.addClient(c)
+	default:
+		return 0
+	}
+	if j.client = nil; c.revision == s.revision || s.config.CheckCertificate(c.certificate, true) == nil {
+		j.client, c.revision = c, s.revision
+	}
+	return operationCount
+}
+
+// newClient returns nil for a link key of low order.
+func (s *Server) newClient(certificate *record.Certificate) *client {
+	key, err := s.config.DeriveKey(certificate)
+	if err != nil {
+		return nil
+	}
+	return &client{certificate: certificate, key: key, revision: -1, budget: wire.NewBudget(clientRate, clientBurst)}
+}
+
+func (s *Server) addClient(c *client) *client {
+	if c != nil && (len(s.clients) < maxClientCount || s.clients[c.certificate.Serial] != nil) {
+		s.clients[c.certificate.Serial] = c
+	}
+	return c
+}
+
+// send never sends more bytes than the request had to an address that no link has proven.
+func (s *Server) send(j *job, answer *Answer, budget *wire.Budget) {
+	answer.Tag = j.GetTag()
+	if j.link != nil {
+		body := answer.Encode()
+		budget.Charge(s.now, float64(j.link.ComputeWireSize(len(body))))
+		j.link.Send(link.Message{Kind: KindAnswer, Body: body, Unacknowledged: true})
+		return
+	}
+	signal := j.client.key.SealAnswer(j.Nonce, answer)
+	if len(signal) > len(j.signal) {
+		signal = EncodeEscalation(answer.Tag)
+	}
+	budget.Charge(s.now, float64(len(signal)+signalOverhead))
+	s.config.SendSignal(j.from, signal)
+}
+
+func (s *Server) escalate(j *job) {
+	if signal := EncodeEscalation(j.GetTag()); s.escalationBudget.Take(s.now, float64(len(signal)+signalOverhead)) {
+		s.config.SendSignal(j.from, signal)
+	}
+}

@@ -1,0 +1,235 @@
+package starts
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/registration"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	testPublicKeyCost = time.Millisecond
+	testUplink        = 2_500_000
+)
+
+// testWitness has a token of each of its stations. A station's port is its serial number.
+type testWitness struct {
+	*Server
+	now                       time.Duration
+	keys                      *credentials.Network
+	stations                  map[uint32]*record.Certificate
+	stored                    map[uint32][]byte
+	revokedSerial             uint32
+	answer                    Answer
+	served                    []uint32
+	sent                      map[uint32][][]byte
+	operationCount, sentBytes int
+}
+
+func deriveTestKey(station *record.Certificate) *Key {
+	return new(Key(sha256.Sum256(station.Signature)))
+}
+
+func newTestWitness(stationCount uint32) *testWitness {
+	w := &testWitness{keys: credentials.New(1), stations: map[uint32]*record.Certificate{}, stored: map[uint32][]byte{}, sent: map[uint32][][]byte{}}
+	for serial := uint32(1); serial <= stationCount; serial++ {
+		w.stations[serial] = w.keys.NewDevice(serial, record.LinkClass{}).Certificate
+		w.stored[serial] = w.stations[serial].Encode()
+	}
+	w.Server = NewServer(Config{
+		Certificate: w.stations[1], PublicKeyCost: testPublicKeyCost, GetUplink: func() link.Rate { return testUplink },
+		IsWitness: func() bool { return true }, FindCertificate: func(serial uint32) []byte { return w.stored[serial] },
+		CheckCertificate: func(certificate *record.Certificate, wasVerified bool) error {
+			if certificate.Serial == w.revokedSerial {
+				return errors.New("device is revoked")
+			} else if wasVerified {
+				return nil
+			}
+			w.operationCount++
+			return w.keys.Chain.VerifyCertificate(certificate, nil)
+		},
+		DeriveKey: func(station *record.Certificate) (Key, error) {
+			w.operationCount++
+			return *deriveTestKey(station), nil
+		},
+		Serve: func(_ time.Duration, sender *record.Certificate, _ *Request, reply func(Answer)) float64 {
+			w.served = append(w.served, sender.Serial)
+			reply(w.answer)
+			return 10
+		},
+		SendSignal: func(to netip.AddrPort, signal []byte) {
+			w.sent[uint32(to.Port())], w.sentBytes = append(w.sent[uint32(to.Port())], signal), w.sentBytes+len(signal)
+		},
+	})
+	return w
+}
+
+func getAddress(serial uint32) netip.AddrPort {
+	return netip.AddrPortFrom(netip.IPv6Loopback(), uint16(serial))
+}
+
+func (w *testWitness) ask(serial uint32, certificate []byte, request Request) (size int) {
+	signal := deriveTestKey(w.stations[serial]).SealRequest(serial, certificate, &request)
+	w.HandleSignal(w.now, getAddress(serial), signal)
+	return len(signal)
+}
+
+func (w *testWitness) run(duration time.Duration) {
+	end := w.now + duration
+	for w.NextDeadline() <= end {
+		w.now = max(w.now, w.NextDeadline())
+		w.HandleTimer(w.now)
+	}
+	w.now = end
+}
+
+// askAll makes each station ask once, and discards the results.
+func (w *testWitness) askAll() {
+	for serial := range uint32(len(w.stations)) {
+		w.ask(serial+1, nil, Request{})
+	}
+	w.run(time.Minute)
+	w.served, w.sent, w.operationCount, w.sentBytes = nil, map[uint32][][]byte{}, 0, 0
+}
+
+func TestBusyWitnessNamesADelayAndServesEachStationOnceWithUrgentOnesFirst(t *testing.T) {
+	const stationCount, urgentSerial = 200, 190
+	w := newTestWitness(stationCount)
+	w.askAll()
+	for nonce := range uint64(3) {
+		for serial := uint32(1); serial <= stationCount; serial++ {
+			w.ask(serial, nil, Request{Nonce: nonce, IsUrgent: serial == urgentSerial && nonce == 2})
+		}
+	}
+	beganAt := w.now
+	for len(w.sent[100]) < 2 || len(w.served) < 100 {
+		w.run(10 * time.Millisecond)
+	}
+	retry, _ := DecodeSealedAnswer(w.sent[100][0])
+	if elapsed := w.now - beganAt; !deriveTestKey(w.stations[100]).IsAuthentic(0, w.sent[100][0]) || (retry.RetryAfter-elapsed).Abs() > elapsed/5 {
+		t.Errorf("RetryAfter %v, expected an authentic answer with about %v", retry.RetryAfter, elapsed)
+	}
+	w.run(time.Minute)
+	if index := slices.Index(w.served, urgentSerial); len(w.served) != stationCount || index > 2 || !slices.IsSorted(slices.Delete(w.served, index, index+1)[:stationCount-1]) {
+		t.Fatalf("served %v, expected station %d first, and each other once in the order of arrival", w.served, urgentSerial)
+	}
+	last := w.sent[stationCount][len(w.sent[stationCount])-1]
+	if answer, _ := DecodeSealedAnswer(last); !deriveTestKey(w.stations[stationCount]).IsAuthentic(2, last) || !answer.IsBusy || answer.HeldFor < 2*time.Second {
+		t.Errorf("last answer %+v, expected one to the latest request that was held for over 2 s", answer)
+	}
+}
+
+func TestFloodOfForgedRequestsDelaysNoKnownStation(t *testing.T) {
+	const floodRate, duration = 20_000, 2 * time.Second
+	w, random := newTestWitness(20), rand.New(rand.NewPCG(1, 1))
+	w.askAll()
+	forged, receivedBytes := *w.stations[1], 0
+	for index := range int(duration.Seconds() * floodRate) {
+		var certificate []byte
+		if forged.Serial = random.Uint32N(40); index%2 == 0 {
+			forged.Name = "forged"
+			certificate = forged.Encode()
+		}
+		signal := new(Key).SealRequest(forged.Serial, certificate, &Request{Nonce: random.Uint64(), IsUrgent: true})
+		w.HandleSignal(w.now, getAddress(999), signal)
+		w.HandleCertificateRequest(w.now, getAddress(999), EncodeCertificateRequest(0)[:1+index%300])
+		receivedBytes += len(signal)
+		if w.run(time.Second / floodRate); index%2000 == 1000 {
+			w.ask(uint32(1+index/2000), nil, Request{})
+			if w.run(20 * time.Millisecond); len(w.served) != 1+index/2000 {
+				t.Fatalf("served %v, expected station %d within 20 ms and no forged request", w.served, 1+index/2000)
+			}
+		}
+	}
+	if cpuTime := time.Duration(w.operationCount) * testPublicKeyCost; cpuTime > duration/10 || w.sentBytes > receivedBytes/4 {
+		t.Errorf("the flood took %v of CPU and %d bytes of answers, expected at most %v and %d", cpuTime, w.sentBytes, duration/10, receivedBytes/4)
+	}
+}
+
+func TestNoAnswerIsLargerThanItsRequest(t *testing.T) {
+	w := newTestWitness(1)
+	for size := range 400 {
+		w.answer.Head, w.sent = make([]byte, size), map[uint32][][]byte{}
+		requestSize := w.ask(1, nil, Request{NeedsCheckpoint: size%2 == 0})
+		w.HandleCertificateRequest(w.now, getAddress(2), EncodeCertificateRequest(0)[:min(1+size, record.MaxCertificateSize)])
+		w.run(time.Second)
+		if answer := w.sent[1][0]; len(answer) > requestSize || size < 40 && wire.Kind(answer[0]) != KindAnswer {
+			t.Fatalf("signal %x for a head of %d bytes, expected at most %d bytes", answer, size, requestSize)
+		}
+		if reply := slices.Concat(w.sent[2]...); len(reply) > 1+size || size > 300 && !bytes.Equal(ReadCertificate(reply), w.stored[1]) {
+			t.Fatalf("reply of %d bytes to a certificate request of %d", len(reply), 1+size)
+		}
+	}
+}
+
+func TestUnknownCertificateIsRequestedAndARevokedOneRefused(t *testing.T) {
+	w := newTestWitness(1)
+	w.askAll()
+	w.stations[1] = w.keys.Enroll(record.Certificate{Serial: 1, Name: "spare"}).Certificate
+	var kinds []wire.Kind
+	for index, certificate := range [][]byte{nil, w.stations[1].Encode(), nil, nil, w.stations[1].Encode()} {
+		if index == 3 {
+			w.revokedSerial = 1
+			w.HandleCertificatesChanged()
+		}
+		w.ask(1, certificate, Request{})
+		w.run(time.Second)
+		kinds = append(kinds, wire.Kind(w.sent[1][index][0]))
+	}
+	if expected := []wire.Kind{KindEscalation, KindAnswer, KindAnswer, KindEscalation, KindEscalation}; !slices.Equal(kinds, expected) {
+		t.Errorf("kinds %x, expected %x", kinds, expected)
+	}
+}
+
+func TestAnswerIsBoundToItsKeyItsNonceAndEveryByte(t *testing.T) {
+	key := &Key{1}
+	signal := key.SealAnswer(7, &Answer{WallTime: 1})
+	if !key.IsAuthentic(7, signal) || key.IsAuthentic(8, signal) || new(Key).IsAuthentic(7, signal) {
+		t.Fatal("the answer is not authentic for exactly its key and nonce")
+	}
+	for index := range signal {
+		changed := slices.Clone(signal)
+		if changed[index] ^= 1; key.IsAuthentic(7, changed) || key.IsAuthentic(7, signal[:index]) {
+			t.Errorf("the answer is authentic with byte %d changed, or cut there", index)
+		}
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	token := &registration.Token{Value: 7, Note: []byte("note"), Signature: make([]byte, 64)}
+	request := &Request{Nonce: 1, Token: &registration.Request{Seen: 3, Token: token}, Heads: &heads.Digest{Scope: heads.Scope{Before: 9}}}
+	f.Add(request.Encode())
+	f.Add(new(Key).SealRequest(1, []byte("certificate"), request))
+	f.Add((&Answer{WallTime: 1, Head: []byte{1}, Checkpoint: []byte{2}, Token: &registration.Answer{Later: token}}).Encode())
+	w := newTestWitness(1)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if request, err := DecodeRequest(body); err == nil {
+			if repeated, err := DecodeRequest(request.Encode()); err != nil || !reflect.DeepEqual(repeated, request) {
+				t.Fatalf("decoded %+v (%v), expected %+v", repeated, err, request)
+			}
+		}
+		if answer, err := DecodeAnswer(body); err == nil {
+			if repeated, err := DecodeAnswer(answer.Encode()); err != nil || !reflect.DeepEqual(repeated, answer) {
+				t.Fatalf("decoded %+v (%v), expected %+v", repeated, err, answer)
+			}
+		}
+		_, _ = DecodeSealedAnswer(body)
+		w.HandleSignal(w.now, getAddress(1), body)
+		w.HandleCertificateRequest(w.now, getAddress(1), body)
+		if w.run(time.Second); len(w.served) > 0 {
+			t.Fatal("a request without the right MAC was served")
+		}
+	})
+}

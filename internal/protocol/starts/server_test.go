@@ -105,7 +105,7 @@ func (w *testWitness) askAll() {
 }
 
 func TestBusyWitnessNamesADelayAndServesEachStationOnceWithUrgentOnesFirst(t *testing.T) {
-	const stationCount, urgentSerial = 200, 190
+	const stationCount, urgentSerial, namedSerial = 200, 190, 60
 	w := newTestWitness(stationCount)
 	w.askAll()
 	for nonce := range uint64(3) {
@@ -114,11 +114,11 @@ func TestBusyWitnessNamesADelayAndServesEachStationOnceWithUrgentOnesFirst(t *te
 		}
 	}
 	beganAt := w.now
-	for len(w.sent[100]) < 2 || len(w.served) < 100 {
+	for len(w.served) <= namedSerial && w.NextDeadline() != wire.Never {
 		w.run(10 * time.Millisecond)
 	}
-	retry, _ := DecodeSealedAnswer(w.sent[100][0])
-	if elapsed := w.now - beganAt; !deriveTestKey(w.stations[100]).IsAuthentic(0, w.sent[100][0]) || (retry.RetryAfter-elapsed).Abs() > elapsed/5 {
+	retry, _ := DecodeSealedAnswer(w.sent[namedSerial][0])
+	if elapsed := w.now - beganAt; !deriveTestKey(w.stations[namedSerial]).IsAuthentic(0, w.sent[namedSerial][0]) || (retry.RetryAfter-elapsed).Abs() > elapsed/5 {
 		t.Errorf("RetryAfter %v, expected an authentic answer with about %v", retry.RetryAfter, elapsed)
 	}
 	w.run(time.Minute)

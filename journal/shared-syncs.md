@@ -18,6 +18,15 @@ Real daemons, `BenchmarkSlowFlash`, on a loaded machine. strace delays each sync
 | `publish` sends 50 orders in one request | The batch: 39 s to 4.1 s through `consumer exec`, 2.2 s in Go | Relaying pauses for 150 signature checks |
 | The client keeps its connection | Not measured alone: one `connect` and `accept` less for each request | A long poll needs its own, because a cancellation closes one direction |
 
+Slowest handout through `consumer exec` in three runs each, with old and new programs side by side:
+
+| | 4abc533 | 0a6a2e76 | With all changes | The same in Go |
+|---|---|---|---|---|
+| 50 commands a minute at 450 ms | 77, 77, 77 | 22, 37, 13 | 1.8, 2.1, 1.8 | 1.8, 1.8, 1.9 |
+| 1,000 setpoints at 30 ms | 80, 81, 82 | 80, 110, 116 | 6.2, 5.8, 8.8 | 2.6, 2.5, 2.7 |
+
+A loop of `Next` and `Acknowledge` takes 8.6 and 66 s. Starting the handlers is most of the time of `consumer exec`.
+
 ## Rejected
 
 - **No sync of the marker, or the journal in its place.** A power loss and then `cp` of a backup over the files would go unnoticed, and repeat a command.

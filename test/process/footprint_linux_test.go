@@ -44,6 +44,9 @@ func enrollWithHistory(b *testing.B, options localcluster.Options, holderCount i
 		runProgram(b, "env", "CGO_ENABLED=0", "go", "build", "-o", options.Executable, "../../cmd/quorumcast")
 	}
 	c := enrollProgram(b, options)
+	for _, peer := range c.Peers { // An earlier release refuses the keys that it lacks.
+		requireSuccess(b, os.WriteFile(datadir.Directory(peer.Directory).ConfigPath(), nil, 0o600))
+	}
 	var stores []*store.Store
 	for _, peer := range c.Peers[:holderCount] {
 		directory := datadir.Directory(peer.Directory)

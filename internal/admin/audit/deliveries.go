@@ -10,6 +10,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/attestation"
+	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -30,6 +31,8 @@ type delivery struct {
 	Sequence    uint64           `json:"sequence"`
 	ID          record.OrderID   `json:"id"`
 	DeliveredAt client.Timestamp `json:"delivered_at"`
+	// IsTruncated means that the entry was retired before any export, so that ID has only its first store.RetiredIDSize bytes.
+	IsTruncated bool `json:"truncated,omitempty"`
 	// IsArchived is false if the order was pruned or damaged before any export.
 	IsArchived bool `json:"archived"`
 	// IsSealed is true if the device knew a later generation, and still accepted the order.
@@ -43,12 +46,18 @@ type delivery struct {
 // continueLog reports whether l starts with the deliveries of earlier. If so, l takes over what earlier says about their orders.
 func (l *deliveryLog) continueLog(earlier *deliveryLog) bool {
 	if !slices.EqualFunc(earlier.Deliveries, l.Deliveries[:min(len(earlier.Deliveries), len(l.Deliveries))], func(first, second delivery) bool {
+		if first.IsTruncated || second.IsTruncated {
+			copy(first.ID[store.RetiredIDSize:], second.ID[store.RetiredIDSize:])
+		}
 		return first.Sequence == second.Sequence && first.ID == second.ID && first.DeliveredAt.Equal(second.DeliveredAt.Time)
 	}) {
 		return false
 	}
 	for index, entry := range earlier.Deliveries {
 		current := &l.Deliveries[index]
+		if current.IsTruncated {
+			*current = entry
+		}
 		current.IsArchived, current.IsSealed = current.IsArchived || entry.IsArchived, current.IsSealed || entry.IsSealed
 	}
 	return true
@@ -57,7 +66,7 @@ func (l *deliveryLog) continueLog(earlier *deliveryLog) bool {
 // selectLogPath returns the path of the device's earlier statement that log continues, or else an unused one.
 // A wiped or restored disk therefore replaces no statement.
 func (e *exporter) selectLogPath(chain *record.Chain, log *deliveryLog) (string, error) {
-	first, _ := e.snapshot.Store.GetEntry(1)
+	first, _ := e.snapshot.Store.ReadIdentity(1)
 	stem := filepath.Join(e.archive, deliveriesName, fmt.Sprintf("%d-%.8x", e.snapshot.Certificate.Serial, sha256.Sum256([]byte(first.Cursor()))))
 	for path, number := stem+".json", 2; ; path, number = fmt.Sprintf("%s-%d.json", stem, number), number+1 {
 		content, err := safefile.Read(path, maxDeliveriesSize)

@@ -79,9 +79,12 @@ func Export(directory datadir.Directory, archive string, now time.Time) (ExportR
 		return ExportResult{}, err
 	}
 	log := deliveryLog{ExportedAt: client.Timestamp{Time: now}, Deliveries: make([]delivery, snapshot.Store.LastSequence())}
-	if err := safefile.ReplaceAll(len(log.Deliveries), fileMode, func(index int) (string, []byte, error) {
-		entry, _ := snapshot.Store.GetEntry(uint64(index) + 1)
-		return e.prepareOrder(entry, &log.Deliveries[index])
+	for entry := range snapshot.Store.ReadRetired(1) {
+		log.Deliveries[entry.Sequence-1] = delivery{Sequence: entry.Sequence, ID: entry.ID, DeliveredAt: client.NewTimestamp(entry.DeliveredAt), IsTruncated: true}
+	}
+	entries := slices.Collect(snapshot.Store.Entries(0))
+	if err := safefile.ReplaceAll(len(entries), fileMode, func(index int) (string, []byte, error) {
+		return e.prepareOrder(entries[index], &log.Deliveries[entries[index].Sequence-1])
 	}); err != nil {
 		return ExportResult{}, err
 	}

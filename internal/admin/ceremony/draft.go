@@ -51,7 +51,7 @@ var ErrRecovering = errors.New("the peer is recovering: its log is new, wiped or
 	"run it until 'quorumcast status' shows it synchronized, or use another peer")
 
 // ErrLacksHeads means that a peer's log may lack orders in force that are older than the retention window.
-var ErrLacksHeads = errors.New("the peer has joined over 30 days after the last rotation and keeps only its own older orders, " +
+var ErrLacksHeads = errors.New("the peer keeps only its own orders from before the last 30 days, " +
 	"so a seal of it could omit orders in force; use a witness or an operator's peer that 'quorumcast status' shows synchronized")
 
 // HasAllHeads reports whether the peer has copied the heads of all targets, and keeps them.
@@ -70,7 +70,9 @@ func NewDraft(chain *record.Chain, snapshot *daemon.Snapshot) (draft record.Rota
 	}
 	status := snapshot.Authority.Status()
 	draft = record.RotationDraft{AdoptedOrders: status.AdoptedOrders, RevokedDevices: status.RevokedDevices}
-	if rotation := chain.Head().Rotation; rotation != nil && !HasAllHeads(snapshot) {
+	if snapshot.Store.CountRetired() > 0 && !HasAllHeads(snapshot) {
+		return draft, 0, ErrLacksHeads
+	} else if rotation := chain.Head().Rotation; rotation != nil && !HasAllHeads(snapshot) {
 		first, _ := snapshot.Store.GetEntry(1)
 		if joinedAt := max(first.IssuedAt, first.DeliveredAt); rotation.IssuedAt != 0 && rotation.IssuedAt < orderset.ComputeWindowStart(joinedAt) {
 			return draft, 0, ErrLacksHeads

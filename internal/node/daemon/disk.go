@@ -240,7 +240,7 @@ func (d *Daemon) logDeliveries(entries []store.Entry) {
 }
 
 func buildIndex(orderStore *store.Store) *orderset.Index {
-	entries := make([]orderset.Entry, 0, orderStore.LastSequence())
+	entries := make([]orderset.Entry, 0, orderStore.CountEntries())
 	for entry := range orderStore.Entries(0) {
 		if entry.State != store.StateLost {
 			entries = append(entries, orderset.Entry{
@@ -251,7 +251,7 @@ func buildIndex(orderStore *store.Store) *orderset.Index {
 			})
 		}
 	}
-	return orderset.NewIndex(entries)
+	return orderset.AdoptEntries(entries)
 }
 
 func listPublishedOrders(orderStore *store.Store) (ids []record.OrderID) {

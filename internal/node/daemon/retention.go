@@ -12,6 +12,9 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
+// retirementDelay keeps the entries that a neighbor with an earlier window may still compare.
+const retirementDelay = 24 * time.Hour
+
 // pruneLog keeps every order that has not spread, or that an actuator may still get. It keeps the heads too, unless the disk
 // cap leaves no room for them. The core fetches such a head again once an actuator needs it.
 func (d *Daemon) pruneLog() {
@@ -38,14 +41,28 @@ func (d *Daemon) pruneLog() {
 	if err != nil {
 		d.options.Logger.Error("pruning failed", "error", err)
 	}
-	if len(entries) == 0 {
-		return
+	if len(entries) > 0 {
+		ids := make([]record.OrderID, len(entries))
+		for index, entry := range entries {
+			ids[index] = entry.ID
+		}
+		d.Call(func(_ time.Duration, core *peer.Peer) { core.OrderSet().MarkPruned(ids) })
 	}
-	ids := make([]record.OrderID, len(entries))
-	for index, entry := range entries {
-		ids[index] = entry.ID
+	d.retireEntries(windowStart)
+}
+
+// retireEntries makes the store and the core forget the pruned orders from before windowStart to which nothing refers.
+func (d *Daemon) retireEntries(windowStart int64) {
+	ids, err := d.store.Retire(windowStart-retirementDelay.Milliseconds(), func(id record.OrderID) (isReferenced bool) {
+		d.Call(func(_ time.Duration, core *peer.Peer) { isReferenced = core.IsOrderReferenced(id) })
+		return isReferenced
+	})
+	if err != nil {
+		d.options.Logger.Warn("old entries of the log were not removed; that is repeated when the window moves", "error", err)
 	}
-	d.Call(func(_ time.Duration, core *peer.Peer) { core.OrderSet().MarkPruned(ids) })
+	if len(ids) > 0 {
+		d.Call(func(_ time.Duration, core *peer.Peer) { core.OrderSet().Forget(ids) })
+	}
 }
 
 // repeatsSetpoint reports whether a consumer is a bridge for the subject of a setpoint, and so publishes it at every connection.

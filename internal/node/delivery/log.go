@@ -248,9 +248,10 @@ func (l *Log) readPayload(sequence uint64) (payload []byte, unavailable string) 
 // iterateEntries iterates over the entries after afterSequence that are not lost, including those that are appended meanwhile.
 func (l *Log) iterateEntries(afterSequence uint64) iter.Seq[store.Entry] {
 	return func(yield func(store.Entry) bool) {
-		entry, isFound := l.store.GetEntry(afterSequence + 1)
-		for isFound && (entry.State == store.StateLost || yield(entry)) {
-			entry, isFound = l.store.GetEntry(entry.Sequence + 1)
+		for entry := range l.store.Entries(afterSequence) {
+			if entry.State != store.StateLost && !yield(entry) {
+				return
+			}
 		}
 	}
 }

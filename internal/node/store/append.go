@@ -18,6 +18,8 @@ const (
 	// writeBufferSize is the size at which a batch's records are written out,
 	// so that a large batch is not copied in memory as a whole.
 	writeBufferSize = 256 << 10
+	// maxIndexSize ends a segment of small orders after about 1,800, since its entries stay in memory until the last is retired.
+	maxIndexSize = defaultSegmentSize / retirementDivisor
 )
 
 // Order is the input of Append.
@@ -135,7 +137,7 @@ func (s *Store) countFittingRecords(records []pendingRecord) (count int) {
 }
 
 func (s *Store) hasRoomInActiveSegment() bool {
-	return s.active != nil && s.segments[len(s.segments)-1].dataSize < s.config.segmentSize
+	return s.active != nil && s.segments[len(s.segments)-1].dataSize < s.config.segmentSize && s.segments[len(s.segments)-1].indexSize < maxIndexSize
 }
 
 // appendToSegment delivers all of records or none.
@@ -195,14 +197,16 @@ func (s *Store) commitRecords(summary *segment, records []pendingRecord, addedIn
 func (s *Store) assignSequences(records []pendingRecord) []pendingRecord {
 	selected := records[:0]
 	batchIDs := make(map[record.OrderID]bool, len(records))
-	lastSequence := s.LastSequence()
+	lastSequence, retired := s.LastSequence(), s.findRetired(records)
 	for _, pending := range records {
 		if batchIDs[pending.id] {
 			continue
 		}
 		batchIDs[pending.id] = true
 		sequence := s.findSequence(pending.id)
-		if sequence == 0 {
+		if original, isRetired := retired[pending.id]; isRetired {
+			sequence, pending.startID, pending.deliveredAt = original.Sequence, original.startID, original.DeliveredAt
+		} else if sequence == 0 {
 			lastSequence++
 			sequence, pending.startID = lastSequence, s.startID
 		} else {

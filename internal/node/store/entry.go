@@ -21,7 +21,7 @@ const (
 	StateDamaged
 	// StatePruned entries keep their metadata, but no envelope or payload.
 	StatePruned
-	// StateLost entries have only a sequence number: both copies of their
+	// StateLost entries have only a sequence number: they were retired, or both copies of their
 	// metadata were destroyed under an earlier version. Skip them when listing orders.
 	StateLost
 )
@@ -45,6 +45,8 @@ type Entry struct {
 	State        State
 
 	startID uint32
+	// retiredTag is zero except in a result of ReadRetired.
+	retiredTag [cursorTagSize]byte
 }
 
 func (m *metadata) toEntry(sequence uint64) Entry {
@@ -70,12 +72,17 @@ func (e Entry) Rank() record.Rank {
 const cursorTagSize = 8
 
 // Cursor returns the text that Store.ResolveCursor maps back to e.Sequence, in
-// this log only. It survives restarts, repair and pruning.
-func (e Entry) Cursor() string {
+// this log only. It survives restarts, repair, pruning and retirement.
+func (e Entry) Cursor() string { return fmt.Sprintf("%d-%x", e.Sequence, e.computeCursorTag()) }
+
+func (e *Entry) computeCursorTag() [cursorTagSize]byte {
+	if e.retiredTag != [cursorTagSize]byte{} {
+		return e.retiredTag
+	}
 	input := byteOrder.AppendUint32(e.ID[:], e.startID)
 	input = byteOrder.AppendUint64(input, e.Sequence)
 	digest := sha256.Sum256(byteOrder.AppendUint64(input, uint64(e.DeliveredAt)))
-	return fmt.Sprintf("%d-%x", e.Sequence, digest[:cursorTagSize])
+	return [cursorTagSize]byte(digest[:])
 }
 
 // ResolveCursor returns the sequence number of the entry that cursor came
@@ -91,7 +98,7 @@ func (s *Store) ResolveCursor(cursor string) (uint64, error) {
 		return 0, fmt.Errorf("%w %.64q: expected the cursor field of a log entry, such as 17-9f86d081884c7d65",
 			ErrInvalidCursor, cursor)
 	}
-	if entry, found := s.GetEntry(sequence); !found || entry.Cursor() != cursor {
+	if entry, found := s.ReadIdentity(sequence); !found || entry.Cursor() != cursor {
 		return 0, fmt.Errorf("cursor %s: %w (last sequence number %d); read again from the start and skip known order IDs",
 			cursor, ErrCursorMismatch, s.LastSequence())
 	}
@@ -105,6 +112,13 @@ func (s *Store) LastSequence() uint64 {
 	return s.table.count
 }
 
+// CountEntries returns the number of entries that are not retired.
+func (s *Store) CountEntries() int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.table.kept) + int(s.table.count-s.table.retiredCount)
+}
+
 // GetEntry returns the entry with a sequence number, without I/O.
 func (s *Store) GetEntry(sequence uint64) (Entry, bool) {
 	s.mutex.RLock()
@@ -113,6 +127,17 @@ func (s *Store) GetEntry(sequence uint64) (Entry, bool) {
 		return Entry{}, false
 	}
 	return s.table.get(sequence).toEntry(sequence), true
+}
+
+// ReadIdentity is GetEntry, but returns a retired entry as ReadRetired does.
+func (s *Store) ReadIdentity(sequence uint64) (Entry, bool) {
+	entry, found := s.GetEntry(sequence)
+	if found && entry.State == StateLost {
+		for retired := range s.ReadRetired(sequence) {
+			return retired, true
+		}
+	}
+	return entry, found
 }
 
 // FindEntry returns the entry of an order, without I/O.
@@ -127,10 +152,13 @@ func (s *Store) findSequence(id record.OrderID) uint64 {
 }
 
 // Entries iterates, without I/O, over the entries that follow afterSequence,
-// up to the end of the log. The loop body may call any method of the store.
+// up to the end of the log, without the retired ones. The loop body may call any method of the store.
 func (s *Store) Entries(afterSequence uint64) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		for sequence := afterSequence + 1; ; sequence++ {
+		for sequence := afterSequence; ; {
+			s.mutex.RLock()
+			sequence = s.table.findNext(sequence)
+			s.mutex.RUnlock()
 			if entry, found := s.GetEntry(sequence); !found || !yield(entry) {
 				return
 			}

@@ -47,6 +47,7 @@ type epochEvidence struct {
 	hasGuardFile      bool   // intact or not
 	hasNeverRunFile   bool
 	hasLostSuccessors bool
+	hasManifestLoss   bool // of the manifest, or of an entry that it lists
 	hasDamagedInode   bool // in the state directory
 	// isLegacy means that the log predates epochs, had finished its recovery, and is intact.
 	isLegacy bool
@@ -115,6 +116,8 @@ func (s *Store) findLoss(evidence *epochEvidence) string {
 	switch newest := evidence.markers.newest; {
 	case evidence.hasLostSuccessors:
 		return "the saved headers of successors are damaged"
+	case evidence.hasManifestLoss:
+		return "the manifest of the log or one of its entries was lost"
 	case s.hasOtherOwner(evidence):
 		return "the store belongs to another device"
 	case evidence.isLegacy:
@@ -161,8 +164,10 @@ func (s *Store) selectEpoch(evidence *epochEvidence) error {
 	s.journalSequence.Store(s.marker.journalSequence)
 	s.journal.isRecorded = s.marker.journalSequence > 0
 	s.marker.inheritedCount = min(s.marker.inheritedCount, s.table.count)
-	for index := range s.marker.inheritedCount {
-		s.table.get(index + 1).flags |= flagRecovered
+	for sequence, entry := range s.table.iterateEntries() {
+		if sequence <= s.marker.inheritedCount {
+			entry.flags |= flagRecovered
+		}
 	}
 	for name, condition := range evidence.states {
 		if isConsumerState(name) && s.hasOtherOwner(evidence) { // What it has acknowledged never reached this device's actuator.
@@ -239,6 +244,9 @@ func (s *Store) planEpochWrites(evidence *epochEvidence, isEpochNew bool) (write
 	writes = append(writes, func() error { return s.renameMarker(nil) }, syncMarker)
 	if isEpochNew || evidence.savedEpoch == nil {
 		writes = append(writes, writeEpochFile)
+	}
+	if evidence.hasManifestLoss {
+		writes = append(writes, s.replaceManifest)
 	}
 	if evidence.hasNeverRunFile && s.isNeverRun {
 		planRemoval(s.config.NeverRunPath)

@@ -16,8 +16,16 @@ func (s *Store) load() error {
 	if err != nil {
 		return err
 	}
+	manifest, isManifestLost, err := s.loadManifest()
+	if err != nil {
+		return err
+	}
 	isOriginal, err := s.loadLog(&evidence.markers)
 	if err != nil {
+		return err
+	}
+	hasLostEntry, err := s.checkManifest(manifest)
+	if evidence.hasManifestLoss = isManifestLost || hasLostEntry; err != nil {
 		return err
 	}
 	if err := s.loadLiveMarks(); err != nil {
@@ -76,12 +84,15 @@ func (s *Store) applySegment(summary *segment, records []recordHeader) error {
 			return fmt.Errorf("%w: segment %d has entry number %d after %d; restore the missing segments or remove %s",
 				ErrDamaged, summary.number, header.entryNumber, s.table.count, s.logDirectory)
 		}
-		if summary.pruned {
+		sequence, isNumbered := s.numbering.findSequence(header.entryNumber)
+		if !isNumbered { // It was unreadable when the entries around it were retired.
+			continue
+		} else if summary.pruned {
 			header.state = StatePruned
 		}
 		summary.newestIssuedAt = max(summary.newestIssuedAt, header.issuedAt)
 		// The order was delivered again while its earlier record could not be read.
-		if earlier := s.table.find(header.id); earlier != 0 && earlier != header.entryNumber {
+		if earlier := s.table.find(header.id); earlier != 0 && earlier != sequence {
 			s.setEntryState(s.table.get(earlier), StateLost)
 			*s.table.get(earlier) = metadata{state: StateLost}
 		}

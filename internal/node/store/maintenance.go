@@ -12,8 +12,12 @@ import (
 func (s *Store) Scrub(ctx context.Context, bytesPerSecond int) error {
 	const minSleep = 50 * time.Millisecond
 	var sleep time.Duration
-	for sequence, last := uint64(1), s.LastSequence(); sequence <= last && ctx.Err() == nil; sequence++ {
-		result, _ := s.Read(sequence) // damage is reported through Status and Config.OnDamage
+	last := s.LastSequence()
+	for entry := range s.Entries(0) {
+		if entry.Sequence > last || ctx.Err() != nil {
+			break
+		}
+		result, _ := s.Read(entry.Sequence) // damage is reported through Status and Config.OnDamage
 		if bytesPerSecond > 0 {
 			sleep += time.Duration(len(result.Envelope)+len(result.Payload)) * time.Second / time.Duration(bytesPerSecond)
 		}

@@ -192,8 +192,11 @@ func (s *Store) renameMarker(synced []pendingRecord) error {
 }
 
 // updateDigest extends the digest of the entries up to afterSequence to those up to lastSequence.
-// Repair and pruning do not change it.
+// Repair, pruning and retirement do not change it.
 func (t *entryTable) updateDigest(digest, afterSequence, lastSequence uint64) uint64 {
+	if afterSequence < t.retiredCount {
+		digest, afterSequence = t.retiredDigest, t.retiredCount
+	}
 	for sequence := afterSequence + 1; sequence <= lastSequence; sequence++ {
 		digest = t.get(sequence).updateDigest(digest)
 	}

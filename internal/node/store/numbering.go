@@ -27,22 +27,19 @@ func (s *Store) IsRenumbered(sequence uint64) bool {
 // closeGaps removes the entries in StateLost from the table of a log that was just loaded. That invalidates the cursors
 // after the first of them. It keeps the gaps with which an earlier version has run, since no further entry was lost then.
 func (s *Store) closeGaps(evidence *epochEvidence) {
-	if s.stateCounts[StateLost] == 0 || evidence.isEmpty() {
+	if s.stateCounts[StateLost] == len(s.numbering) || evidence.isEmpty() {
 		return
 	}
-	var lost numbering
-	table := newEntryTable()
-	for index := range s.table.count {
-		if entry := s.table.get(index + 1); entry.state == StateLost {
-			lost = append(lost, index+1)
+	lost, table := slices.Clone(s.numbering), newEntryTable(s.table.retiredCount, s.table.retiredDigest)
+	isGapCovered, newest := false, evidence.markers.newest
+	for sequence, entry := range s.table.iterateEntries() {
+		if entry.state == StateLost && sequence > table.retiredCount {
+			lost, isGapCovered = append(lost, s.numbering.findEntryNumber(sequence)), isGapCovered || sequence <= newest.entryCount
 		} else {
-			table.set(table.count+1, *entry)
+			table.set(min(sequence, table.count+1), *entry)
 		}
 	}
-	newest := evidence.markers.newest
-	isGapInMarker := lost[0] <= newest.entryCount && newest.entryCount <= s.table.count &&
-		s.table.updateDigest(0, 0, newest.entryCount) == newest.entryDigest
-	if !isGapInMarker {
+	if !isGapCovered || newest.entryCount > s.table.count || s.table.updateDigest(0, 0, newest.entryCount) != newest.entryDigest {
 		s.table, s.numbering = table, lost
 	}
 }

@@ -115,8 +115,8 @@ func (s *Store) groupOrdersBySegment() map[uint32][]record.OrderID {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	ids := map[uint32][]record.OrderID{}
-	for index := range s.table.count {
-		if entry := s.table.get(index + 1); entry.state <= StateDamaged {
+	for _, entry := range s.table.iterateEntries() {
+		if entry.state <= StateDamaged {
 			ids[entry.segment] = append(ids[entry.segment], entry.id)
 		}
 	}

@@ -134,9 +134,9 @@ func (s *Store) updateDamageState(sequence uint64, location *metadata, readErr e
 func (s *Store) ListDamaged() (sequences []uint64) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	for index := range s.table.count {
-		if s.table.get(index+1).state == StateDamaged {
-			sequences = append(sequences, index+1)
+	for sequence, entry := range s.table.iterateEntries() {
+		if entry.state == StateDamaged {
+			sequences = append(sequences, sequence)
 		}
 	}
 	return sequences

@@ -103,6 +103,8 @@ type Store struct {
 	unsyncedTail []recordHeader // see showUnsyncedTail
 	// compaction is nil unless the next Prune has one to finish.
 	compaction *compaction
+	// retiredIssuedAt is the newest issue time of a retired entry, and failedRetirement the argument of the last Retire that failed.
+	retiredIssuedAt, failedRetirement int64
 
 	// stateMutex serializes changes to state files. It is taken after writeMutex.
 	stateMutex sync.Mutex
@@ -177,7 +179,6 @@ func Open(config Config) (*Store, error) {
 		startID:        rand.Uint32(),
 		stateDirectory: filepath.Join(config.Directory, StateDirectoryName),
 		criticalStates: map[string]bool{},
-		table:          newEntryTable(),
 		stateErrors:    map[string]error{},
 		changeSignal:   make(chan struct{}),
 	}
@@ -185,7 +186,9 @@ func Open(config Config) (*Store, error) {
 	if err == nil {
 		err = s.load()
 	}
-	if err != nil {
+	if errors.Is(err, errManifestChanged) {
+		return Open(config)
+	} else if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log in %s: %w", config.Directory, err), s.Close())
 	}
 	return s, nil
@@ -252,6 +255,7 @@ func (s *Store) Status() Status {
 	defer s.mutex.RUnlock()
 	status := Status{
 		EntryCount:            s.table.count,
+		DiskBytes:             int64(s.table.retiredCount) * retiredRecordSize,
 		DamagedCount:          s.stateCounts[StateDamaged],
 		PrunedCount:           s.stateCounts[StatePruned],
 		LostCount:             s.stateCounts[StateLost],
@@ -298,10 +302,10 @@ func (s *Store) setEntryState(entry *metadata, state State) {
 // location of a repaired one. It requires s.mutex.
 func (s *Store) applyRecord(header *recordHeader) {
 	sequence, _ := s.numbering.findSequence(header.entryNumber)
-	if sequence <= s.table.count {
-		s.stateCounts[s.table.get(sequence).state]--
-	} else {
+	if sequence > s.table.count {
 		s.stateCounts[StateLost] += int(sequence - s.table.count - 1)
+	} else if state := s.table.get(sequence).state; state != StateLost || sequence > s.table.retiredCount {
+		s.stateCounts[state]--
 	}
 	s.stateCounts[header.state]++
 	s.table.set(sequence, header.metadata)

@@ -2,6 +2,8 @@ package store
 
 import (
 	"hash/maphash"
+	"iter"
+	"slices"
 
 	"marrowbasin.example/quorumcast/record"
 )
@@ -14,8 +16,13 @@ const tableChunkSize = 255
 // maxLabelCacheSize bounds the distinct label strings that entries can share.
 const maxLabelCacheSize = 2048
 
-// entryTable holds the metadata of every entry, by sequence number and by ID.
+// entryTable holds the metadata of the entries, by sequence number and by ID.
 type entryTable struct {
+	// Of the first retiredCount entries, whose digest is retiredDigest, the table has only kept, with keptSequences in ascending order.
+	retiredCount, retiredDigest uint64
+	keptSequences               []uint32
+	kept                        []*metadata
+	// chunks has the later entries.
 	chunks []*[tableChunkSize]metadata
 	count  uint64
 	// buckets is an open-addressing hash table of sequence numbers (0 = empty),
@@ -28,13 +35,52 @@ type entryTable struct {
 	labelCache map[string]string
 }
 
-func newEntryTable() entryTable {
-	return entryTable{buckets: make([]uint32, 512), seed: maphash.MakeSeed(), labelCache: map[string]string{}}
+func newEntryTable(retiredCount, retiredDigest uint64) entryTable {
+	return entryTable{
+		retiredCount: retiredCount, retiredDigest: retiredDigest, count: retiredCount,
+		buckets: make([]uint32, 512), seed: maphash.MakeSeed(), labelCache: map[string]string{},
+	}
 }
 
-// get requires 1 <= sequence <= t.count.
+// get requires 1 <= sequence <= t.count. For a retired entry it returns one in StateLost that is not part of t.
 func (t *entryTable) get(sequence uint64) *metadata {
-	return &t.chunks[(sequence-1)/tableChunkSize][(sequence-1)%tableChunkSize]
+	if sequence > t.retiredCount {
+		index := sequence - t.retiredCount - 1
+		return &t.chunks[index/tableChunkSize][index%tableChunkSize]
+	} else if index, isKept := slices.BinarySearch(t.keptSequences, uint32(sequence)); isKept {
+		return t.kept[index]
+	}
+	return &metadata{state: StateLost}
+}
+
+// findNext returns the first sequence number after afterSequence that is not retired. It may exceed t.count.
+func (t *entryTable) findNext(afterSequence uint64) uint64 {
+	if afterSequence >= t.retiredCount {
+		return afterSequence + 1
+	} else if index, _ := slices.BinarySearch(t.keptSequences, uint32(afterSequence+1)); index < len(t.kept) {
+		return uint64(t.keptSequences[index])
+	}
+	return t.retiredCount + 1
+}
+
+// iterateEntries yields the entries that are not retired.
+func (t *entryTable) iterateEntries() iter.Seq2[uint64, *metadata] {
+	return func(yield func(uint64, *metadata) bool) {
+		for sequence := t.findNext(0); sequence <= t.count && yield(sequence, t.get(sequence)); {
+			sequence = t.findNext(sequence)
+		}
+	}
+}
+
+// copyWithout returns a table with retiredCount that lacks the entries in isRetired, which must be at or below that.
+func (t *entryTable) copyWithout(retiredCount uint64, isRetired map[uint64]bool) entryTable {
+	table := newEntryTable(retiredCount, t.updateDigest(0, 0, retiredCount))
+	for sequence, entry := range t.iterateEntries() {
+		if !isRetired[sequence] && (entry.state != StateLost || sequence > retiredCount) {
+			table.set(sequence, *entry)
+		}
+	}
+	return table
 }
 
 // find returns the sequence number of id, or 0.
@@ -53,18 +99,25 @@ func (t *entryTable) findBucket(id record.OrderID) *uint32 {
 // set stores an entry. Skipped sequence numbers become entries in StateLost.
 func (t *entryTable) set(sequence uint64, entry metadata) {
 	for t.count < sequence {
-		if t.count%tableChunkSize == 0 {
+		if (t.count-t.retiredCount)%tableChunkSize == 0 {
 			t.chunks = append(t.chunks, new([tableChunkSize]metadata))
 		}
 		t.count++
 		t.get(t.count).state = StateLost
+	}
+	if sequence <= t.retiredCount {
+		if index, isKept := slices.BinarySearch(t.keptSequences, uint32(sequence)); !isKept {
+			t.keptSequences, t.kept = slices.Insert(t.keptSequences, index, uint32(sequence)), slices.Insert(t.kept, index, new(metadata))
+		}
 	}
 	if labels, isCached := t.labelCache[entry.labels]; isCached {
 		entry.labels = labels
 	} else if len(t.labelCache) < maxLabelCacheSize {
 		t.labelCache[entry.labels] = entry.labels
 	}
-	*t.get(sequence) = entry
+	if *t.get(sequence) = entry; entry.state == StateLost {
+		return
+	}
 	if 2*(t.usedBucketCount+1) > len(t.buckets) {
 		t.growBuckets()
 	}

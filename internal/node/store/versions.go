@@ -45,12 +45,11 @@ func (s *Store) loadVersions() error {
 	coveredCount := s.applySavedVersions(saved)
 	var versions []byte
 	hasReadEnvelope := false
-	for index := range s.table.count {
-		entry := s.table.get(index + 1)
+	for sequence, entry := range s.table.iterateEntries() {
 		if entry.flags&flagRanked != 0 {
 			continue
 		}
-		if index >= coveredCount && entry.state <= StateDamaged {
+		if sequence > coveredCount && entry.state <= StateDamaged {
 			entry.setVersion(s.readVersion(entry))
 			hasReadEnvelope = true
 		}

@@ -215,3 +215,11 @@ func (s *Set) IsOrderNeeded(now time.Duration, id record.OrderID) bool {
 		return index >= 0 && isOpen(e.Statuses[index]) || s.getCursor(a, order.Subject).AttemptID == id
 	})
 }
+
+// IsOrderReferenced reports whether a cursor or an unresolved report names the order id of subject.
+func (s *Set) IsOrderReferenced(subject string, id record.OrderID) bool {
+	return slices.ContainsFunc(s.actuators, func(a *actuator) bool {
+		cursor := a.cursors[subject]
+		return cursor != nil && (cursor.Rank.ID == id || cursor.AttemptID == id) || a.reported.contains(id)
+	})
+}

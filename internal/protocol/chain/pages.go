@@ -271,9 +271,29 @@ func (s *Synchronizer) dropExpiredSets() {
 			set.index == record.SetRevokedDevices && set.generation < s.chain.Generation()
 		if isExpired {
 			s.removeState(set.getStateName())
+		} else if set.index == record.SetSeal && s.now >= set.neededUntil && !s.getKeptScope().IsAll {
+			s.releasePages(set, windowStart)
 		}
 		return isExpired
 	})
+}
+
+// releasePages drops the pages of a seal that are not in use. One old head would otherwise keep 300 kB of each seal at a station.
+func (s *Synchronizer) releasePages(set *pageSet, windowStart int64) {
+	isChanged := false
+	for index, page := range set.pages {
+		if page != nil && !s.isSealInUse(set.descriptors[index:index+1], windowStart) {
+			set.pages[index], isChanged = nil, true
+		}
+	}
+	if isChanged {
+		for index, page := range set.pages { // Those from a saved state share its memory.
+			if page != nil {
+				set.pages[index] = s.config.Intern(page)
+			}
+		}
+		s.saveSet(set)
+	}
 }
 
 // lookupResult is ordered so that the result of searching several sets is the maximum of their results.

@@ -21,7 +21,7 @@ func (x *Index) omitDamaged() *Index {
 	if !slices.ContainsFunc(x.base.entries, isDamaged) && !slices.ContainsFunc(x.recent.entries, isDamaged) {
 		return x
 	}
-	held := NewIndex(slices.DeleteFunc(slices.Concat(x.base.entries, x.recent.entries), isDamaged))
+	held := AdoptEntries(slices.DeleteFunc(slices.Concat(x.base.entries, x.recent.entries), isDamaged))
 	held.time = x.time
 	return held
 }
@@ -82,6 +82,20 @@ func (l *OrderSet) MarkPruned(ids []record.OrderID) {
 	l.index.MarkPruned(slices.DeleteFunc(slices.Clone(ids), l.IsRewritePending))
 	l.heldIndex = nil
 	l.reportChanges(ids...)
+}
+
+// Forget removes pruned orders from before the window, unless they are being fetched again. The peer is then like one that has
+// joined later. The driver must keep such an order from a second delivery.
+func (l *OrderSet) Forget(ids []record.OrderID) {
+	isForgotten := make(map[record.OrderID]bool, len(ids))
+	for _, id := range ids {
+		isForgotten[id] = true
+	}
+	l.index.base, l.index.recent = mergeRuns(l.index.base, &l.index.recent).copyWithout(func(entry *Entry) bool {
+		return entry.Pruned && !entry.Damaged && isForgotten[entry.ID]
+	}), run{}
+	l.heldIndex = nil
+	l.dropCount++
 }
 
 func (l *OrderSet) markDamaged(ids []record.OrderID) { l.setCondition(ids, false, true) }

@@ -3,7 +3,6 @@ package orderset
 import (
 	"slices"
 	"strings"
-	"unique"
 
 	"marrowbasin.example/quorumcast/record"
 )
@@ -11,36 +10,26 @@ import (
 // targetSeparator joins the elements of a TargetSet. No group name contains a control character.
 const targetSeparator = "\x00"
 
-// TargetSet is a comparable, interned form of record.Header.TargetGroups. The zero value addresses every device.
-type TargetSet struct{ joined unique.Handle[string] }
+// TargetSet is a comparable form of record.Header.TargetGroups. The zero value addresses every device.
+type TargetSet struct{ joined string }
 
-// NewTargetSet returns the set of targetGroups.
+// NewTargetSet returns the set of targetGroups. It shares the text of a single one.
 func NewTargetSet(targetGroups []string) TargetSet {
-	return DecodeTargetSet(strings.Join(targetGroups, targetSeparator))
+	return TargetSet{strings.Join(targetGroups, targetSeparator)}
 }
 
 // DecodeTargetSet is the inverse of TargetSet.Encode.
-func DecodeTargetSet(encoded string) TargetSet {
-	if encoded == "" {
-		return TargetSet{}
-	}
-	return TargetSet{unique.Make(encoded)}
-}
+func DecodeTargetSet(encoded string) TargetSet { return TargetSet{encoded} }
 
 // Encode returns the elements as one string.
-func (t TargetSet) Encode() string {
-	if t.isUniversal() {
-		return ""
-	}
-	return t.joined.Value()
-}
+func (t TargetSet) Encode() string { return t.joined }
 
 // List returns the elements.
 func (t TargetSet) List() []string {
 	if t.isUniversal() {
 		return nil
 	}
-	return strings.Split(t.joined.Value(), targetSeparator)
+	return strings.Split(t.joined, targetSeparator)
 }
 
 func (t TargetSet) isUniversal() bool { return t == TargetSet{} }
@@ -50,7 +39,7 @@ func (t TargetSet) Matches(targets []string) bool {
 	if t.isUniversal() {
 		return true
 	}
-	for target := range strings.SplitSeq(t.joined.Value(), targetSeparator) {
+	for target := range strings.SplitSeq(t.joined, targetSeparator) {
 		if slices.Contains(targets, target) {
 			return true
 		}
@@ -58,19 +47,14 @@ func (t TargetSet) Matches(targets []string) bool {
 	return false
 }
 
-// Subject is a comparable, interned form of record.Header.Subject.
-type Subject struct{ text unique.Handle[string] }
+// Subject is record.Header.Subject. It is not interned, which would take 200 bytes for each of a fleet's subjects.
+type Subject struct{ text string }
 
 // NewSubject returns the subject with text.
-func NewSubject(text string) Subject { return Subject{unique.Make(text)} }
+func NewSubject(text string) Subject { return Subject{text} }
 
-// String returns the text, which is empty for the zero value.
-func (s Subject) String() string {
-	if s == (Subject{}) {
-		return ""
-	}
-	return s.text.Value()
-}
+// String returns the text.
+func (s Subject) String() string { return s.text }
 
 // Entry describes one order.
 type Entry struct {

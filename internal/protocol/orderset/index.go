@@ -23,8 +23,11 @@ type Index struct {
 }
 
 // NewIndex returns an index of entries, which must have distinct IDs and may be in any order. It copies them.
-func NewIndex(entries []Entry) *Index {
-	x := &Index{base: freezeRun(newRun(slices.Clone(entries)))}
+func NewIndex(entries []Entry) *Index { return AdoptEntries(slices.Clone(entries)) }
+
+// AdoptEntries is NewIndex without the copy. It takes ownership of entries.
+func AdoptEntries(entries []Entry) *Index {
+	x := &Index{base: freezeRun(newRun(entries))}
 	for i := range entries {
 		x.payloadBytes += entries[i].getStoredSize()
 	}

@@ -3,6 +3,7 @@ package orderset
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -176,6 +177,32 @@ func freezeRun(source run) *frozenRun {
 		}
 	}
 	return &frozenRun{source, checkpoints, new(atomic.Pointer[seriesTable])}
+}
+
+// copyWithout takes linear time, since sorting the entries of a witness again would block it for a second.
+func (r *frozenRun) copyWithout(isRemoved func(*Entry) bool) *frozenRun {
+	const removed = math.MaxUint32
+	remaining, newIndexes := run{entries: make([]Entry, 0, len(r.entries))}, make([]uint32, len(r.entries))
+	for index := range r.entries {
+		if newIndexes[index] = removed; !isRemoved(&r.entries[index]) {
+			newIndexes[index], remaining.entries = uint32(len(remaining.entries)), append(remaining.entries, r.entries[index])
+		}
+	}
+	for _, old := range r.byID {
+		if index := newIndexes[old.index]; index != removed {
+			remaining.byID = append(remaining.byID, slot{old.leadingBytes, index})
+		}
+	}
+	frozen, table := freezeRun(remaining), seriesTable{}
+	for target, indexes := range r.getSeriesTable() {
+		for _, old := range indexes {
+			if index := newIndexes[old]; index != removed {
+				table[target] = append(table[target], index)
+			}
+		}
+	}
+	frozen.series.Store(&table)
+	return frozen
 }
 
 // sumPrefix returns the sum of the first count IDs.

@@ -147,7 +147,7 @@ func TestSealPageOutranksATimeoutThatIsNoticedLater(t *testing.T) {
 	returning.waitForOrders(len(orders), pause+5*time.Second)
 }
 
-// TestYearOfOrdersKeepsMemoryFlat sends every order through catch-up, and prunes as the daemon does.
+// TestYearOfOrdersKeepsMemoryFlat sends every order through catch-up, and prunes and forgets as the daemon does.
 func TestYearOfOrdersKeepsMemoryFlat(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long single-threaded simulation")
@@ -168,6 +168,7 @@ func TestYearOfOrdersKeepsMemoryFlat(t *testing.T) {
 					if write.Order.Header().IssuedAt < n.orderSet.WindowStart() {
 						delete(n.disk, id)
 						n.orderSet.MarkPruned([]record.OrderID{id})
+						n.orderSet.Forget([]record.OrderID{id})
 					}
 				}
 			}
@@ -180,7 +181,7 @@ func TestYearOfOrdersKeepsMemoryFlat(t *testing.T) {
 	early := measureHeapAfter(0, 65)
 	growth := (measureHeapAfter(65, 365) - early) / (300 * ordersPerDay * len(f.nodes))
 	t.Logf("heap growth: %d bytes for each order and peer", growth)
-	expectAtMost(t, "heap growth for each order and peer", growth, 120)
+	expectAtMost(t, "heap growth for each order and peer", growth, 16)
 	if gap := receiver.getStatus().Gap; gap != nil {
 		t.Errorf("gap %v, expected none", gap)
 	}

@@ -173,6 +173,11 @@ func (s *Service) restoreConfirmations(now time.Duration, published []record.Ord
 	}
 }
 
+// IsSavedPublication reports whether the saved state names the order, so that the next start looks for it among the publications.
+func (s *Service) IsSavedPublication(id record.OrderID) bool {
+	return id == s.confirmations.lastSpread || id == s.confirmations.lastConfirmed
+}
+
 // AddPublication makes sure that an order that was published here, and is on disk, reaches two witnesses.
 func (s *Service) AddPublication(now time.Duration, id record.OrderID) {
 	s.confirmations.published = append(s.confirmations.published, id)

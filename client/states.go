@@ -29,6 +29,8 @@ type StationState struct {
 	Nonce      string    `json:"nonce"`
 	SurveyedAt Timestamp `json:"surveyed_at"`
 	ReceivedAt Timestamp `json:"received_at"`
+	// Carried means that a courier has brought the receipt. ReceivedAt is then the time of its signature.
+	Carried bool `json:"carried,omitempty"`
 	// History has the latest result of each order that this receipt or a recent earlier one has named, by its element of Heads.Named.
 	History map[string]OrderResult `json:"history,omitempty"`
 }

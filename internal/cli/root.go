@@ -68,7 +68,7 @@ func newRootCommand() *cobra.Command {
 
 	addCommandGroup(root, "Run and operate a peer:",
 		newDemoCommand(), newRunCommand(), newPublishCommand(), newStatusCommand(), newCoverageCommand(), newConsoleCommand(), newDashboardCommand(),
-		newDoctorCommand(), newRecoveryCommand(), newChainCommand(), newAuditCommand())
+		newDoctorCommand(), newRecoveryCommand(), newChainCommand(), newAuditCommand(), newCourierCommand())
 
 	addCommandGroup(root, "Read and act on orders:",
 		newStateCommand(), newLogCommand(), newCurrentCommand(), newConsumerCommand())

@@ -68,12 +68,10 @@ func Serve(ctx context.Context, options Options, onReady func(*console.Server)) 
 	}
 	_ = stations.Load(ctx) // Proposals do not depend on it. Run repeats what has failed, and reports it.
 	options.Console.GetRoster = stations.GetRoster
-	server, err := console.Open(ctx, options.Console)
+	server, err := openPageServer(ctx, options.Console)
 	if err != nil {
 		return err
 	}
-	page, _ := fs.Sub(pageFiles, "page") // The name is valid.
-	server.HandlePage(http.FileServerFS(page))
 	(&routes{stations, peer, options.isTemporary}).addRoutes(server)
 	tracking.OnProblem = server.SetProblem
 	_ = tracking.ReportedUntil.UnmarshalText(server.LoadState(reportedUntilKey)) // It is zero at the first start.
@@ -90,10 +88,27 @@ func Serve(ctx context.Context, options Options, onReady func(*console.Server)) 
 }
 
 // ServeTemporary is Serve without proposals, on a loopback address. The URL for onReady has a token that ends with the process.
-func ServeTemporary(ctx context.Context, options Options, onReady func(url string)) (err error) {
-	if host, _, err := net.SplitHostPort(options.Console.Address); err != nil || !console.IsLoopbackHost(host) {
+func ServeTemporary(ctx context.Context, options Options, onReady func(url string)) error {
+	options.isTemporary = true
+	return runWithTemporaryToken(&options.Console, func(token string) error {
+		return Serve(ctx, options, func(server *console.Server) { onReady(FormatLoginURL(server.GetURL(), token)) })
+	})
+}
+
+func openPageServer(ctx context.Context, options console.Options) (*console.Server, error) {
+	server, err := console.Open(ctx, options)
+	if err == nil {
+		page, _ := fs.Sub(pageFiles, "page") // The name is valid.
+		server.HandlePage(http.FileServerFS(page))
+	}
+	return server, err
+}
+
+// runWithTemporaryToken requires a loopback address. During serve, options.StateDirectory has only a viewer's token.
+func runWithTemporaryToken(options *console.Options, serve func(token string) error) (err error) {
+	if host, _, err := net.SplitHostPort(options.Address); err != nil || !console.IsLoopbackHost(host) {
 		return fmt.Errorf("the dashboard's address is %q, expected a loopback HOST:PORT such as 127.0.0.1:8470; use 'ssh -L' or 'quorumcast console' for remote access",
-			options.Console.Address)
+			options.Address)
 	}
 	directory, err := os.MkdirTemp("", "quorumcast-dashboard-")
 	if err != nil {
@@ -104,8 +119,8 @@ func ServeTemporary(ctx context.Context, options Options, onReady func(url strin
 	if err != nil {
 		return err
 	}
-	options.Console.StateDirectory, options.isTemporary = directory, true
-	return Serve(ctx, options, func(server *console.Server) { onReady(FormatLoginURL(server.GetURL(), token)) })
+	options.StateDirectory = directory
+	return serve(token)
 }
 
 // FormatLoginURL returns a URL of the page that logs in with token. A browser sends the fragment to no server.

@@ -48,17 +48,20 @@ func (f *Fleet) setState(listed *client.StationState) {
 	if s == nil || s.keyPrefix != listed.KeyPrefix || s.state != nil && s.state.ReceivedAt.Equal(listed.ReceivedAt.Time) {
 		return
 	}
-	if s.isSilent {
+	if s.isSilent && !listed.Carried {
 		f.recordChange(changeKey{kind: ChangeReturned}, s)
 	}
 	f.updateStation(s, func() {
 		if s.state != nil && s.state.ReceivedAt.After(listed.ReceivedAt.Time) { // The clock was set back, so older results would prevail.
 			s.results, s.common, s.commonSequence = nil, result{}, 0
 		}
-		s.state, s.isSilent, s.isRevoked = new(*listed), false, false
+		s.state, s.isSilent, s.isRevoked = new(*listed), s.isSilent && listed.Carried, false
 		s.state.Signed = nil
 		s.resolveHeads(&f.log)
 	})
+	if listed.Carried { // It answers no request, and its time is not that of its arrival.
+		return
+	}
 	s.hasNewState, f.receivedUntil = !listed.ReceivedAt.Before(f.createdAt), listed.ReceivedAt.Time
 	if !s.askedAt.IsZero() && !listed.ReceivedAt.Before(s.askedAt.Truncate(time.Millisecond)) {
 		f.finishRequest(s)

@@ -152,6 +152,9 @@ func describeTargets(targets []string) []string {
 	return texts
 }
 
+// DescribeOrder cuts the payload of delivered.
+func DescribeOrder(delivered client.Order) Order { return newOrder(delivered).describe() }
+
 func (o *order) describe() Order {
 	described := Order{
 		ID: o.ID, Subject: o.Subject, PayloadSize: o.payloadSize, Unavailable: o.Unavailable, Targets: describeTargets(o.TargetGroups),

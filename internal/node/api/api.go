@@ -51,6 +51,8 @@ type Peer interface {
 	GetChain() *record.Chain
 	// PinChain returns once the pinned chain is on disk.
 	PinChain(context.Context, *record.Chain) error
+	// ImportChain returns once the chain, pages and amendments of a courier are on disk.
+	ImportChain(context.Context, *chain.Import) error
 }
 
 type server struct {
@@ -86,6 +88,10 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers, sch
 	addPublishing("POST /v1/rotations", s.servePublishRotation, "wait")
 	addPublishing("POST /v1/confirmations", s.serveConfirmations)
 	add("POST /v1/effects", s.serveEffects)
+	addPublishing("POST /v1/courier/chain", s.serveChainImport)
+	add("POST /v1/courier/results", s.serveOwnResults)
+	add("POST /v1/courier/signatures", s.serveCourierSignatures)
+	add("POST /v1/courier/receipts", s.serveCourierReceipt)
 	add("GET /v1/status", s.serveStatus)
 	add("POST /v1/recovery/close", s.serveRecoveryClose)
 	add("GET /v1/chain", s.serveChain)

@@ -26,6 +26,8 @@ const (
 	maxHistoryLength = 8
 	// maxStatePageLength limits the states of one response.
 	maxStatePageLength = 2000
+	// carriedFlag encodes State.IsCarried, in the byte of IsOtherBranch.
+	carriedFlag = 2
 )
 
 // State is a verified receipt of a state survey.
@@ -37,6 +39,8 @@ type State struct {
 	// SurveyedAt and ReceivedAt are in Unix milliseconds.
 	SurveyedAt, ReceivedAt int64
 	IsOtherBranch          bool
+	// IsCarried means that a courier has brought it. SurveyedAt is then the time of the bundle, and ReceivedAt that of the signature.
+	IsCarried bool
 	// history starts with the newest result.
 	history []namedResult
 }
@@ -56,7 +60,10 @@ func appendFlag(encoded []byte, isSet bool) []byte {
 // encode omits Serial and Key, which are in the journal's key.
 func (s *State) encode() []byte {
 	encoded := binary.AppendUvarint(binary.AppendUvarint(binary.BigEndian.AppendUint64(nil, s.Nonce), uint64(s.SurveyedAt)), uint64(s.ReceivedAt))
-	encoded = wire.AppendLengthPrefixed(appendFlag(encoded, s.IsOtherBranch), s.Signed)
+	if encoded = appendFlag(encoded, s.IsOtherBranch); s.IsCarried {
+		encoded[len(encoded)-1] |= carriedFlag
+	}
+	encoded = wire.AppendLengthPrefixed(encoded, s.Signed)
 	for _, result := range s.history {
 		encoded = append(binary.BigEndian.AppendUint64(encoded, result.prefix), byte(slices.Index(receiptStates[:], result.State)))
 		encoded = wire.AppendLengthPrefixed(appendFlag(encoded, result.Cloned), []byte(result.Reason))
@@ -68,7 +75,9 @@ func (s *State) encode() []byte {
 // decodeState returns a State without Signed for nil. The journal's checksums have covered encoded.
 func decodeState(encoded []byte) State {
 	reader := wire.NewReader(encoded)
-	s := State{Nonce: reader.Uint64(), SurveyedAt: int64(reader.Uvarint()), ReceivedAt: int64(reader.Uvarint()), IsOtherBranch: reader.Byte() == 1, Signed: reader.LengthPrefixed()}
+	s := State{Nonce: reader.Uint64(), SurveyedAt: int64(reader.Uvarint()), ReceivedAt: int64(reader.Uvarint())}
+	flags := reader.Byte()
+	s.IsOtherBranch, s.IsCarried, s.Signed = flags&1 != 0, flags&carriedFlag != 0, reader.LengthPrefixed()
 	for reader.Len() > 0 && reader.Err() == nil {
 		s.history = append(s.history, namedResult{reader.Uint64(), client.OrderResult{
 			Count: 1, State: receiptStates[reader.Count(len(receiptStates)-1)], Cloned: reader.Byte() == 1, Reason: string(reader.LengthPrefixed()),
@@ -221,7 +230,7 @@ func (s *Store) ListStates(cursor uint64) (client.StationStateList, error) {
 		state, signer := decodeState(saved.encoded), saved.id.describe()
 		receipt, _ := survey.DecodeReceipt(state.Signed, 1) // The survey or loadStates has decoded it.
 		described := client.StationState{
-			Receipt: describeReceipt(signer.Serial, receipt, nil, state.IsOtherBranch), KeyPrefix: signer.KeyPrefix, Nonce: formatPrefix(state.Nonce),
+			Receipt: describeReceipt(signer.Serial, receipt, nil, state.IsOtherBranch), KeyPrefix: signer.KeyPrefix, Nonce: formatPrefix(state.Nonce), Carried: state.IsCarried,
 			SurveyedAt: client.NewTimestamp(state.SurveyedAt), ReceivedAt: client.NewTimestamp(state.ReceivedAt), History: map[string]client.OrderResult{},
 		}
 		for _, result := range state.history {

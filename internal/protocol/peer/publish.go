@@ -31,6 +31,7 @@ type publication struct {
 	file      *record.File
 	options   chain.RotationOptions
 	pinned    *record.Chain // instead of file, for a Pin call
+	imported  *chain.Import // instead of file, for an ImportChain call
 	accepted  bool          // only the disk is awaited
 	expiresAt time.Duration
 	// verified describes an order that awaits the chain or the clocks, or is nil.
@@ -102,6 +103,8 @@ func (p *Peer) advancePublication(now time.Duration, waiting *publication) bool 
 func (p *Peer) acceptRecord(now time.Duration, waiting *publication) (duplicate bool, err error) {
 	if waiting.pinned != nil {
 		return false, p.chain.Pin(now, waiting.pinned)
+	} else if waiting.imported != nil {
+		return false, p.chain.Import(now, waiting.imported)
 	}
 	file := waiting.file
 	if file.Type() != record.TypeOrder {

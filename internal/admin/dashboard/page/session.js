@@ -1,10 +1,8 @@
 "use strict";
-// The login, the requests, and the view, which the URL's fragment keeps over a reload.
+// The login, and the view, which the URL's fragment keeps over a reload.
 
-const refreshMilliseconds = 1000;
 // An event starts a refresh after minRefreshMilliseconds without one.
 const minRefreshMilliseconds = 100;
-const timeoutMilliseconds = 10000;
 // Each of these inputs has the value of its name in the view.
 const inputNames = ["inbox", "subject", "orders-filter", "search", "region", "filter"];
 
@@ -14,7 +12,6 @@ let actionError = "";
 let refreshCount = 0;
 let wakeRefresh = () => {};
 let isOutdated = false;
-const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
 
 function readLocation() {
   view = new URLSearchParams(location.hash.slice(1));
@@ -45,21 +42,6 @@ function logOut(message) {
   document.body.className = "anonymous";
 }
 
-// sendRequest throws an Error with a message for the user, and with the status of the response if there is one.
-async function sendRequest(path, options = {}) {
-  const { token } = sessionStorage;
-  const response = await fetch(path, { signal: AbortSignal.timeout(timeoutMilliseconds), ...options, headers: { Authorization: `Bearer ${token}` } })
-    .catch(() => Promise.reject(new Error("The console does not answer.")));
-  if (response.ok) return response;
-  const { error } = await response.json().catch(() => ({ error: `The console answers with status ${response.status}.` }));
-  if (response.status === 401 && token === sessionStorage.token) logOut("The token is wrong or revoked. A dashboard prints a new URL at each start.");
-  throw Object.assign(new Error(capitalize(error)), { status: response.status });
-}
-
-const postJSON = async (path, body) => (await sendRequest(path, { method: "POST", body: JSON.stringify(body) })).json();
-const getJSON = async (path, query = {}) => (await sendRequest(`${path}?${new URLSearchParams(query)}`)).json();
-const getOptionalJSON = (path, query) => getJSON(path, query).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
-
 // runAction shows a failure in the element errorID, or else among the alarms for a while.
 async function runAction(action, errorID) {
   const message = await action().then(() => "", (error) => error.message);
@@ -68,8 +50,6 @@ async function runAction(action, errorID) {
   if (message && !errorID) setTimeout(() => (actionError = ""), timeoutMilliseconds);
   refreshPage();
 }
-
-const renderAlarms = (alarms) => renderList("alarms", alarms, (alarm) => alarm, (alarm) => createElement("li", "", capitalize(alarm)));
 
 function renderHeader(information, { peer, alarms, has_proposals: hasProposals }) {
   const classes = { anonymous: false, stale: !peer, "has-proposals": hasProposals, "may-propose": hasProposals && information.caller.role !== "viewer" };

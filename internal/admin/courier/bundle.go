@@ -1,0 +1,83 @@
+// Package courier defines the bundle that carries a peer's orders and chain to a cut-off station.
+package courier
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/internal/parallel"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// MaxBundleSize limits a bundle before and after compression. It holds 2,900 of the largest orders, or 300,000 small ones.
+	MaxBundleSize = 256 << 20
+	bundleFormat  = "quorumcast bundle 1"
+)
+
+// Bundle is stored as JSON in gzip, whose checksum reveals damage. It has no authority: the station verifies each record.
+type Bundle struct {
+	Format   string           `json:"format"`
+	PackedAt client.Timestamp `json:"packed_at"`
+	// Device is the name of the only station that may apply the bundle, or empty.
+	Device    string             `json:"device,omitempty"`
+	Authority client.ChainImport `json:"authority"`
+	// Orders has results of record.File.Encode.
+	Orders [][]byte `json:"orders"`
+}
+
+// Encode returns the content of the bundle's file.
+func (b *Bundle) Encode() ([]byte, error) {
+	b.Format = bundleFormat
+	text, err := json.Marshal(b)
+	if len(text) > MaxBundleSize {
+		return nil, fmt.Errorf("the bundle has %d bytes, limit %d; pack it for one station", len(text), MaxBundleSize)
+	}
+	var content bytes.Buffer
+	writer := gzip.NewWriter(&content)
+	_, writeErr := writer.Write(text)
+	err = errors.Join(err, writeErr, writer.Close())
+	return content.Bytes(), err
+}
+
+// ParseBundle also returns the orders, in a sequence in which a station runs none that a later one supersedes or follows:
+// the setpoints and tombstones by descending rank, and then the commands by ascending rank.
+func ParseBundle(input io.Reader) (*Bundle, []*record.File, error) {
+	var bundle Bundle
+	var text []byte
+	reader, err := gzip.NewReader(input)
+	if err == nil {
+		text, err = safefile.ReadAll(reader, "its content", MaxBundleSize)
+	}
+	if err = cmp.Or(err, json.Unmarshal(text, &bundle)); err == nil && (bundle.Format != bundleFormat || bundle.PackedAt.UnixMilli() <= 0) {
+		err = fmt.Errorf("its format is %.40q, expected %q with a time", bundle.Format, bundleFormat)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("the file is damaged, or is not a bundle: %w; copy it again", err)
+	}
+	files := make([]*record.File, len(bundle.Orders))
+	if err := parallel.ForEach(len(files), func(index int) (err error) {
+		if files[index], err = record.DecodeFile(bundle.Orders[index]); err == nil && files[index].Header() == nil {
+			err = fmt.Errorf("the record is a %s, expected an order", files[index].Type())
+		}
+		return err
+	}); err != nil {
+		return nil, nil, fmt.Errorf("the bundle is damaged: %w", err)
+	}
+	ranks := map[*record.File]record.Rank{}
+	for _, file := range files {
+		ranks[file] = file.Header().GetRank(record.OrderID(file.ID()))
+	}
+	slices.SortFunc(files, func(a, b *record.File) int { return ranks[b].Compare(ranks[a]) })
+	commands := slices.DeleteFunc(slices.Clone(files), func(file *record.File) bool { return !file.Header().OneShot })
+	slices.Reverse(commands)
+	return &bundle, append(slices.DeleteFunc(files, func(file *record.File) bool { return file.Header().OneShot }), commands...), nil
+}

@@ -1,0 +1,70 @@
+package courier
+
+import (
+	"bytes"
+	"compress/gzip"
+	"slices"
+	"testing"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// encodeSample returns a bundle whose subjects are the positions at which its orders must be applied.
+func encodeSample(t testing.TB) []byte {
+	network, bundle := credentials.New(1), Bundle{PackedAt: client.NewTimestamp(credentials.Epoch)}
+	for index, subject := range []string{"3", "2", "4", "1"} {
+		header := record.Header{Subject: subject, IssuedAt: credentials.Epoch + int64(index), OneShot: subject > "2"}
+		bundle.Orders = append(bundle.Orders, network.SignOrder(header, nil).File.Encode())
+	}
+	content, err := bundle.Encode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return content
+}
+
+func TestSetpointsDescendAndThenCommandsAscend(t *testing.T) {
+	_, files, err := ParseBundle(bytes.NewReader(encodeSample(t)))
+	subjects := ""
+	for _, file := range files {
+		subjects += file.Header().Subject
+	}
+	if subjects != "1234" {
+		t.Errorf("the sequence is %q with error %v, expected 1234", subjects, err)
+	}
+}
+
+func TestDamageIsRefusedOrChangesNothing(t *testing.T) {
+	content := encodeSample(t)
+	for index := range content {
+		if _, _, err := ParseBundle(bytes.NewReader(content[:index])); err == nil {
+			t.Fatalf("the first %d of %d bytes are accepted", index, len(content))
+		}
+		damaged := slices.Clone(content)
+		damaged[index] ^= 0x10
+		if bundle, _, err := ParseBundle(bytes.NewReader(damaged)); err == nil {
+			if encoded, _ := bundle.Encode(); !bytes.Equal(encoded, content) {
+				t.Fatalf("a flipped bit in byte %d yields another bundle", index)
+			}
+		}
+	}
+}
+
+// FuzzParseBundle compresses its input, which the checksum would otherwise stop.
+func FuzzParseBundle(f *testing.F) {
+	var sample bytes.Buffer
+	reader, _ := gzip.NewReader(bytes.NewReader(encodeSample(f)))
+	_, _ = sample.ReadFrom(reader)
+	f.Add(sample.Bytes())
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var content bytes.Buffer
+		writer, _ := gzip.NewWriterLevel(&content, gzip.NoCompression)
+		_, _ = writer.Write(text)
+		_ = writer.Close()
+		if bundle, files, err := ParseBundle(&content); err == nil && len(files) != len(bundle.Orders) {
+			t.Errorf("%d orders yield %d files", len(bundle.Orders), len(files))
+		}
+	})
+}

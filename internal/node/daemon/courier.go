@@ -1,0 +1,15 @@
+package daemon
+
+import (
+	"context"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+)
+
+// ImportChain returns once imported is on disk.
+func (d *Daemon) ImportChain(ctx context.Context, imported *chain.Import) error {
+	_, errs := d.submit(ctx, 1, func(now time.Duration, core *peer.Peer, token uint64, _ int) { core.ImportChain(now, token, imported) })
+	return errs[0]
+}

@@ -1,0 +1,23 @@
+package peer
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// ImportChain is chain.Synchronizer.Import. Exactly one PublishResult with token follows.
+func (p *Peer) ImportChain(now time.Duration, token uint64, imported *chain.Import) {
+	p.setTime(now)
+	p.startPublication(now, &publication{result: PublishResult{Token: token}, imported: imported, expiresAt: now + publishTimeout})
+}
+
+// SignForCourier is survey.Surveyor.SignForCourier.
+func (p *Peer) SignForCourier(now time.Duration, nonce uint64, ids []record.OrderID) ([]byte, error) {
+	p.setTime(now)
+	return p.surveyor.SignForCourier(now, nonce, ids)
+}
+
+// IsRevoked reports whether the administrators have revoked key.
+func (p *Peer) IsRevoked(key record.DeviceKey) bool { return p.chain.IsRevoked(key) }

@@ -144,12 +144,12 @@ func applyBundle(command *cobra.Command, options *stateOptions, paths []string) 
 	var failures []error
 	addedCount := 0
 	for index, publish := range bundleOrders(ctx, bundle.peer, bundle.files, bundleRotations(ctx, bundle.peer, bundle.files, false)) {
-		result, err := publish()
-		if err != nil && !client.HasCode(err, client.CodeRefused) { // A later order may be one that this one supersedes.
-			return fmt.Errorf("%s is applied only in part: %w; apply it again", paths[0], err)
-		} else if err != nil {
+		switch result, err := publish(); {
+		case client.HasCode(err, client.CodeRefused):
 			failures = append(failures, fmt.Errorf("the order for %q is refused: %w", bundle.files[index].Header().Subject, err))
-		} else if !result.Duplicate {
+		case err != nil: // A later order may be one that this one supersedes.
+			return fmt.Errorf("%s is applied only in part: %w; apply it again", paths[0], err)
+		case !result.Duplicate:
 			addedCount++
 		}
 	}

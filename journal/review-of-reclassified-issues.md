@@ -30,6 +30,6 @@ Station sheets that cut a name are fixed as far as [order sheets](bugs/R105-note
 | `TestWrongClockAfterBootChangesNothing` omits `delivered_at` | It asserted M22. A new test requires the known time |
 | The lab's checker excuses `fenced` below an omitted order | That is the documented floor, and is reported. Its other three changes are stricter |
 | The promise check skips a tombstone's version | `issueTombstone` checks that it outranks its order. Nothing there checks that it stays below a later one; `cancel_test.go` does |
-| The promise check excused R101 | Removed |
+| The promise check excused R101 | Removed. At 334c2f32, seed 71 then had no violation and no case outside the assumption: 4 minutes on real processes, 159 faults, 13,251 targeted deliveries |
 | The markers of D110, N23 and Y52 | Now assertions with the same limits. N23 no longer excuses a late relay |
 | The tests of the page's former batch view | Silent stations, spares, alarms, seals, tablets, the keyboard and the search have new tests. The reload after a pin and the page's CSV had none, and now have `TestConsoleShowsAnOrderAsAbandonedAfterAPin` |

@@ -12,7 +12,8 @@ func TestReturnToUDPDiscardsTheMeasurementsOfTCP(t *testing.T) {
 	e.setRate(network.Now(), &e.access.uplink, ConvertKbit(100))
 	e.finishMTUMeasurement(network.Now(), baseMTU)
 	e.SetTunneled(network.Now(), false)
-	if status := e.GetAccessStatus(); status.Uplink != expected.Uplink || !status.IsRelay || status.IsUplinkMeasured || status.IsMTUMeasured {
+	status := e.GetAccessStatus()
+	if status.Uplink != expected.Uplink || !status.IsRelay || status.IsUplinkMeasured || status.IsMTUMeasured {
 		t.Errorf("status %+v after the return, expected an unmeasured relay with uplink %v", status, expected.Uplink)
 	}
 }

@@ -1,0 +1,68 @@
+# Tunnels
+
+**Problem.** A peer behind a firewall that passes only TCP port 443 had no neighbor.
+
+## Choices
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Whom to dial | Only contacts, pinned as neighbors. 3,000 such stations would need 1,500 links at each of 8 witnesses, which admit 300, and the overlay could not replace a hostile one | Contacts first. Once one tunnel has worked, any address that the overlay pings. Descriptors are unchanged, so an address without a listener costs a refused connection and a backoff |
+| When to dial | When one contact is silent: every dead witness would get the whole fleet's SYNs | When no contact answers and no link outside the site is responsive |
+| Where the decision lives | In the core. Hostile peers wrap the core, and a timer there would change every seeded run | `route.Router`, between the core and the sockets, without a timer |
+| The test for a return to UDP | The request of `doctor`, whose budget is 2 answers a second | An overlay ping that bypasses the tunnel |
+| A client's address at the listener | A separate IPv6 range, which breaks the choice of descriptors by IP version and the handshake limits by prefix | Its TCP address. If UDP arrives from the same address, UDP wins |
+| Names that only the proxy resolves | No support | A substitute address in 100::/64 |
+
+These were decided by reasoning; only the chosen design was built.
+
+## The model against the kernel
+
+Branch `exp-tunnel-x`, `experiments/tcpcheck`: 100 real tunnels for 20 s between two network namespaces, through a TUN relay that drops 20% in each direction (Linux 7.3).
+The kernel had no netem, and did not allow CUBIC in a namespace. *Small* is 300 bytes every 200 ms, and *bulk* keeps the queue full. Model ranges are two runs.
+
+| Round trip | | Small: p90, p99 (s) | Bulk: kB/s | Bulk: ended by the stall timeout |
+|---|---|---|---|---|
+| 20 ms | Reno, real | 2.5, 7.7 | 17 | 22% |
+| | BBR, real | 1.2, 6.0 | 77 | 7% |
+| | First model | 0.5, 3.2 | 41 | 9% |
+| | Model | 1.0–1.6, 5.5–6.3 | 18–21 | 11–17% |
+| 80 ms | Reno, real | 2.4, 8.4 | 12 | 22% |
+| | BBR, real | 1.7, 7.0 | 111 | 0% |
+| | First model | 1.5, 6.5 | 22 | 4% |
+| | Model | 2.2–2.9, 8.1–8.9 | 12–13 | 6–13% |
+
+The first model timed the newest acknowledged segment. Linux times the oldest, or the echoed timestamp, so each lost acknowledgement lengthens the timeout: 41 to 32 kB/s at 20 ms.
+Reno's decrease instead of CUBIC's gave 25, and a slower decay of the variation, with loss during the handshake too, gave 18 to 21. The model still stalls less often than Reno.
+A real tunnel opened in 0.4 to 1.0 s at the median, and in 1.6 to 4.2 s at p90.
+
+## Real daemons
+
+`TestExperimentTunnel` on that branch: one station without UDP behind the same relay, 11 other peers, Reno, 50 orders a minute, a fifth of them 64 KiB. One run each; median and maximum in seconds.
+
+| | Small, to it | Small, from it | 64 KiB, to it | 64 KiB, from it |
+|---|---|---|---|---|
+| UDP, 20 ms | 0.02, 0.03 | 0.03, 0.04 | 0.13, 0.17 | 0.12, 0.14 |
+| TCP, 20 ms | 0.02, 0.04 | 0.03, 0.05 | 0.6, 1.5 | 1.2, 1.8 |
+| TCP, 20 ms, tinyproxy | 0.03, 0.04 | 0.03, 1.8 | 0.7, 1.0 | 3.0, 6.0 |
+| TCP, 80 ms | 0.05, 0.15 | 0.06, 0.65 | 1.2, 1.6 | 2.9, 4.4 |
+| TCP, 80 ms, 3 listeners | 0.06, 0.66 | 0.06, 0.33 | 1.7, 2.0 | 5.2, 6.9 |
+
+Several connections hide the stalls of each: one alone has a p99 of 8 s. Without loss, a start took 3.1 s, of which 2.1 s is the wait for UDP.
+An order that was published just after a firewall began to drop UDP took 18 s. With 9,000 orders, the station's peak memory was 29.3 MiB on either path.
+The router costs a peer without tunnels 54 ns for a sent and a received datagram. The ARMv7 binary has 18.0 MB.
+
+The station measured an uplink of 355 kbit/s and an MTU of 576 through its tunnels, and would have kept both after a return to UDP. It now measures again.
+
+## Simulated
+
+`udp-blocked` at scale 0.4 misses nothing on seeds 1 to 3. At full size (0dc23131), no peer without UDP misses anything: their last small order takes 2.8 s, and the last large one 5.8 s.
+Seed 1 passes. Seeds 2 and 3 have 27 and 4 late deliveries, all at NB-IoT stations that use UDP.
+
+A variant at scale 0.1 wipes 30 4G stations without UDP during the burst. They fetch 2.4 MB in 16 to 18 s at the median, but the last takes 121, 80 and 76 s (seeds 1 to 3; by UDP, 5.7 s on seed 1), so one misses its deadline.
+On seed 1, 13 of their starts time out. The late station received about 20 kB/s, and kept replacing links, each with a new connection.
+*A wrong guess:* the measured rates, which fall to those of one connection, are the cause. Without any measurement the last took 62 to 82 s, but live bodies took up to 9 times as long at the median, and seed 1 missed 219 deliveries.
+
+Idle, in `idle-carrier-nat` at scale 0.2 with two added groups, a station without UDP uses 208 MB a month if it is metered (35 by UDP), and 494 MB if not (130).
+A keep-alive of 32 bytes becomes 86 and an acknowledgement of 52, and TCP repeats both.
+
+The simulator dials no tunnel in a fleet without `udp_blocked`. In a real outage, a peer dials 8 times, and then once in 10 s, or in 2 minutes if it is metered. Each dial is at most 15 s of SYNs.

@@ -55,7 +55,7 @@ func (s *Synchronizer) fetchOfferedAmendment() {
 	}
 	var source *link.Link
 	askAt := wire.Never
-	for l, state := range s.links.All() {
+	for l, state := range s.active.All() {
 		if candidate := state.amendmentSource; candidate.hasOffer && candidate.askAt < askAt && !state.isBlocked && s.hasOtherAmendments(state) {
 			source, askAt = l, candidate.askAt
 		}
@@ -76,12 +76,16 @@ func (s *Synchronizer) IsAwaitingAmendments(now time.Duration) bool {
 	if now >= s.heldAt+comparisonTimeout {
 		return false
 	}
-	for _, state := range s.links.All() {
-		if !state.isBlocked && state.head.Generation == s.chain.Generation() && state.head.AmendmentCount > len(s.amendments.current) {
+	for _, state := range s.active.All() {
+		if !state.isBlocked && s.claimsMoreAmendments(state) {
 			return true
 		}
 	}
 	return false
+}
+
+func (s *Synchronizer) claimsMoreAmendments(state *linkState) bool {
+	return state.head.Generation == s.chain.Generation() && state.head.AmendmentCount > len(s.amendments.current)
 }
 
 func (a *amendmentSet) encodePrefixes(receiver Head) (encoded []byte) {

@@ -84,7 +84,7 @@ func (s *Synchronizer) AuthorizeCertificate(now time.Duration, certificate *reco
 }
 
 func (s *Synchronizer) countUnverifiedLinks(isInitiator bool) (chainOnlyCount, provisionalCount int) {
-	for l, state := range s.links.All() {
+	for l, state := range s.active.All() {
 		switch {
 		case l.IsInitiator() != isInitiator:
 		case state.isChainOnly:
@@ -146,6 +146,7 @@ func (s *Synchronizer) admitLink(l *link.Link, state *linkState) bool {
 		state.isChainOnly = true
 	default:
 		s.links.Delete(l)
+		s.active.Delete(l)
 		l.Close(link.ReasonRevoked)
 	}
 	return l.IsOpen()
@@ -155,6 +156,7 @@ func (s *Synchronizer) admitLink(l *link.Link, state *linkState) bool {
 // before its issuer was retired keeps supplying orders until the page arrives; see IsPageAwaited.
 func (s *Synchronizer) recheckCertificates() {
 	s.scheduleReportRefresh()
+	s.activateAllLinks()
 	for l, state := range s.links.All() {
 		if state.isChainOnly {
 			continue
@@ -196,7 +198,7 @@ func (s *Synchronizer) updateCurrency() {
 	if s.hasCurrentChain || !s.hasJustReturned() || s.staged != nil {
 		return
 	}
-	for _, state := range s.links.All() {
+	for _, state := range s.active.All() {
 		if !state.head.isIn(s.chain) {
 			return
 		}

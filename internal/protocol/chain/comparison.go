@@ -206,7 +206,7 @@ func (s *Synchronizer) renewConfirmation() {
 			c.statedAt = max(c.statedAt, state.headStatedAt)
 		}
 	}
-	if !contact.IsListed && !s.hasHeadQuery() {
+	if !contact.IsListed && s.headQueries.Len() == 0 {
 		return
 	} else if s.now < c.statedAt+confirmationInterval {
 		s.scheduleAt(c.statedAt + confirmationInterval)
@@ -219,23 +219,15 @@ func (s *Synchronizer) renewConfirmation() {
 	}
 }
 
-func (s *Synchronizer) hasHeadQuery() bool {
-	for _, state := range s.links.All() {
-		if state.needsConfirmedHead {
-			return true
-		}
-	}
-	return false
-}
-
 // answerHeadQueries sends a confirmed head on the links that have asked for one.
 func (s *Synchronizer) answerHeadQueries() {
 	s.renewConfirmation()
-	for l, state := range s.links.All() {
-		if state.needsConfirmedHead && s.statesConfirmation() && s.isHeadConfirmed() {
-			state.needsConfirmedHead = false
-			s.sendHead(l, s.BuildHello())
-		}
+	if s.headQueries.Len() == 0 || !s.statesConfirmation() || !s.isHeadConfirmed() {
+		return
+	}
+	for l := range s.headQueries.All() {
+		s.headQueries.Delete(l)
+		s.sendHead(l, s.BuildHello())
 	}
 }
 
@@ -257,23 +249,32 @@ func (s *Synchronizer) advanceComparison() {
 		}
 		return
 	}
-	outboundCount, hasOpenClaim := 0, false
-	for l, state := range s.links.All() {
-		if s.isUnproven(state) {
-			hasOpenClaim = true
-		} else if l.IsInitiator() && !state.isStuck {
-			outboundCount++
-		}
+	hasOpenClaim := false
+	for _, state := range s.active.All() {
+		hasOpenClaim = hasOpenClaim || s.isUnproven(state)
 	}
 	timeout, elapsed := s.consultWitnesses(), s.now-c.linkedAt
 	hasOpenClaim = hasOpenClaim || c.hasStatedClaim
 	hasEnoughHeads := elapsed >= minComparisonDuration && (!s.config.IsDialing() || c.hasMajority && c.hasLink) ||
-		elapsed >= quorumComparisonDuration && outboundCount >= comparisonLinkCount
+		elapsed >= quorumComparisonDuration && c.confirmedTip == s.getTip() && s.hasOutboundQuorum()
 	if c.confirmedTip == s.getTip() && hasEnoughHeads && !hasOpenClaim || elapsed >= timeout {
 		c.isActive, c.confirmedTip = false, nil
 		return
 	}
 	s.scheduleAt(c.linkedAt + min(timeout, elapsed.Truncate(comparisonPollInterval)+comparisonPollInterval))
+}
+
+// hasOutboundQuorum reports whether comparisonLinkCount links that this peer has dialed have stated a head that it has.
+func (s *Synchronizer) hasOutboundQuorum() bool {
+	outboundCount := 0
+	for l, state := range s.links.All() {
+		if l.IsInitiator() && !state.isStuck && !s.isUnproven(state) {
+			if outboundCount++; outboundCount == comparisonLinkCount {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // consultWitnesses sets comparison.confirmedTip if a witness has stated the tip, and returns the comparison's timeout.
@@ -297,7 +298,7 @@ func (s *Synchronizer) consultWitnesses() (timeout time.Duration) {
 			hasUnflaggedHead = hasUnflaggedHead || !state.head.isUnconfirmed
 			// An answer has no flags, so a link from before the outage shows no doubt. A metered witness never states any.
 			mayDoubt := state.head.isUnconfirmed || l.OpenedAt() < c.startedAt && !l.GetRemoteAccess().IsMetered
-			hasDoubtedHead = hasDoubtedHead || mayDoubt && !state.needsConfirmedHead
+			hasDoubtedHead = hasDoubtedHead || mayDoubt && s.headQueries.Get(l) == nil
 			isConfirmed = isConfirmed || hasFreshFlag || len(agreeing) >= agreeingWitnessCount ||
 				len(agreeing) >= contact.WitnessCount && (!hasDoubtedHead || contact.IsListed || s.wasInitial)
 		}

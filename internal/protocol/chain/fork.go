@@ -95,6 +95,7 @@ func (s *Synchronizer) Pin(now time.Duration, chain *record.Chain) error {
 	}
 	s.forks = forkState{pinnedGeneration: chain.Generation()}
 	s.saveForkState()
+	s.activateAllLinks()
 	for _, state := range s.links.All() {
 		state.isStuck, state.stepBack = false, 0
 	}

@@ -82,7 +82,7 @@ func (s *Synchronizer) exchangeReports() {
 	}
 	var target *link.Link
 	offerAt, held := wire.Never, s.reports.held
-	for l, state := range s.links.All() {
+	for l, state := range s.active.All() {
 		if len(held) == 0 && state.reportLink == nil || state.isBlocked || state.head.Generation != s.chain.Generation() {
 			continue
 		}
@@ -115,6 +115,7 @@ func (s *Synchronizer) updateSubscriptions(l *link.Link, exchange *reportLink) {
 
 // repeatSubscriptions makes every link offer all its reports again.
 func (s *Synchronizer) repeatSubscriptions() {
+	s.activateAllLinks()
 	for _, state := range s.links.All() {
 		if exchange := state.reportLink; exchange != nil && exchange.isSource {
 			exchange.needsSubscription = true

@@ -207,6 +207,7 @@ func (s *Synchronizer) acceptReport(body []byte) error {
 		report.SignerNames = append(report.SignerNames, signer.Name)
 	}
 	s.reports.add(report)
+	s.activateAllLinks()
 	return nil
 }
 
@@ -243,10 +244,14 @@ func (s *Synchronizer) refreshReports() {
 		table.hasSkipped = table.hasSkipped || s.isReporterInvalid(held.Reporter)
 		return s.isObsolete(held.Report, windowStart)
 	})
+	lastSequence := table.lastSequence
 	for _, id := range ids {
 		if entry, _ := s.config.Index.Find(id); entry.IsReadable() && table.findIndex(id.Prefix()) < 0 {
 			table.add(heldReport{key: newReportKey(id, s.config.Certificate)})
 		}
+	}
+	if table.lastSequence != lastSequence {
+		s.activateAllLinks()
 	}
 	if table.refreshAt = wire.Never; len(table.held) > 0 {
 		table.refreshAt = s.now + reportExpiryInterval

@@ -43,7 +43,7 @@ func (s *Synchronizer) requestRotations() {
 		rank = func(l *link.Link) time.Duration { return -l.LastHeard() }
 	}
 	var next *link.Link
-	for l, state := range s.links.All() {
+	for l, state := range s.active.All() {
 		if state.isRequested || !l.IsOpen() || !s.isUnproven(state) {
 			continue
 		}
@@ -101,7 +101,7 @@ func (s *Synchronizer) serveRotations(l *link.Link, state *linkState, body []byt
 		response = wire.AppendLengthPrefixed(response, encoded)
 	}
 	if first > s.chain.Generation() {
-		state.needsConfirmedHead = true
+		s.headQueries.Put(l, state)
 		s.scheduleAt(s.now)
 	}
 	l.RecordRequest()
@@ -242,6 +242,7 @@ func (s *Synchronizer) adoptSavedChain() {
 	s.config.Logger.Info("administrator generation changed", "generation", s.chain.Generation(), "head_hash", s.chain.HeadHash())
 	s.endAmendments(forkGeneration)
 	s.restoreAmendments()
+	s.activateAllLinks()
 	for l, state := range s.links.All() {
 		// A link never learns of another branch: its head cannot move back, and the remote peer
 		// would check this peer's earlier offers against the new branch.

@@ -54,9 +54,6 @@ const (
 	minBlockedTimeout = 30 * time.Second
 	// handshakeLifetime bounds the time from BuildHello or AuthorizeCertificate to HandleLinkUp.
 	handshakeLifetime = 2 * time.Minute
-	// Above crowdedLinkCount links, which only a witness has, the link changes of crowdedUpdateDelay share one pass over all.
-	crowdedLinkCount   = 1024
-	crowdedUpdateDelay = 250 * time.Millisecond
 
 	// Each link's budget for amendments, and for rotations and pages that it has had before, in bytes.
 	servingBurst, servingRate = 1 << 20, 4 << 10
@@ -144,8 +141,14 @@ type Synchronizer struct {
 	// wasInitial is isInitial at the start of the latest comparison.
 	wasInitial bool
 
-	links      link.Table[linkState]
-	comparison comparison
+	links link.Table[linkState]
+	// active holds every link for which hasWork is true.
+	active link.Table[linkState]
+	// wasHeld is IsDeliveryHeld at the latest update. No link is asked for amendments meanwhile.
+	wasHeld bool
+	// headQueries holds the links that have asked for a rotation beyond the tip, until they get a confirmed head.
+	headQueries link.Table[linkState]
+	comparison  comparison
 	// hasCurrentChain means that any further rotation is newer than the latest start or outage. See updateCurrency.
 	hasCurrentChain           bool
 	forks                     forkState
@@ -170,9 +173,8 @@ type linkState struct {
 	head Head
 	// headStatedAt is when the link last showed that it has no rotation beyond the tip or head.
 	headStatedAt time.Duration
-	// headQueriedAt is the time of the latest queryHead, or wire.Past. needsConfirmedHead marks such a query of the link.
-	headQueriedAt      time.Duration
-	needsConfirmedHead bool
+	// headQueriedAt is the time of the latest queryHead, or wire.Past.
+	headQueriedAt time.Duration
 	// isChainOnly marks a certificate from an unknown issuer, which proves no identity.
 	isChainOnly bool
 	// isProvisional marks a link that was opened after its issuer was retired, while the page that must list
@@ -282,6 +284,7 @@ func (s *Synchronizer) HandleLinkUp(now time.Duration, l *link.Link) {
 	}
 	wasIsolated := s.isIsolated()
 	state := s.links.Add(l)
+	s.active.Put(l, state)
 	state.head, state.headStatedAt, state.servingBudget = head, now, wire.NewBudget(servingRate, servingBurst)
 	state.headQueriedAt = wire.Past
 	s.hasCurrentChain = s.hasCurrentChain && head.isIn(s.chain)
@@ -297,12 +300,7 @@ func (s *Synchronizer) HandleLinkUp(now time.Duration, l *link.Link) {
 	}
 	s.dropExpiredSets()
 	s.resetPageSource(state)
-	if s.links.Len() <= crowdedLinkCount || !l.IsOpen() || !state.head.isIn(s.chain) {
-		s.update(now)
-		return
-	}
-	s.updateLink(l, state)
-	s.scheduleAt(now + crowdedUpdateDelay)
+	s.update(now)
 }
 
 // HandleLinkDown releases the state of l.
@@ -322,11 +320,10 @@ func (s *Synchronizer) HandleLinkDown(now time.Duration, l *link.Link, _ link.Cl
 	if !l.IsResponsive() && !s.IsChainOnly(l) {
 		s.failedLinkTimes = append(s.failedLinkTimes[max(0, len(s.failedLinkTimes)-outageLinkCount+1):], now)
 	}
-	if s.links.Delete(l); s.links.Len() <= crowdedLinkCount {
-		s.update(now)
-	} else {
-		s.scheduleAt(now + crowdedUpdateDelay)
-	}
+	s.links.Delete(l)
+	s.active.Delete(l)
+	s.headQueries.Delete(l)
+	s.update(now)
 }
 
 // HandleMessage processes a message of this package, from any link, blocked or not.
@@ -336,6 +333,7 @@ func (s *Synchronizer) HandleMessage(now time.Duration, l *link.Link, kind wire.
 		return nil
 	}
 	s.now = now
+	s.active.Put(l, state)
 	switch kind {
 	case KindHead:
 		err = s.handleHead(state, body)
@@ -395,7 +393,7 @@ func (s *Synchronizer) NextDeadline() time.Duration { return s.deadline }
 func (s *Synchronizer) scheduleAt(deadline time.Duration) { s.deadline = min(s.deadline, deadline) }
 
 // update derives all work and the next deadline from the current state. It takes time linear in the
-// number of links, and runs only for this package's own events.
+// number of active links, and runs only for this package's own events.
 func (s *Synchronizer) update(now time.Duration) {
 	s.now, s.deadline = now, wire.Never
 	if s.IsDeliveryHeld() {
@@ -405,22 +403,23 @@ func (s *Synchronizer) update(now time.Duration) {
 	s.commitStaged()
 	s.updateCurrency()
 	s.requestRotations()
-	for l, state := range s.links.All() {
+	if s.wasHeld && !s.IsDeliveryHeld() {
+		s.activateAllLinks()
+	}
+	s.wasHeld = s.IsDeliveryHeld()
+	for l, state := range s.active.All() {
 		if l.IsOpen() {
-			s.updateLink(l, state)
+			s.updateBlocking(l, state)
+			s.updatePageWait(l, state)
+			s.requestAmendments(l, state)
 		}
 	}
 	s.answerHeadQueries()
 	s.requestPages()
 	s.fetchOfferedAmendment()
 	s.exchangeReports()
+	s.deactivateIdleLinks()
 	s.startNextSave()
-}
-
-func (s *Synchronizer) updateLink(l *link.Link, state *linkState) {
-	s.updateBlocking(l, state)
-	s.updatePageWait(l, state)
-	s.requestAmendments(l, state)
 }
 
 func (s *Synchronizer) updateBlocking(l *link.Link, state *linkState) {

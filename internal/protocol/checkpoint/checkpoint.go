@@ -81,6 +81,7 @@ type Service struct {
 	escapeState escapeState
 	standby     standby
 	neighbors   link.Table[neighbor]
+	subscribers link.Table[neighbor] // includes every neighbor whose request for proofs is in force
 	// latest describes the newest satisfied proof.
 	latest        evidence
 	counters      Counters
@@ -181,6 +182,7 @@ func (s *Service) HandleLinkUp(now time.Duration, l *link.Link) {
 // HandleLinkDown forgets l.
 func (s *Service) HandleLinkDown(now time.Duration, l *link.Link, reason link.CloseReason) {
 	s.neighbors.Delete(l)
+	s.subscribers.Delete(l)
 	if w := s.findStandby(l); w != nil && reason == link.ReasonOverload {
 		w.faultedAt = now
 	}

@@ -30,16 +30,18 @@ func (n *subscriber) accepts(now time.Duration, id WitnessID) bool {
 }
 
 func (s *Service) hasSubscriber(now time.Duration, id WitnessID) bool {
-	for _, n := range s.neighbors.All() {
+	for l, n := range s.subscribers.All() {
 		if n.accepts(now, id) {
 			return true
+		} else if n.request.Stride == 0 && now >= n.expiresAt {
+			s.subscribers.Delete(l)
 		}
 	}
 	return false
 }
 
 func (s *Service) isFeeder() bool {
-	for _, n := range s.neighbors.All() {
+	for _, n := range s.subscribers.All() {
 		if n.request.Stride > 0 {
 			return true
 		}
@@ -64,6 +66,7 @@ func (s *Service) handleRequest(now time.Duration, l *link.Link, n *neighbor, bo
 		request: request, hasRequest: true, expiresAt: now + requestLifetime, heldTag: request.HeldTag,
 		heldAt: now - min(request.Age, MaxCurrentAge),
 	}
+	s.subscribers.Put(l, n)
 	if proof, issuedAt := s.selectProof(now, &n.subscriber); proof.Checkpoint != nil && s.mayReply(now) {
 		s.sendProof(now, l, &n.subscriber, proof, issuedAt)
 	}
@@ -100,7 +103,7 @@ func (s *Service) selectProof(now time.Duration, n *subscriber) (best Proof, bes
 
 // relayProof sends a satisfied proof to the neighbors to which it is due.
 func (s *Service) relayProof(now time.Duration, proof Proof, issuedAt time.Duration) {
-	for l, n := range s.neighbors.All() {
+	for l, n := range s.subscribers.All() {
 		if n.accepts(now, proof.Witness) && s.isProofDue(&n.subscriber, proof, issuedAt, n.wasQuiet) {
 			s.sendProof(now, l, &n.subscriber, proof, issuedAt)
 		}

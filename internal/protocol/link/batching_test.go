@@ -35,3 +35,25 @@ func TestComputeBatchDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchScanFollowsTheFastestOfManyLinks(t *testing.T) {
+	const roundLength = 4 // calls
+	var scan batchScan
+	links := make([]*Link, roundLength*batchScanLength)
+	for index := range links {
+		links[index] = &Link{path: path{minRoundTrip: time.Second}}
+	}
+	requireDelay := func(expected time.Duration) {
+		t.Helper()
+		for call := range 3 * roundLength {
+			if delay := scan.advance(links); call >= 2*roundLength && delay != expected {
+				t.Fatalf("call %d: delay %v, expected %v", call, delay, expected)
+			}
+		}
+	}
+	requireDelay(MaxBatchDelay)
+	links[2*batchScanLength].path.minRoundTrip = 8 * time.Millisecond
+	requireDelay(2 * time.Millisecond)
+	links[2*batchScanLength] = nil
+	requireDelay(MaxBatchDelay)
+}

@@ -89,6 +89,13 @@ type Endpoint struct {
 	dirty    []*Link
 	closing  []*Link
 
+	batchScan batchScan
+	// catchUpLinks holds the links that have queued bytes of PriorityCatchUp.
+	catchUpLinks   Table[struct{}]
+	iterationCount int64
+	// orderFrameCounts holds the number of unfinished frames of each Message.OrderPrefix, over all links.
+	orderFrameCounts map[uint64]int
+
 	abandonedDials []abandonedDial // oldest first
 
 	ready  [priorityCount]readyQueue
@@ -117,6 +124,7 @@ func NewEndpoint(config Config, handler Handler) *Endpoint {
 	class := config.Session.Link
 	e := &Endpoint{
 		config: config, handler: handler, bySerial: make(map[uint32][]*Link), sendAt: wire.Never,
+		orderFrameCounts:      make(map[uint64]int),
 		refreshedAt:           distantPast,
 		stall:                 stallDetector{acknowledgedSentAt: distantPast},
 		probeAllBudget:        wire.NewBudget(1/probeAllInterval.Seconds(), 2),
@@ -161,12 +169,20 @@ func (e *Endpoint) Sessions() *session.Table { return e.sessions }
 func (e *Endpoint) Links() iter.Seq[*Link] {
 	return func(yield func(*Link) bool) {
 		for index := 0; index < len(e.links); index++ {
+			e.iterationCount++
 			if l := e.links[index]; l != nil && !l.closed && !yield(l) {
 				return
 			}
 		}
 	}
 }
+
+// CatchUpLinks iterates over the links that have queued bytes of PriorityCatchUp.
+func (e *Endpoint) CatchUpLinks() iter.Seq2[*Link, *struct{}] { return e.catchUpLinks.All() }
+
+// GetIterationCount returns the number of steps that Links, Table.All and the searches of send queues have taken.
+// It must grow with the number of events, and not with their product with the number of links or frames.
+func (e *Endpoint) GetIterationCount() int64 { return e.iterationCount }
 
 // FindLink returns the oldest open link to a device with the given serial number, or nil.
 func (e *Endpoint) FindLink(serial uint32) *Link {
@@ -282,6 +298,7 @@ func (e *Endpoint) finishClose(now time.Duration, l *Link) {
 	if e.links[l.slot] != l {
 		return
 	}
+	l.visitFrames(e.releaseOrderFrame)
 	if l.notifyRemote {
 		l.sendClose(now)
 	}

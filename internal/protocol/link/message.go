@@ -208,6 +208,9 @@ func (l *Link) queueMessage(message Message) bool {
 		l.sender.delayedUntil = min(l.sender.delayedUntil, l.endpoint.now+message.Delay)
 	}
 	frames := make([]frame, max((size+stride-1)/stride, 1))
+	if template.orderMessage != nil {
+		l.endpoint.orderFrameCounts[message.OrderPrefix] += len(frames)
+	}
 	body, tail := message.Body, message.Tail
 	for index := range frames {
 		f := &frames[index]
@@ -217,6 +220,7 @@ func (l *Link) queueMessage(message Message) bool {
 		tailSize := min(len(tail), stride-bodySize)
 		f.body, f.tail, body, tail = body[:bodySize], tail[:tailSize], body[bodySize:], tail[tailSize:]
 		l.accountQueuedBytes(f.priority, f.getDataSize()+frameAccountingSize)
+		l.sender.indexFrame(f)
 		queue.pushBack(f)
 	}
 	if message.IsBarrier {
@@ -232,13 +236,13 @@ func (l *Link) queueMessage(message Message) bool {
 // Cancel stops sending and retransmitting the messages of the given kind and key.
 // A long message whose transmission has started is completed, because its receiver would keep the fragments for minutes.
 func (l *Link) Cancel(kind wire.Kind, key uint64) {
-	l.cancelFrames(maxAbandonedSize, func(f *frame) bool { return f.kind == kind && f.key == key })
+	l.cancelFrames(key, maxAbandonedSize, func(f *frame) bool { return f.kind == kind && f.key == key })
 }
 
 // CancelKind is Cancel for all messages of a kind. It completes those above maxSize whose transmission has started.
 // It returns the sorted keys of the messages that were pending.
 func (l *Link) CancelKind(kind wire.Kind, maxSize int) (keys []uint64) {
-	l.cancelFrames(min(maxSize, maxAbandonedSize), func(f *frame) bool {
+	l.cancelFrames(0, min(maxSize, maxAbandonedSize), func(f *frame) bool {
 		if f.kind == kind && !f.finished {
 			keys = append(keys, f.key)
 		}
@@ -248,9 +252,10 @@ func (l *Link) CancelKind(kind wire.Kind, maxSize int) (keys []uint64) {
 	return slices.Compact(keys)
 }
 
-func (l *Link) cancelFrames(maxSize int, isSelected func(*frame) bool) {
+// cancelFrames finishes the selected frames. Unless key is 0, all of them have that key.
+func (l *Link) cancelFrames(key uint64, maxSize int, isSelected func(*frame) bool) {
 	var unstartedNumber uint64
-	l.visitFrames(func(f *frame) {
+	l.visitFramesOfKey(key, func(f *frame) {
 		if !isSelected(f) {
 			return
 		}
@@ -270,13 +275,17 @@ func (l *Link) IsPending(kind wire.Kind, key uint64) bool {
 
 // IsPendingAtPriority is like IsPending, but ignores messages that are less urgent than priority.
 func (l *Link) IsPendingAtPriority(kind wire.Kind, key uint64, priority Priority) (isPending bool) {
-	l.visitFrames(func(f *frame) {
+	l.visitFramesOfKey(key, func(f *frame) {
 		isPending = isPending || f.kind == kind && f.key == key && f.priority <= priority && !f.finished
 	})
 	return isPending
 }
 
-func (l *Link) visitFrames(visit func(*frame)) {
+func (l *Link) visitFrames(visitFrame func(*frame)) {
+	visit := func(f *frame) {
+		l.endpoint.iterationCount++
+		visitFrame(f)
+	}
 	for f := l.sender.delayed.head; f != nil; f = f.next {
 		visit(f)
 	}
@@ -305,12 +314,19 @@ func (l *Link) refreshFrame(now time.Duration, f *frame) {
 func (l *Link) finishFrame(f *frame) {
 	if !f.finished {
 		l.accountQueuedBytes(f.priority, -f.getDataSize()-frameAccountingSize)
-		f.finished, f.body, f.tail, f.orderMessage = true, nil, nil, nil
+		l.endpoint.releaseOrderFrame(f)
+		l.sender.unindexFrame(f)
+		f.finished, f.body, f.tail = true, nil, nil
 	}
 }
 
 func (l *Link) accountQueuedBytes(priority Priority, change int) {
 	l.sender.queuedBytes[priority] += change
+	if priority == PriorityCatchUp && l.sender.queuedBytes[priority] > 0 {
+		l.endpoint.catchUpLinks.Put(l, &struct{}{})
+	} else if priority == PriorityCatchUp {
+		l.endpoint.catchUpLinks.Delete(l)
+	}
 	if priority != PriorityBody { // all links share the bytes of a live body
 		l.endpoint.queuedBytes += change
 	}

@@ -57,6 +57,8 @@ type sentPacket struct {
 
 // sender is the sending half of a link.
 type sender struct {
+	framesByKey map[uint64][]*frame // nil, or all unfinished frames whose key is not 0
+
 	// barrier is the frame of the latest Message.IsBarrier, or nil.
 	barrier           *frame
 	queues            [priorityCount]frameQueue

@@ -27,19 +27,42 @@ type orderMessage struct {
 	wrapperSize int
 }
 
-// RewrapMessages replaces each pending message of the selected orders whose wrapper has changed in size. A
+// releaseOrderFrame removes f from Endpoint.orderFrameCounts, once.
+func (e *Endpoint) releaseOrderFrame(f *frame) {
+	if m := f.orderMessage; m != nil {
+		if e.orderFrameCounts[m.OrderPrefix]--; e.orderFrameCounts[m.OrderPrefix] == 0 {
+			delete(e.orderFrameCounts, m.OrderPrefix)
+		}
+		f.orderMessage = nil
+	}
+}
+
+// RewrapMessages replaces each pending message of the selected orders and links whose wrapper has changed in size. A
 // retransmission after an outage would otherwise not name a successor that has arrived meanwhile.
-func (e *Endpoint) RewrapMessages(isSelected func(orderPrefix uint64) bool) {
+// It calls isSelected once for each pending order, in any order, and reads no queue unless it selects one.
+func (e *Endpoint) RewrapMessages(isSelected func(orderPrefix uint64) bool, isLinkSelected func(*Link) bool) {
+	selected := map[uint64]bool{}
+	for prefix := range e.orderFrameCounts {
+		if isSelected(prefix) {
+			selected[prefix] = true
+		}
+	}
+	if len(selected) == 0 {
+		return
+	}
 	for l := range e.Links() {
+		if !isLinkSelected(l) {
+			continue
+		}
 		var outdated []*orderMessage
 		l.visitFrames(func(f *frame) {
-			if m := f.orderMessage; m != nil && isSelected(m.OrderPrefix) && !slices.Contains(outdated, m) &&
+			if m := f.orderMessage; m != nil && selected[m.OrderPrefix] && !slices.Contains(outdated, m) &&
 				len(l.buildWrapper(&m.Message)) != m.wrapperSize {
 				outdated = append(outdated, m)
 			}
 		})
 		for _, m := range outdated {
-			l.cancelFrames(MaxMessageSize, func(f *frame) bool { return f.orderMessage == m })
+			l.cancelFrames(m.Key, MaxMessageSize, func(f *frame) bool { return f.orderMessage == m })
 			l.queueMessage(m.Message)
 		}
 	}

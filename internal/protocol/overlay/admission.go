@@ -55,6 +55,8 @@ type admission struct {
 	visitCount, feedCount int
 	standbyCounts         [standbyKindCount]int // included in visitCount
 	sweepAt               time.Duration
+	// visits holds the short inbound visits, oldest first, and at most about as many links that no longer are.
+	visits []*link.Link
 	// absentSerials holds the relays that may return, oldest first. See slotsPerReturn.
 	absentSerials []uint32
 	// scanBudget limits the searches through all links that applicants cause when no slot is free.
@@ -212,15 +214,20 @@ func describeLink(l *link.Link, rendezvous []netip.AddrPort) descriptor {
 }
 
 func (o *Overlay) admitVisit(now time.Duration, l *link.Link) {
-	if o.admission.countShortVisits() >= visitsPerSlot*o.admission.limit {
-		var oldest *linkState
-		for other, state := range o.links.All() {
-			if state.role == roleInboundVisit && state.standby == standbyNone && (oldest == nil || other.OpenedAt() < oldest.link.OpenedAt()) {
-				oldest = state
-			}
-		}
-		o.closeLink(now, oldest, link.ReasonFull)
+	isShortVisit := func(other *link.Link) bool {
+		state := o.links.Get(other)
+		return state != nil && state.standby == standbyNone
 	}
+	if o.admission.countShortVisits() >= visitsPerSlot*o.admission.limit {
+		index := slices.IndexFunc(o.admission.visits, isShortVisit)
+		o.closeLink(now, o.links.Get(o.admission.visits[index]), link.ReasonFull)
+		clear(o.admission.visits[:index+1])
+		o.admission.visits = o.admission.visits[index+1:]
+	}
+	if len(o.admission.visits) > 2*o.admission.countShortVisits() {
+		o.admission.visits = slices.DeleteFunc(o.admission.visits, func(other *link.Link) bool { return !isShortVisit(other) })
+	}
+	o.admission.visits = append(o.admission.visits, l)
 	o.admission.visitCount++
 	o.admission.sweepAt = min(o.admission.sweepAt, now+visitTimeout)
 	o.addLink(now, l, roleInboundVisit, nil)

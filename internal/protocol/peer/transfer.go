@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -66,7 +67,9 @@ func (p *Peer) readOrder(now time.Duration, id record.OrderID, callback orderset
 func (p *Peer) isBusy(l *link.Link) bool { return p.reconciler.IsBusy(p.now, l) }
 
 // CheckInvariants returns an error if the state of the scheduler contradicts itself. It is valid after Flush.
-func (p *Peer) CheckInvariants() error { return p.transfer.CheckInvariants() }
+func (p *Peer) CheckInvariants() error {
+	return errors.Join(p.transfer.CheckInvariants(), p.reconciler.CheckInvariants(), p.chain.CheckInvariants())
+}
 
 // transferObserver is the Peer in its roles as transfer.Observer and transfer.Witnesses.
 type transferObserver Peer

@@ -107,7 +107,8 @@ func (r *Reconciler) endComparison(p *partner) {
 func (r *Reconciler) completeComparison(p *partner) {
 	p.mayHaveUnlisted = p.comparison.prunedCount >= maxPrunedEntries
 	r.endComparison(p)
-	p.isConfirmed, p.isFinalDue, p.compared = true, true, p.digest
+	r.confirmPartner(p)
+	p.isFinalDue, p.compared = true, p.digest
 	p.isProvisional = p.isProvisional || r.transfer.CountListed() > 0
 }
 
@@ -115,7 +116,7 @@ func (r *Reconciler) completeComparison(p *partner) {
 // list the same orders; another partner waits for it no longer than its own answer could take.
 func (r *Reconciler) advanceComparisons(now time.Duration) {
 	var next *partner
-	for _, p := range r.partners.All() {
+	for _, p := range r.active.All() {
 		if p.comparison == nil {
 			continue
 		}

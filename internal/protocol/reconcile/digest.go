@@ -106,7 +106,8 @@ func (r *Reconciler) handleDigest(now time.Duration, p *partner, body []byte) er
 	isMatch, difference := digest.matches(held), digest.Count-held.Count
 	r.setAhead(now, p, difference > 0)
 	if isMatch && digest.Until == r.orderSet.FindHighestIssuedAt() && r.progress.isSynchronized && !p.isComparing() {
-		p.isConfirmed, p.isBehind, p.residual = true, false, residual{}
+		r.confirmPartner(p)
+		p.isBehind, p.residual = false, residual{}
 		return nil
 	}
 	delay := time.Duration(0)
@@ -120,6 +121,7 @@ func (r *Reconciler) handleDigest(now time.Duration, p *partner, body []byte) er
 func (r *Reconciler) scheduleEvaluation(p *partner, deadline time.Duration) {
 	if p.hasDigest {
 		p.evaluateAt = min(p.evaluateAt, deadline)
+		r.active.Put(p.link, p)
 		r.wakeAt(p.evaluateAt)
 	}
 }
@@ -138,7 +140,8 @@ func (r *Reconciler) evaluateDigest(now time.Duration, p *partner) {
 	case isMatch:
 		r.endComparison(p)
 		r.setAhead(now, p, false)
-		p.isConfirmed, p.residual = true, residual{}
+		r.confirmPartner(p)
+		p.residual = residual{}
 		p.forgetUnserved()
 		if digest.Until < r.orderSet.FindHighestIssuedAt() {
 			r.replyToProbe(now, p)
@@ -194,10 +197,11 @@ func (r *Reconciler) scheduleNotification(now time.Duration) {
 func (r *Reconciler) sendDueDigests(now time.Duration) {
 	isFetching := r.transfer.IsBehind(now)
 	isNotifying := r.notifyAt != wire.Never && (!isFetching || now >= r.notifyAt)
+	partners := &r.active
 	if isNotifying {
-		r.notifyAt = wire.Never
+		r.notifyAt, partners = wire.Never, &r.partners
 	}
-	for _, p := range r.partners.All() {
+	for _, p := range partners.All() {
 		if p.isFinalDue && p.comparison == nil && !isFetching {
 			r.finishExchange(now, p) // It does not answer a final digest, so the notification may still be due.
 		}

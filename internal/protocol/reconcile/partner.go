@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -73,6 +74,28 @@ type partner struct {
 }
 
 func (p *partner) isComparing() bool { return p.comparison != nil || p.evaluateAt != wire.Never }
+
+// hasWork reports whether HandleTimer may have to act on p without a further event of its link.
+func (p *partner) hasWork() bool {
+	return p.isComparing() || p.isFinalDue || p.service != nil && len(p.service.refetch.dueIDs) > 0
+}
+
+// CheckInvariants returns an error if HandleTimer would skip a partner that has work. Tests and the simulator call it.
+func (r *Reconciler) CheckInvariants() error {
+	for l, p := range r.partners.All() {
+		if p.hasWork() && r.active.Get(l) == nil {
+			return fmt.Errorf("reconcile: partner %d has work, but is not active", l.Certificate().Serial)
+		}
+	}
+	return nil
+}
+
+func (r *Reconciler) confirmPartner(p *partner) {
+	if !p.isConfirmed {
+		p.isConfirmed = true
+		r.confirmedCount++
+	}
+}
 
 // addUnavailable keeps the newest orders, since an older one may wait for the header of its successor.
 func (r *Reconciler) addUnavailable(p *partner, listing ListedEntry) {

@@ -56,7 +56,10 @@ type Reconciler struct {
 	orderSet *orderset.OrderSet
 	transfer *transfer.Transfer
 	partners link.Table[partner]
-	progress progress
+	// active holds every partner for which hasWork is true. A witness has thousands of others, which HandleTimer skips.
+	active         link.Table[partner]
+	confirmedCount int // of the partners with isConfirmed
+	progress       progress
 
 	probeAt     time.Duration // next periodic digest
 	notifyAt    time.Duration // next digest to partners that may lack what catch-up has added
@@ -107,6 +110,10 @@ func (r *Reconciler) HandleLinkUp(now time.Duration, l *link.Link) {
 func (r *Reconciler) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReason) {
 	if p := r.partners.Get(l); p != nil {
 		r.partners.Delete(l)
+		r.active.Delete(l)
+		if p.isConfirmed {
+			r.confirmedCount--
+		}
 		r.endComparison(p)
 		r.wakeAt(now)
 	}
@@ -233,7 +240,7 @@ func (r *Reconciler) wakeAfter(now, deadline time.Duration) {
 func (r *Reconciler) HandleTimer(now time.Duration) {
 	r.deadline = wire.Never
 	r.retractDigests(now)
-	for _, p := range r.partners.All() {
+	for _, p := range r.active.All() {
 		r.applyAnswer(now, p)
 		r.expireQuery(now, p)
 		r.refetchEvictedOrders(now, p)
@@ -245,6 +252,11 @@ func (r *Reconciler) HandleTimer(now time.Duration) {
 	r.advanceComparisons(now)
 	r.sendDueDigests(now)
 	r.updateProgress(now)
+	for l, p := range r.active.All() {
+		if !p.hasWork() {
+			r.active.Delete(l)
+		}
+	}
 	if r.transfer.CountListed() > 0 {
 		r.wakeAt(now + pollInterval)
 	}

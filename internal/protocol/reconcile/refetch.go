@@ -37,6 +37,7 @@ func (r *Reconciler) noteEvictedOrders(now time.Duration, p *partner, answer *An
 			isAllowed := state.byteCount < maxRefetchBytes && state.counts[entry.ID] < maxRefetchCount
 			if isAllowed && r.orderSet.IsEvicted(entry.ID) && !slices.Contains(state.dueIDs, entry.ID) {
 				state.dueIDs, state.byteCount = append(state.dueIDs, entry.ID), state.byteCount+orderset.EstimateWriteBytes(entry)
+				r.active.Put(p.link, p)
 				r.wakeAt(now)
 			}
 		}

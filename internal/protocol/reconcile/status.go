@@ -136,21 +136,18 @@ func (p *partner) isInProgress(now time.Duration) bool {
 
 func (r *Reconciler) updateProgress(now time.Duration) {
 	state := &r.progress
-	confirmedCount, isComparing := 0, false
-	for _, p := range r.partners.All() {
-		if p.isConfirmed {
-			confirmedCount++
-		}
+	isComparing := false
+	for _, p := range r.active.All() {
 		isComparing = isComparing || p.isInProgress(now)
 	}
 	state.isRecheckDue = state.isRecheckDue && isComparing
-	if confirmedCount == 0 {
+	if r.confirmedCount == 0 {
 		state.isSynchronized, state.confirmedAt = false, wire.Never
 		return
 	}
 	state.confirmedAt = min(state.confirmedAt, now)
 	r.wakeAfter(now, state.confirmedAt+confirmationDelay)
-	isConfirmed := confirmedCount >= confirmationQuorum || now >= state.confirmedAt+confirmationDelay
+	isConfirmed := r.confirmedCount >= confirmationQuorum || now >= state.confirmedAt+confirmationDelay
 	switch {
 	case state.isSynchronized || !isConfirmed || isComparing:
 	case r.transfer.IsBehind(now): // No event reports that the last missing order has been refused.
@@ -196,7 +193,7 @@ func (r *Reconciler) assessUnavailable() (count int, isBelieved bool) {
 
 // countUnlisted estimates the missing orders that have yet to be listed, from partners whose listings were true.
 func (r *Reconciler) countUnlisted() (count int) {
-	for l, p := range r.partners.All() {
+	for l, p := range r.active.All() {
 		if p.comparison != nil && r.transfer.CountProven(l) > 0 {
 			count = max(count, p.digest.Count-r.summarizeKnown(p.digest.getRange()).Count)
 		}

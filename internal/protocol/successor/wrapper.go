@@ -85,16 +85,10 @@ func (t *Tracker) listSuccessors(
 
 // rewrapMessages makes the pending messages of the other orders of a subject name a new one.
 func (t *Tracker) rewrapMessages(added *orderset.Entry) {
-	verdicts := map[uint64]bool{added.ID.Prefix(): false}
 	t.config.Endpoint.RewrapMessages(func(prefix uint64) bool {
-		hasSubject, isDecided := verdicts[prefix]
-		if !isDecided {
-			entry, _ := t.FindHeader(prefix)
-			hasSubject = entry.Subject == added.Subject
-			verdicts[prefix] = hasSubject
-		}
-		return hasSubject
-	})
+		entry, _ := t.FindHeader(prefix)
+		return entry.Subject == added.Subject && prefix != added.ID.Prefix()
+	}, func(l *link.Link) bool { return added.Targets.Matches(l.Certificate().ListTargets()) })
 }
 
 func (t *Tracker) handleSuperseded(now time.Duration, l *link.Link, body []byte) error {

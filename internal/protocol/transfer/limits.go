@@ -184,8 +184,8 @@ func (t *Transfer) computeQuota() float64 {
 }
 
 func (t *Transfer) countCatchUpClients(except *neighbor) (count int, isUplinkClaimed bool) {
-	for _, n := range t.neighbors {
-		if n != except && n.link.QueuedBytes(link.PriorityCatchUp) > 0 {
+	for l := range t.config.Endpoint.CatchUpLinks() {
+		if n := t.byLink.Get(l); n != nil && n != except {
 			count++
 			isUplinkClaimed = isUplinkClaimed || !n.isBeyondQuota && !n.link.GetRemoteAccess().IsSlow()
 		}

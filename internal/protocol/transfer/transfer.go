@@ -176,9 +176,9 @@ func (t *Transfer) HandleLinkDown(now time.Duration, l *link.Link, reason link.C
 	if n == nil {
 		return
 	}
-	isClosed := func(other *neighbor) bool { return other == n }
-	t.neighbors = slices.DeleteFunc(t.neighbors, isClosed)
-	t.ranking.candidates = slices.DeleteFunc(t.ranking.candidates, isClosed)
+	index := slices.Index(t.neighbors, n)
+	t.neighbors = slices.Delete(t.neighbors, index, index+1)
+	t.ranking.candidates = slices.DeleteFunc(t.ranking.candidates, func(other *neighbor) bool { return other == n })
 	for len(n.requests) > 0 {
 		t.removeRequest(n.requests[0])
 	}

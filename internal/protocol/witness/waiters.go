@@ -20,6 +20,9 @@ type waiter struct {
 // of a call's own batch and of earlier calls counts for it. That of later calls does not, or a burst would never end it.
 func (s *Service) answerWaiters(now time.Duration) {
 	c := &s.confirmations
+	if len(c.waiters) == 0 {
+		return
+	}
 	var remaining []waiter
 	progressAt, byteCount, includedCount, minTimeout := wire.Past, 0, 0, s.findMinLinkTimeout()
 	for _, w := range c.waiters {

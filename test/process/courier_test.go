@@ -178,6 +178,20 @@ func TestCutOffStationWithAClockHoldsOnlyCommandsFromBeforeItsStart(t *testing.T
 	c.runCourier(c.station, "2 applied\n  1 held: awaits_confirmation: a majority", "apply", bundle)
 }
 
+func TestCourierCarriesAHeadWhoseSealIsOlderThanTheWindow(t *testing.T) {
+	t.Parallel()
+	c := startCourierCluster(t)
+	c.publishOrder(c.operator, c.Network.NewOrder("old", time.Now().AddDate(0, -6, 0).UnixMilli(), nil))
+	c.rotate()
+	c.publishFor("station-2", record.Header{Subject: "new"}, nil)
+	requireSuccess(t, c.operator.Stop())
+	bundle := c.writeFile(c.operator, "2 orders", "pack")
+	requireSuccess(t, c.station.Start(newContext(t, liveDeadline)))
+	c.runCourier(c.station, "generation 2, 0 revoked devices, 2 of 2 orders new", "apply", bundle)
+	reportResult(t, c.station, client.ResultApplied, "")
+	reportResult(t, c.station, client.ResultApplied, "")
+}
+
 func TestCarriedReceiptDoesNotReplaceALaterSurvey(t *testing.T) {
 	t.Parallel()
 	c := startCourierCluster(t)

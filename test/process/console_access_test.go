@@ -179,7 +179,7 @@ func TestConsoleRefusesCallersWithoutCredentials(t *testing.T) {
 		p.proposeText("pump", "off")
 		return nil
 	})
-	if listed := runProgram(t, executable, "console", "token", "list", "--data", p.peer.Directory); strings.Contains(listed, "siem") || !strings.Contains(listed, "olga") {
+	if listed := runProgram(t, executable, "console", "token", "list", "--data", p.peer.Directory); strings.Contains(listed, "siem") || !strings.Contains(listed, "desk-1") {
 		t.Errorf("the stream ended with %v, and the tokens are:\n%s", err, listed)
 	}
 	api.call(viewer.Token, "GET /v1/proposals", "", nil, nil, http.StatusUnauthorized)

@@ -47,7 +47,7 @@ type consoleProcess struct {
 	arguments []string
 	address   string
 	url       string
-	// operator has the token of "olga", which tokenPath holds too.
+	// operator has the token of "desk-1", which tokenPath holds too.
 	operator  *console.Client
 	tokenPath string
 }
@@ -65,7 +65,7 @@ func (c *cluster) startConsoleWithRoster(peerIndex int, fleet *roster.Roster, fl
 	p := &consoleProcess{cluster: c, peer: peer, address: host + ":0"}
 	p.arguments = append([]string{"console", "--data", peer.Directory, "--roster", writeConsoleFile(t, "roster.csv", fleet.Encode())}, flags...)
 	p.start()
-	token := runProgram(t, executable, "console", "token", "create", "--data", peer.Directory, "olga")
+	token := runProgram(t, executable, "console", "token", "create", "--data", peer.Directory, "desk-1")
 	p.operator, p.tokenPath = p.newClient(), writeConsoleFile(t, "token", []byte(token))
 	p.operator.Token = strings.TrimSpace(token)
 	return p

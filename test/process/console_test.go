@@ -35,7 +35,7 @@ func TestConsoleCarriesDecisionsFromProposalToStation(t *testing.T) {
 	first := p.proposeText("intake/gate", "open 60%", "--reason", "routine")
 	answerProposal(signers[:2], 1, "sign 1")
 	proposal := p.waitForProposal(first, "two signatures", func(proposal console.Proposal) bool { return len(proposal.Signed) == 2 })
-	if proposal.State != console.StateOpen || proposal.Author != "olga" || !slices.Equal(proposal.Missing, names[2:]) || len(readLog(t, p.peer)) != 0 {
+	if proposal.State != console.StateOpen || proposal.Author != "desk-1" || !slices.Equal(proposal.Missing, names[2:]) || len(readLog(t, p.peer)) != 0 {
 		t.Fatalf("after two signatures: %+v", proposal)
 	}
 	answerProposal(signers[2:], 1, "sign 1")

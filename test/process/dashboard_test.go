@@ -298,7 +298,7 @@ func TestConsolePageLogsInDraftsAndWithdraws(t *testing.T) {
 	page.typeText("#draft [name=devices]", kb.End+kb.Backspace+kb.Backspace+"n-3"+kb.Enter)
 	page.waitForText("#preview", "open 60% → closestation-31 station")
 	page.clickElement("#submit")
-	page.waitForText("#proposals li", "gate open 60% → close0 of 3 signedolga: "+markup)
+	page.waitForText("#proposals li", "gate open 60% → close0 of 3 signeddesk-1: "+markup)
 	page.clickElement("#proposals li")
 	page.clickElement("#withdraw")
 	page.waitForText("#detail", "withdrawn")

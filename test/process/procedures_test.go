@@ -46,7 +46,7 @@ func TestFloodNightProcedureWorks(t *testing.T) {
 	runFloodNight(t, func(steps, _ []string) string {
 		replacer := strings.NewReplacer("https://console.example:8470", "$url", "--key ana", "--key $name", "\n", "")
 		return `quorumcast console --data control-room --roster roster.csv --listen 127.0.0.1:0 > console.log &
-quorumcast console token create --data control-room olga > olga.token
+quorumcast console token create --data control-room desk-1 > desk-1.token
 until url=$(grep -o 'http://[^ ]*' console.log); do sleep 0.05; done
 for name in ana raj wen; do
 	{ until grep -qs 'PROPOSAL 1' $name.log; do sleep 0.05; done; echo 'sign 1'; } | ` + replacer.Replace(steps[0]) + ` > $name.log &

@@ -37,6 +37,11 @@ Simulated: `fleet-restart` with 3,000 stations, and witnesses with a twentieth o
 - The fourth row gained nothing that this run can show. The guess was that the CPU bound. In fact the reads filled the uplink first, and the stores the CPU afterwards. The last row overlaps the two.
 - One datagram for each backoff of 20 s lost what a handshake's retransmissions had given: an order was 11 s late after a partition. Up to three copies now precede a long backoff.
 
+At full size, the protocol of the third row, with the pause of the address queries, had 19 timeouts and no miss. It confirmed 99% within 15.3 to 17.5 s on LTE-M or faster. The last row was not run at full size.
+
+A real witness spends 0.17 to 0.20 ms on a known station, against 1.9 ms before. About half of that is the token's signature. The last 1% of 60,000 starts take another 6 s, in which the stations only repeat lost exchanges.
+After its own restart it needs 0.3 ms. Deriving the keys of the stored tokens while idle, or saving them, would remove that; neither is done.
+
 ## Heads
 
 Equal digests replace the comparison of a routine start, and close a fence. Asking by digest alone would hold every setpoint until the whole catch-up has ended, which takes hours on UHF.

@@ -190,7 +190,11 @@ func BenchmarkStarts(b *testing.B) {
 		runProgram(b, "taskset", "--all-tasks", "--cpu-list", "--pid", "0", strconv.Itoa(f.witness.ProcessID()))
 		f.beginStart()
 		var duration time.Duration
-		cpuPercent := measureCPUPercent(b, f.witness, func() { duration = f.runUntilConfirmed(stationCount) })
+		cpuPercent := measureCPUPercent(b, f.witness, func() {
+			duration = f.runUntilConfirmed(stationCount * 99 / 100)
+			b.ReportMetric(duration.Seconds(), name+"-p99-s")
+			duration += f.runUntilConfirmed(stationCount)
+		})
 		b.ReportMetric(duration.Seconds(), name+"-s")
 		b.ReportMetric(cpuPercent/100*float64(duration.Microseconds())/stationCount, name+"-cpu-µs/start")
 		b.ReportMetric(float64(f.sentBytes)/stationCount, name+"-sent-B/start")

@@ -80,7 +80,7 @@ func (s *Surveyor) sendDueHints(now time.Duration, survey *leafSurvey) time.Dura
 		})
 		message := link.Message{Kind: KindHint, Body: encodeNonce(survey.nonce), Unacknowledged: len(relays) > maxHintCount/2}
 		for _, index := range s.config.Random.Perm(len(relays))[:min(len(relays), maxHintCount)] {
-			if size := relays[index].ComputeWireSize(len(message.Body)); !message.Unacknowledged || survey.wireBytes+size <= maxCarrierBytes {
+			if size := relays[index].ComputeWireSize(len(message.Body)); survey.wireBytes+size <= maxCarrierBytes {
 				survey.wireBytes, survey.hintedSerials = survey.wireBytes+size, appendLink(survey.hintedSerials, relays[index])
 				s.sendMessage(relays[index], message)
 			}

@@ -12,11 +12,12 @@ import (
 )
 
 const (
-	// A leaf answers a poll with a burst of burstSize copies of its receipt, as long as they fit maxCopyBytes, or in two bursts.
+	// A leaf answers a poll with a burst of burstSize copies of its receipt, as long as they fit maxCopyBytes, or up to minCopyCount.
 	// With a poll or two from each of eleven neighbors, that is just under 2 kB. Later bursts have one copy,
 	// since a silent leaf would still pay for the polls.
 	burstSize    = 3
 	maxCopyBytes = 1150
+	minCopyCount = burstSize + minBurstSize
 	// Bursts are burstInterval plus a round trip of at most maxFeedbackRoundTrip apart, since pollers see their effect late.
 	// A pace shortens that half as much as the other intervals, because the recipients' routes may be slower than the poller's.
 	burstInterval        = 6 * time.Second
@@ -27,6 +28,8 @@ const (
 	// For followPeriod after a poll, a leaf whose receipt is unsettled checks it every followInterval, and sends it once it is settled.
 	followPeriod   = time.Minute
 	followInterval = 250 * time.Millisecond
+	// In a state survey, it does so only while it has spent at most maxUnaskedBytes.
+	maxUnaskedBytes = 1000
 	// maxRecipientCount is well above the neighbors of a leaf. Beyond it, the oldest entry is forgotten.
 	maxRecipientCount = 32
 	// A burst has only minBurstSize copies if the cost of the next recipient exceeds the lowest by maxExtraCost.
@@ -102,15 +105,14 @@ func (s *Surveyor) answerInBursts(now time.Duration, from *link.Link, p poll, re
 		survey.hintAt = now + hintDelay
 		s.leafAt = min(s.leafAt, survey.hintAt)
 	}
-	if answer := append(encodeNonce(p.nonce), receipt.Encoded...); !slices.Equal(answer, survey.answer) {
-		// A consumer that works through a batch changes the receipt between any two polls, so only its last step is sent at once.
-		survey.answer, survey.copyCount, survey.lacksOrder = answer, 0, receipt.Results.Contains(StateMissing)
-		if receipt.Results.isSettled() {
-			survey.feedbackDelay = 0
-		}
-	}
+	// A consumer that works through a batch changes the receipt between any two polls, so only its last step is sent at once.
+	hasSettled := survey.setAnswer(receipt) && receipt.Results.isSettled()
 	switch elapsed := now - survey.lastBurstAt; {
 	case p.isUrgent:
+		s.sendFromLeaf(survey, from, link.Message{Kind: KindAnswer, Body: survey.answer})
+	case hasSettled && (elapsed < survey.feedbackDelay || survey.copyCount >= minCopyCount):
+		// Only in a state survey. The poll may be a further request of a shared one, which must not wait for a burst.
+		survey.copyCount++
 		s.sendFromLeaf(survey, from, link.Message{Kind: KindAnswer, Body: survey.answer})
 	case elapsed >= survey.feedbackDelay:
 		survey.feedbackDelay = min(p.pace.scale(2*burstInterval), burstInterval) + min(from.RoundTrip(), maxFeedbackRoundTrip)
@@ -121,6 +123,21 @@ func (s *Surveyor) answerInBursts(now time.Duration, from *link.Link, p poll, re
 	}
 }
 
+// setAnswer reports whether receipt is new. It then gets bursts of its own, except in a state survey, which any
+// receipt completes. There, the copies of all revisions share one budget.
+func (v *leafSurvey) setAnswer(receipt *Receipt) bool {
+	answer := append(encodeNonce(v.nonce), receipt.Encoded...)
+	if slices.Equal(answer, v.answer) {
+		return false
+	}
+	if v.answer = answer; receipt.Heads == nil {
+		if v.copyCount, v.lacksOrder = 0, receipt.Results.Contains(StateMissing); receipt.Results.isSettled() {
+			v.feedbackDelay = 0
+		}
+	}
+	return true
+}
+
 // sendBurst returns the number of copies that it sent.
 func (s *Surveyor) sendBurst(now time.Duration, survey *leafSurvey) int {
 	ranked, costs := s.rankRecipients(survey)
@@ -128,7 +145,7 @@ func (s *Surveyor) sendBurst(now time.Duration, survey *leafSurvey) int {
 		survey.isDeferred = false
 		return 0
 	}
-	maxCopyCount := max(2*burstSize, maxCopyBytes/ranked[0].ComputeWireSize(len(survey.answer)))
+	maxCopyCount := max(minCopyCount, maxCopyBytes/ranked[0].ComputeWireSize(len(survey.answer)))
 	count := max(1, min(len(ranked), burstSize, maxCopyCount-survey.copyCount))
 	if survey.lacksOrder {
 		count = 1
@@ -166,8 +183,13 @@ func (s *Surveyor) sendSettledReceipt(now time.Duration, survey *leafSurvey) tim
 		survey.unsettledID = receipt.unsettledID
 		return nextAt
 	}
-	survey.answer, survey.followUntil = append(encodeNonce(survey.nonce), s.signReceipt(now, survey.nonce, survey.prefixes).Encoded...), 0
-	survey.copyCount, survey.lacksOrder, survey.feedbackDelay = 0, false, 0
+	survey.followUntil = 0
+	// A state survey needs no second receipt, so this one must leave room for the remaining polls and bursts.
+	if survey.prefixes.isStateSurvey() && survey.wireBytes > maxUnaskedBytes {
+		return wire.Never
+	}
+	survey.setAnswer(s.signReceipt(now, survey.nonce, survey.prefixes))
+	survey.copyCount++
 	s.sendFromLeaf(survey, survey.poller, link.Message{Kind: KindChange, Body: survey.answer})
 	return wire.Never
 }

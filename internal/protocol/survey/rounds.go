@@ -84,7 +84,7 @@ type neighborState struct {
 	// failureCount is the number of times that the link was a parent, and receipts did not arrive.
 	failureCount int
 	hasDetour    bool
-	// wasPending is set once a round has listed the neighbor, and isProbed once a leaf has been told of the survey without that.
+	// wasPending is set once a round has listed the neighbor, and isProbed once a leaf has been told of the survey, by a probe or on a new link.
 	wasPending, isProbed bool
 	// pollAt is 0 unless the neighbor is pending. isPolled is set while a poll awaits its answer, the verified receipt.
 	// isAnswerEarly is set while answer awaits a round that asks for it.
@@ -289,7 +289,7 @@ func (s *Surveyor) spreadRound(now time.Duration, current *session, next *round)
 		isOperatorOffer := current.collection != nil && (class.IsRelay || next.number == 0)
 		// A leaf that forwards loses its subscription with the link or the session, and is not polled once its own receipt is final.
 		mayHaveSubscribed := !class.IsRelay && !state.isIntroduced && (current.isResumed || l.OpenedAt() > current.startedAt) || s.probeLeaf(now, current, l)
-		state.isIntroduced = true
+		state.isIntroduced, state.isProbed = true, state.isProbed || mayHaveSubscribed
 		if isPublicRelay || state.isSubscriber || mayHaveSubscribed || !isRelay || isOperatorOffer || includesNAT && class.IsRelay {
 			s.sendMessage(l, link.Message{Kind: KindAnnounce, Body: body, Unacknowledged: !isPublicRelay && current.collection == nil && !mayHaveSubscribed && (class.IsRelay || !state.isSubscriber)})
 		}

@@ -158,6 +158,9 @@ func (s *Surveyor) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 		}
 	case kind == KindAnnounce:
 		if number := reader.Byte(); reader.Err() == nil {
+			if !s.isForwarding(nonce) {
+				s.getLeafSurvey(nonce).wireBytes += l.ComputeWireSize(len(body))
+			}
 			s.handleOffer(now, l, nonce, number)
 		}
 	case kind == KindRound:

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
@@ -125,5 +126,39 @@ func TestSurveyOfOneStationCrossesALeafThatIsNotAsked(t *testing.T) {
 				t.Errorf("seed %d: station %d sent no receipt", seed, station.getSerial())
 			}
 		}
+	}
+}
+
+// Regression: the settled receipt had two bursts of its own, although any receipt completes a state survey.
+func TestReceiptsOfAStateSurveyShareOneBudgetOfCopies(t *testing.T) {
+	t.Parallel()
+	const maxCopyCount = 5
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	operator := f.addOperator(wiredClass)
+	leaf := f.addStation(meteredClass, f.addPeers(6, wiredClass, operator)...)
+	f.settle()
+	leaf.actuator.isPaused = true
+	f.broadcastOrder()
+	copyCount, isLosingCopies := 0, true
+	leaf.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+		if message.Kind != survey.KindAnswer && message.Kind != survey.KindChange {
+			return true
+		}
+		copyCount++
+		return !isLosingCopies
+	}
+	collection, err := operator.StartSurvey(f.Now(), buildStateRequest(f.peers...))
+	if err != nil || !f.RunUntil(liveDeadline, func() bool { return copyCount > 0 }) {
+		t.Fatalf("the leaf sent no receipt within %v; error %v", liveDeadline, err)
+	}
+	leaf.actuator.isPaused = false
+	if f.Run(2 * time.Second); copyCount > maxCopyCount {
+		t.Errorf("the leaf sent %d copies within 2 s, expected at most %d", copyCount, maxCopyCount)
+	}
+	isLosingCopies = false
+	f.RunUntil(time.Minute, collection.IsFinished)
+	if receipt := collection.FindReceipt(leaf.getSerial()); receipt == nil || !receipt.Heads.Results.Contains(survey.StateApplied) {
+		t.Errorf("the receipt is %+v, expected one with the state applied", receipt)
 	}
 }

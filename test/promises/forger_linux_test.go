@@ -13,7 +13,7 @@ import (
 	"syscall"
 )
 
-// The layout of a data file, from docs/storage.md.
+// The layout of a data file, from internal/node/store/FORMAT.md.
 const (
 	fileHeaderSize     = 52
 	labelSizeOffset    = 2

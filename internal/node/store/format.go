@@ -9,7 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// The byte layouts in this file are specified in docs/storage.md.
+// The byte layouts in this file are specified in FORMAT.md.
 const (
 	formatVersion = 1
 	checksumSize  = 4

@@ -5,7 +5,7 @@
 // and an index file that repeats their headers. Append syncs the data
 // file and then extends the index, so an index record both proves that its
 // order was delivered and identifies the order if the data file is damaged.
-// docs/storage.md specifies the format and the recovery rules.
+// FORMAT.md specifies the format, and docs/storage.md the effect of each failure.
 package store
 
 import (

@@ -6,27 +6,27 @@ import "time"
 type Cause int
 
 // The causes, in the order of a delivery's steps. Those up to CauseUntraced follow the envelope's critical path: the chain
-// of packets that first completed it at each hop, from the entry peer. docs/timeline.md defines each.
+// of packets that first completed it at each hop, from the entry peer.
 const (
-	CauseEntry Cause = iota
-	CauseRequest
-	CauseRetry
-	CauseSendQueue
-	CauseUplinkQueue
-	CausePropagation
-	CauseDownlinkQueue
-	CauseTransmission
-	CauseCPU
-	CauseUntraced
-	CauseOtherHeader
-	CausePieces
-	CauseOtherTraffic
-	CauseFirstPiece
-	CauseMiddlePieces
-	CauseLastPieces
-	CauseLogSync
-	CauseHeld
-	CauseCursorSync
+	CauseEntry         Cause = iota // until the entry peer queued the envelope
+	CauseRequest                    // until an honest neighbor queued it for the receiver: offers, requests and their losses
+	CauseRetry                      // from the first queued copy until the successful one was queued
+	CauseSendQueue                  // in the sender's scheduler: pacing, windows, and the gap before an extra copy
+	CauseUplinkQueue                // behind other packets in the sender's modem
+	CausePropagation                // the links' delays and jitter
+	CauseDownlinkQueue              // behind other packets in the receiver's modem
+	CauseTransmission               // at the links' rates
+	CauseCPU                        // using or waiting for the processor
+	CauseUntraced                   // before a hostile peer's relay, or not observed
+	CauseOtherHeader                // a small order was verified, but its write waited, as for the header of a related order
+	CausePieces                     // the downlink carried pieces of this body, surplus ones included
+	CauseOtherTraffic               // the body was incomplete, and the downlink carried other packets
+	CauseFirstPiece                 // the downlink was idle before the first piece
+	CauseMiddlePieces               // the downlink was idle before 90% of the body's bytes had arrived
+	CauseLastPieces                 // the downlink was idle after that
+	CauseLogSync                    // the sync of the log, with its queue
+	CauseHeld                       // in the log until the consumer asked for the order: a hold, or the previous handout
+	CauseCursorSync                 // the sync of the consumer's cursor, with its queue
 	CauseCount
 )
 

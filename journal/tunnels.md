@@ -57,6 +57,8 @@ The station measured an uplink of 355 kbit/s and an MTU of 576 through its tunne
 
 `udp-blocked` at scale 0.4 misses nothing on seeds 1 to 3. At full size (0dc23131), no peer without UDP misses anything: their last small order takes 2.8 s, and the last large one 5.8 s.
 Seed 1 passes. Seeds 2 and 3 have 27 and 4 late deliveries, all at NB-IoT stations that use UDP.
+The traced station of seed 2 opened no tunnel, and got no order for 28 s after the hubs lost power. Seed 3 is one order of 16 KiB, which is also late twice at scale 0.2 (78bab2f3).
+There it reaches the hubs 0.3 s later than from a publisher with UDP, and the last NB-IoT station after 35 s instead of 28.
 
 A variant at scale 0.1 wipes 30 4G stations without UDP during the burst. They fetch 2.4 MB in 16 to 18 s at the median, but the last takes 121, 80 and 76 s (seeds 1 to 3; by UDP, 5.7 s on seed 1), so one misses its deadline.
 On seed 1, 13 of their starts time out. The late station received about 20 kB/s, and kept replacing links, each with a new connection.

@@ -68,18 +68,19 @@ func TestWithheldOrderStartsASearchOnlyIfUsefulLinksAreDead(t *testing.T) {
 		if searcher.offerOrder(useful); isDead {
 			searcher.stopNeighbors(useful)
 		}
-		searcher.config.KnowsOrder = func(uint64) bool { return !isDead }
+		searcher.config.KnowsOrder = func(uint64) bool { return true } // A hint would open a link in either case.
 		searcher.runFor(time.Second)
 		withheldAt := searcher.fleet.getTime()
 		searcher.HandleOrderWithheld(withheldAt, chosen[len(useful)])
-		if isDead {
-			searcher.requireTrial(3 * time.Second)
-			continue
-		}
 		searcher.runFor(5 * time.Second)
 		polled := slices.DeleteFunc(slices.Clone(searcher.book.candidates), func(c *candidate) bool { return c.pollAt < withheldAt+minRepollDelay })
-		if len(polled) > 4 || searcher.countReplaced(chosen) > 0 {
-			t.Errorf("%d polls and %d replaced links, expected at most 4 and 0", len(polled), searcher.countReplaced(chosen))
+		if isSearching := len(polled) > 4; isSearching != isDead {
+			t.Errorf("useful links dead: %v; %d polls, expected over 4 only if they are", isDead, len(polled))
+		}
+		if searcher.config.KnowsOrder = func(uint64) bool { return false }; isDead {
+			searcher.requireTrial(3 * time.Second)
+		} else if count := searcher.countReplaced(chosen); count > 0 {
+			t.Errorf("%d replaced links, expected 0", count)
 		}
 	}
 }

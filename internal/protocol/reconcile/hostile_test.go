@@ -185,7 +185,7 @@ func TestReconnectingDoesNotResetTheQuota(t *testing.T) {
 			f.addNode(metered, nil)
 		}
 		// The limits apply from the one renewal in an hour, which an honest client needs after a second loss of its disk.
-		firstCopyBytes := 0
+		firstCopyBytes, pieceBytes := 0, 0
 		for round := range 8 {
 			for _, leech := range f.nodes[1:] {
 				clear(leech.disk)
@@ -195,10 +195,19 @@ func TestReconnectingDoesNotResetTheQuota(t *testing.T) {
 			if f.Run(20 * time.Second); round == 0 {
 				firstCopyBytes = int(server.getStatus().ServedBytes)
 			}
+			for _, leech := range f.nodes[1:] {
+				if round > 0 {
+					pieceBytes += leech.receivedBytes[transfer.KindPiece]
+				}
+				if round < 2 {
+					leech.waitForOrders(orderCount, 0)
+				}
+			}
 		}
 		expectAtMost(t, "bytes served on the first links", firstCopyBytes, test.leechCount*copyBytes)
 		expectAtMost(t, "bytes served on seven further links of each client",
 			int(server.getStatus().ServedBytes)-firstCopyBytes, (test.leechCount+test.extraCopies)*copyBytes)
+		expectAtMost(t, "bytes of pieces received on them", pieceBytes, (test.leechCount+test.extraCopies)*copyBytes)
 		other := f.addNode(metered, nil)
 		other.dial(server)
 		other.waitForOrders(orderCount, 20*time.Second)

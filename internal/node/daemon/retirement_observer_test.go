@@ -1,0 +1,37 @@
+package daemon
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func TestObserverCountsARetiredOrderAsSkipped(t *testing.T) {
+	t.Parallel()
+	witness := enrollPeer(t, 1)
+	witness.LossPercent = 0
+	station := enrollPeer(t, 2, witness.start())
+	station.LossPercent, station.Config.Storage.MaxMiB = 0, 1
+	station.start().waitForEvidence()
+	observer := station.connectConsumer("logger", client.ConsumerOptions{IncludeSuperseded: true, Subjects: []string{"gate"}})
+	oldTime := time.Now().Add(-60 * 24 * time.Hour).UnixMilli()
+	unread := witness.issueOrder(record.Header{Subject: "gate", IssuedAt: oldTime}, "open")
+	witness.issueOrder(record.Header{Subject: "gate", IssuedAt: oldTime + 1}, "close")
+	station.waitForOrderCount(2)
+	station.waitForOrderCount(2 + len(witness.storeFillers(oldTime)))
+	witness.issueOrder(record.Header{Subject: "siren"}, "new")
+	station.waitForStatus("the retirement", func(client.Status) bool {
+		_, isFound := station.store.FindEntry(unread.ID)
+		return !isFound
+	})
+	station.applyNext(observer, "close", 1)
+	var violation error
+	if count := station.consumers.List()[0].SkippedCount; count != 1 {
+		violation = fmt.Errorf("skipped_count %d, expected 1", count)
+	}
+	knownbug.ExpectFailure(t, "R120", violation)
+}

@@ -40,8 +40,37 @@ The wrong guess was that a station has few heads. As JSON, 60,000 saved states t
 One simulated run before a station cached its heads: `basin-flood` with 60,000 peers, its history, the first 10 orders and no power cut, and a state survey at 30 s.
 The list of the 37 stations that were cut off was exact after 43 s. It took 2.6 core-hours and 66 GB.
 
-**The target of 2 kB is missed:** 1,193 of 28,800 leaves exceeded it (99th percentile on NB-IoT: 2.9 kB), against 1 or 2 in [earlier surveys of one order](surveys.md). Only 11 of them forwarded.
-Candidates are the 50 bytes more in each copy, repeated polls that are no longer lost, and the settled receipts of stations that were still fetching orders. They were not measured apart.
+**That run missed the target of 2 kB:** 1,193 of 28,800 leaves exceeded it (99th percentile on NB-IoT: 2.9 kB), against 1 or 2 in [earlier surveys of one order](surveys.md). Only 11 of them forwarded.
+It was not repeated after the following fix.
+
+## The leaves above 2 kB
+
+All figures are simulated. A trace of each leaf's messages gave these mean bytes, for the leaves at 2 kB or more:
+
+| Run | Leaves | Answers | Unasked receipts | Polls | Announcements | Hints |
+|---|---|---|---|---|---|---|
+| `TestStateSurveyNamesExactlyTheCutOffStations` | 1 | 504 | 0 | 142 | 1,134 | 248 |
+| `TestSurveyNamesExactlyTheCutOffStations` | 1 | 924 | 0 | 213 | 1,197 | 248 |
+| State survey as above, 898 peers, seed 1 | 6 | 1,400 | 203 | 627 | 42 | 51 |
+
+| Cause | Fix |
+|---|---|
+| A link that opened during the survey got two announcements: one for a lost subscription, and then a probe, since no round had listed the leaf on that link | The first counts as the probe |
+| The budget for hints omitted announcements, and acknowledged hints ignored it | It covers both |
+| An NB-IoT leaf was still fetching orders, and each new revision restarted its bursts, although any receipt completes a state survey | There, all revisions share one budget of copies. A settled one gets a single acknowledged copy, which is unasked only up to 1,000 spent bytes |
+| The budget was at least six copies. At 203 bytes instead of 155, those and eleven polls take 1,999 bytes | At least five |
+
+The guess that acknowledged polls added many was wrong: a survey of one order had 2.4 polls for each leaf, against 2.3 earlier. The fixes were not measured apart.
+
+| Leaves at 2 kB or more, for each seed | 898 peers (427 leaves), seeds 1 to 5 | Mean on NB-IoT | 2,398 peers (1,147 leaves), operator on a tablet, seeds 1 to 3 |
+|---|---|---|---|
+| One order, 0a6a2e76 | 1, 0, 1, 0, 0 | 1,145 | 2, -, - |
+| One order, fixed | -, 0, 0, 0, 0 | | 0, -, - |
+| State survey, before | 6, 0, 1, 1, 7 | 1,378 | 13, -, - |
+| State survey, fixed | 0, 0, 0, 0, 1 | 1,254 | 2, 3, 2 |
+
+Every list was exact. The remaining leaves forwarded, carried a detour, or got no copy through in their first bursts.
+The sixth copy now needs a later poll, which can cost time: on seed 1 of the last column, one station made the list exact after 41 s instead of 22. In the first column, the worst time fell from 36 s to 18.
 
 ## Acknowledged receipts
 

@@ -17,6 +17,7 @@ All runs used real processes of 382fda1d in network namespaces, on a loaded mach
 | Area | Runs |
 |---|---|
 | Retirement | 7,200 orders of 70 days, written by 4abc533 and by the new program; 12 kills around the retirement; republished setpoints and commands; a backup extracted over the retired store, and in its place; a deleted manifest, a deleted file of records, and both. With intact files, cursors and sequence numbers stayed |
+| Power cuts in a retirement | 16 copies of an ext4 image with a log of 4abc533, from the first manifest to the last deletion, with each sync delayed. Each started without a recovery, with the same count and cursors |
 | Seals and audit | A rotation after the retirement sealed all 905 heads. A new station, a wiped one, one that had been off, and a stopped consumer got theirs. Exports from before and after continue one statement, and verify |
 | Clocks, by `faketime` and qemu | A station 400 days ahead, with steps to 400 days behind and back, and then one witness of three ahead too, pruned nothing and ran each command once. Wiped while that witness shared its error, it waited with `time_unknown` |
 | Shared syncs | 14 power cuts during batches of 10 commands and 20 setpoints, as copies of an ext4 image, with 60 ms for each sync. Every order ran, and no command twice. 11 were reported as failed, since the cut preceded the sync of their result |
@@ -24,7 +25,7 @@ All runs used real processes of 382fda1d in network namespaces, on a loaded mach
 | Mixed releases | The upgrade drill passes, and so does the getting-started page of 4abc533. Under old witnesses, a new station runs new orders about 7 s later after each start, and keeps `fence_open`. An empty old station runs nothing under new witnesses, as the changelog says |
 | Tunnels | Killed and paused listeners, a wipe behind the block, oversized frames, and a restart while the listener was full and above its accept rate. The return to UDP took under 10 s, and an order just after a new block 11 s |
 
-Not tried: a power cut during a retirement, a failed sync of the marker, a proxy, and busy witnesses. In the source, a replayed request replaces the queued one of its station and spends that station's budget, so it may delay a start at a busy witness.
+Not tried: a failed sync of the marker, a proxy, and busy witnesses. In the source, a replayed request replaces the queued one of its station and spends that station's budget, so it may delay a start at a busy witness.
 
 ## Replaced tests
 

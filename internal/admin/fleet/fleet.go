@@ -73,7 +73,7 @@ func (f *Fleet) GetRoster() *roster.Roster {
 	return f.roster
 }
 
-// setRoster keeps what is known of the devices whose keys stay. Each other one is due for a survey.
+// setRoster keeps what is known of the devices whose keys stay. Each other one is due for a survey, as is one with other groups.
 func (f *Fleet) setRoster(devices *roster.Roster) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -85,7 +85,11 @@ func (f *Fleet) setRoster(devices *roster.Roster) {
 			s = &station{keyPrefix: hex.EncodeToString(device.DeviceKey[:client.KeyPrefixSize]), schedule: newSchedule()}
 		}
 		s.Device, s.region = device, devices.GetRegionName(device.Region)
-		s.targets = device.GetEffectiveCertificate().ListTargets()
+		if targets := device.GetEffectiveCertificate().ListTargets(); !slices.Equal(targets, s.targets) {
+			s.targets = targets
+			s.clearCommonResult()
+			s.repeatRequest()
+		}
 		f.stations, f.bySerial[device.Serial] = append(f.stations, s), s
 	}
 	f.recount()
@@ -107,6 +111,9 @@ func (f *Fleet) readStatus(ctx context.Context) (isChainNew bool, err error) {
 		f.repeatOpenRequests()
 	}
 	if !slices.Equal(status.UnsealedOrders, previous.UnsealedOrders) {
+		for _, s := range f.stations {
+			s.clearCommonResult()
+		}
 		f.recount()
 	}
 	return status.ChainHead != previous.ChainHead, nil
@@ -130,7 +137,7 @@ func (f *Fleet) readLog(ctx context.Context) error {
 		}
 	}
 	for _, s := range f.stations {
-		s.common, s.commonSequence = result{}, 0 // Another log has other sequence numbers.
+		s.clearCommonResult() // Another log has other sequence numbers.
 	}
 	f.log = log
 	f.recount()

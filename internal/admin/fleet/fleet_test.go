@@ -16,6 +16,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/coverage"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -176,6 +177,28 @@ func TestReleaseWithoutStateSurveysHasAContactButNoResult(t *testing.T) {
 	}
 }
 
+func TestEachOfTenOrdersGetsItsResultFromAReleaseWithoutStateSurveys(t *testing.T) {
+	f, budget := newTestFleet(1), newDetailBudget()
+	var violation error
+	for index := 0; index < 10 && violation == nil; index++ {
+		f.publish("gate")
+		state := f.buildState(1, nil, nil)
+		state.Heads = nil
+		f.setState(state)
+		_ = runWithinBudget(&budget, func() (bool, error) {
+			stations, ids := f.selectDetails(func(*station) bool { return true })
+			f.recordResults(stations[0], ids, []client.OrderResult{{Count: len(ids), State: client.ReceiptApplied}}, f.advanceTime().Time)
+			return true, nil
+		})
+		if f.getSummary(f.stations[0]).condition != ConditionOK {
+			if violation = fmt.Errorf("the result of order %d waits for a survey", index+1); index == 0 {
+				t.Fatal(violation)
+			}
+		}
+	}
+	knownbug.ExpectFailure(t, "D103", violation)
+}
+
 func TestWipedStationKeepsTheTimeOfItsResult(t *testing.T) {
 	f := newTestFleet(1)
 	command := f.publish("dose command")
@@ -216,6 +239,21 @@ func TestSilenceKeepsAResultAndASpareInheritsNothing(t *testing.T) {
 	f.setState(old)
 	f.requireStation(t, "s1", "unknown; gate unconfirmed (no receipt)")
 	f.requireStation(t, "s2", "unknown; gate unconfirmed (no receipt)")
+}
+
+func TestStationWithOtherGroupsInheritsNoResultForTheirOrders(t *testing.T) {
+	f := newTestFleet(1)
+	f.publish("valve g2")
+	f.publishSubjects("a b c d e")
+	f.answer(1, nil)
+	f.takeDueStations(false)
+	moved := newTestRoster(1)
+	moved.Devices()[0].Groups = []string{"g2"}
+	f.setRoster(moved)
+	f.requireStation(t, "s1", "waiting; a unconfirmed (no receipt); b applied; c applied; d applied; e applied; valve unconfirmed (no receipt)")
+	if len(f.takeDueStations(false)) != 1 {
+		t.Error("the station is not due for a survey")
+	}
 }
 
 func TestStandingOfAnOrderDependsOnItsStations(t *testing.T) {

@@ -32,7 +32,9 @@ type station struct {
 	hasUnexpectedHead bool
 	// isSilent means that the latest request has timed out.
 	isSilent, isRevoked bool
-	profile             *profile
+	// revokedAt is when the peer last reported the revocation. Only a later receipt, as after a pin, ends it.
+	revokedAt time.Time
+	profile   *profile
 	// summary is nil after a change.
 	summary *summary
 	schedule
@@ -79,6 +81,9 @@ func (s *station) recordResult(prefix uint64, added result) {
 	}
 	s.results[prefix] = mergeResults(s.results[prefix], added)
 }
+
+// clearCommonResult must precede a recount after which other orders are the heads as of commonSequence.
+func (s *station) clearCommonResult() { s.common, s.commonSequence = result{}, 0 }
 
 // awaitsOrder reports whether the latest receipt names an order that was not in the log yet.
 func (s *station) awaitsOrder(added *order) bool {

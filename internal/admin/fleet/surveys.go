@@ -21,7 +21,7 @@ const minDetailDuration = 3 * time.Second
 func (f *Fleet) readStates(ctx context.Context) error {
 	f.readMutex.Lock()
 	defer f.readMutex.Unlock()
-	for {
+	for hasCarriedState := false; ; {
 		f.mutex.Lock()
 		cursor := f.stateCursor
 		f.mutex.Unlock()
@@ -32,11 +32,14 @@ func (f *Fleet) readStates(ctx context.Context) error {
 		f.mutex.Lock()
 		for index := range listed.States {
 			f.setState(&listed.States[index])
+			hasCarriedState = hasCarriedState || listed.States[index].Carried
 		}
 		if f.saveError, f.lostUntil = listed.SaveError, listed.LostUntil.Time; f.stateCursor == cursor { // Otherwise a new roster has reset it.
 			f.stateCursor = listed.Cursor
 		}
-		if f.mutex.Unlock(); len(listed.States) == 0 {
+		if f.mutex.Unlock(); len(listed.States) == 0 && hasCarriedState { // No survey of orders can reach its station.
+			return f.readSavedResults(ctx)
+		} else if len(listed.States) == 0 {
 			return nil
 		}
 	}
@@ -55,7 +58,7 @@ func (f *Fleet) setState(listed *client.StationState) {
 		if s.state != nil && s.state.ReceivedAt.After(listed.ReceivedAt.Time) { // The clock was set back, so older results would prevail.
 			s.results, s.common, s.commonSequence = nil, result{}, 0
 		}
-		s.state, s.isSilent, s.isRevoked = new(*listed), s.isSilent && listed.Carried, false
+		s.state, s.isSilent, s.isRevoked = new(*listed), s.isSilent && listed.Carried, s.isRevoked && !listed.ReceivedAt.After(s.revokedAt)
 		s.state.Signed = nil
 		s.resolveHeads(&f.log)
 	})
@@ -92,7 +95,7 @@ func (f *Fleet) askStations(ctx context.Context, stations []*station, duration t
 		f.mutex.Lock()
 		for _, serial := range update.RevokedSerials {
 			if s := f.bySerial[serial]; s != nil && slices.Contains(stations, s) {
-				f.updateStation(s, func() { s.isRevoked, s.isSilent = true, false })
+				f.updateStation(s, func() { s.isRevoked, s.revokedAt, s.isSilent = true, time.Now(), false })
 				f.finishRequest(s)
 			}
 		}

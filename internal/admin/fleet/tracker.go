@@ -347,7 +347,7 @@ func (f *Fleet) Run(ctx context.Context, options Options) {
 		}
 		return nil
 	})
-	largeBudget, detailBudget := wire.NewBudget(1/largeSurveyInterval.Seconds(), 2), wire.NewBudget(1/detailInterval.Seconds(), detailBurst)
+	largeBudget, detailBudget := wire.NewBudget(1/largeSurveyInterval.Seconds(), 2), newDetailBudget()
 	repeatJob("survey the fleet", slowInterval, func() error {
 		return runWithinBudget(&largeBudget, func() (hasAsked bool, err error) {
 			due := f.takeDueStations(true)
@@ -378,6 +378,8 @@ func (f *Fleet) Run(ctx context.Context, options Options) {
 	}
 	jobs.Wait()
 }
+
+func newDetailBudget() wire.Budget { return wire.NewBudget(1/detailInterval.Seconds(), detailBurst) }
 
 // runWithinBudget charges budget for each call of ask that completes a survey.
 func runWithinBudget(budget *wire.Budget, ask func() (hasAsked bool, err error)) error {

@@ -17,6 +17,9 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
+// modificationTimeStep is the coarsest resolution of a file's modification time, that of FAT.
+const modificationTimeStep = 2 * time.Second
+
 // computeCourierNonce binds the signatures of carried to its times.
 func computeCourierNonce(carried *client.CourierReceipt) uint64 {
 	digest := sha256.Sum256(fmt.Appendf(nil, "quorumcast courier %d %d", carried.PackedAt.UnixMilli(), carried.SignedAt.UnixMilli()))
@@ -87,12 +90,13 @@ func (s *Scheduler) SaveCarried(carried *client.CourierReceipt) (asOf client.Tim
 	case carried.PackedAt.After(s.Now()):
 		return asOf, client.NewError(client.CodeRefused, "the bundle's time %s is in the future; check the clocks of this peer and of the one that packed it", carried.PackedAt)
 	case asOf.Before(carried.PackedAt.Time) || asOf.After(s.Now()):
-		asOf = carried.PackedAt
+		asOf, state.isMisdated = carried.PackedAt, true
 	}
+	state.collectedAt = s.Now().UnixMilli()
 	state.ReceivedAt, state.IsOtherBranch = asOf.UnixMilli(), receipts[len(carried.Parts)].ContradictsChain(chain)
 	s.courierMutex.Lock()
 	defer s.courierMutex.Unlock()
-	if err := s.Store.checkNewest(&state, lists[:len(carried.Parts)]); err != nil {
+	if err := s.Store.checkNewest(&state); err != nil {
 		return asOf, err
 	}
 	asOf = client.NewTimestamp(state.ReceivedAt)
@@ -106,7 +110,7 @@ func (s *Scheduler) SaveCarried(carried *client.CourierReceipt) (asOf client.Tim
 }
 
 // checkNewest refuses a carried state unless it follows all that is saved of its station. It moves ReceivedAt behind that.
-func (s *Store) checkNewest(state *State, lists [][]record.OrderID) error {
+func (s *Store) checkNewest(state *State) error {
 	id := newStationID(state.Serial, state.Key)
 	s.table.mutex.Lock()
 	err := s.loadStates()
@@ -120,26 +124,34 @@ func (s *Store) checkNewest(state *State, lists [][]record.OrderID) error {
 	switch {
 	case bytes.Equal(previous.Signed, state.Signed) && previous.Nonce == state.Nonce:
 		return client.NewError(client.CodeRefused, "the receipt has been collected before")
-	case previous.ReceivedAt < state.SurveyedAt || survey.IsSignedAfter(state.Signed, previous.Signed):
-	// Only two carried receipts have times of one clock.
-	case !previous.IsCarried || previous.ReceivedAt >= state.ReceivedAt || survey.IsSignedAfter(previous.Signed, state.Signed):
+	case survey.IsSignedAfter(previous.Signed, state.Signed):
+		return newStaleError(previous.ReceivedAt)
+	case max(previous.ReceivedAt, previous.collectedAt) < state.SurveyedAt || survey.IsSignedAfter(state.Signed, previous.Signed):
+	// Only two carried receipts that are not misdated have times of one clock.
+	case !previous.IsCarried || previous.isMisdated || state.isMisdated || previous.ReceivedAt >= state.ReceivedAt:
 		return newStaleError(previous.ReceivedAt)
 	}
 	state.ReceivedAt = max(state.ReceivedAt, previous.ReceivedAt+1)
-	for _, ids := range lists {
-		saved, err := s.ListResults(ids)
-		if err != nil {
-			return err
+	// A state speaks of every order, also of those that its bundle lacks.
+	since := max(state.SurveyedAt, previous.ReceivedAt)
+	chunks, err := s.listChunks(nil, func(f *file) bool { return f.writtenAt.Add(modificationTimeStep).UnixMilli() > since })
+	for _, saved := range chunks {
+		if savedAt := saved.ReceivedAt.UnixMilli(); savedAt > since && savedAt != state.ReceivedAt && saved.containsStation(id) {
+			return newStaleError(savedAt)
 		}
-		for _, group := range saved.Groups {
-			for _, result := range group.Results {
-				if savedAt := result.ReceivedAt.UnixMilli(); savedAt > max(state.SurveyedAt, previous.ReceivedAt) && savedAt != state.ReceivedAt && slices.Contains(group.Stations, id.describe()) {
-					return newStaleError(savedAt)
-				}
+	}
+	return err
+}
+
+func (c *chunk) containsStation(id stationID) bool {
+	for _, signed := range c.Groups {
+		for other := range slices.Chunk(signed.Stations, stationIDSize) {
+			if stationID(other) == id {
+				return true
 			}
 		}
 	}
-	return nil
+	return false
 }
 
 // ListOwnResults returns what this device would sign about each of ids, with whole reasons.

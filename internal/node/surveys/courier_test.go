@@ -25,6 +25,10 @@ func TestCarriedStateMustProvablyFollowTheSavedOne(t *testing.T) {
 		signed[1], signed[2] = process, number
 		return State{Serial: 1, Signed: signed, SurveyedAt: packedAt, ReceivedAt: asOf, IsCarried: isCarried}
 	}
+	setCollection := func(state State, collectedAt int64) State {
+		state.collectedAt, state.isMisdated = collectedAt, state.ReceivedAt == state.SurveyedAt
+		return state
+	}
 	for name, test := range map[string]struct {
 		saved, carried State
 		expectedAsOf   int64 // 0 for a refusal
@@ -36,14 +40,36 @@ func TestCarriedStateMustProvablyFollowTheSavedOne(t *testing.T) {
 		"carried, and later":                {newState(1, 5, 30, 50, true), newState(2, 1, 30, 60, true), 60},
 		"carried, and earlier":              {newState(1, 5, 30, 50, true), newState(2, 1, 30, 40, true), 0},
 		"carried, with a clock set back":    {newState(1, 5, 30, 50, true), newState(1, 4, 30, 60, true), 0},
+		"a later bundle, signed earlier":    {newState(1, 5, 10, 15, true), newState(1, 4, 20, 25, true), 0},
+		"after a misdated one":              {setCollection(newState(1, 5, 30, 30, true), 100), newState(2, 1, 30, 140, true), 0},
+		"misdated, during another trip":     {setCollection(newState(1, 5, 10, 15, true), 100), setCollection(newState(2, 1, 20, 20, true), 110), 0},
+		"misdated, after another trip":      {setCollection(newState(1, 5, 10, 10, true), 19), setCollection(newState(2, 1, 20, 20, true), 110), 20},
 		"a repetition":                      {newState(1, 5, 30, 30, true), newState(1, 5, 30, 60, true), 0},
 	} {
 		store := &Store{Directory: t.TempDir(), MaxSize: MaxStoreSize}
 		if err := store.SaveStates([]State{test.saved}); err != nil {
 			t.Fatal(err)
 		}
-		if err := store.checkNewest(&test.carried, nil); (err != nil) != (test.expectedAsOf == 0) || err == nil && test.carried.ReceivedAt != test.expectedAsOf {
+		if err := store.checkNewest(&test.carried); (err != nil) != (test.expectedAsOf == 0) || err == nil && test.carried.ReceivedAt != test.expectedAsOf {
 			t.Errorf("%s: time %d and error %v, expected the time %d", name, test.carried.ReceivedAt, err, test.expectedAsOf)
+		}
+	}
+}
+
+func TestCarriedStateDoesNotReplaceALaterResultOfAnOrderOutsideItsBundle(t *testing.T) {
+	store := &Store{Directory: t.TempDir(), MaxSize: MaxStoreSize}
+	saveSurvey(t, store, testOrderIDs[:1], newEntry(1, 1, client.ReceiptApplied)) // at 1,000 ms
+	for _, test := range []struct {
+		serial   uint32
+		packedAt int64
+		isStale  bool
+	}{{1, 500, true}, {1, 1500, false}, {2, 500, false}} {
+		state := State{
+			Serial: test.serial, Key: record.DeviceKey{byte(test.serial)}, Signed: signCourierState(new(client.CourierReceipt)),
+			SurveyedAt: test.packedAt, ReceivedAt: 2000, IsCarried: true,
+		}
+		if err := store.checkNewest(&state); (err != nil) != test.isStale {
+			t.Errorf("%+v: error %v", test, err)
 		}
 	}
 }

@@ -26,7 +26,7 @@ const (
 	maxHistoryLength = 8
 	// maxStatePageLength limits the states of one response.
 	maxStatePageLength = 2000
-	// carriedFlag encodes State.IsCarried, in the byte of IsOtherBranch.
+	// carriedFlag encodes State.IsCarried, in the byte of IsOtherBranch. collectedAt and isMisdated then follow that byte.
 	carriedFlag = 2
 )
 
@@ -41,6 +41,9 @@ type State struct {
 	IsOtherBranch          bool
 	// IsCarried means that a courier has brought it. SurveyedAt is then the time of the bundle, and ReceivedAt that of the signature.
 	IsCarried bool
+	// collectedAt is when a carried state was saved. isMisdated means that the station's time was not between SurveyedAt and that.
+	collectedAt int64
+	isMisdated  bool
 	// history starts with the newest result.
 	history []namedResult
 }
@@ -62,6 +65,7 @@ func (s *State) encode() []byte {
 	encoded := binary.AppendUvarint(binary.AppendUvarint(binary.BigEndian.AppendUint64(nil, s.Nonce), uint64(s.SurveyedAt)), uint64(s.ReceivedAt))
 	if encoded = appendFlag(encoded, s.IsOtherBranch); s.IsCarried {
 		encoded[len(encoded)-1] |= carriedFlag
+		encoded = appendFlag(binary.AppendUvarint(encoded, uint64(s.collectedAt)), s.isMisdated)
 	}
 	encoded = wire.AppendLengthPrefixed(encoded, s.Signed)
 	for _, result := range s.history {
@@ -77,7 +81,10 @@ func decodeState(encoded []byte) State {
 	reader := wire.NewReader(encoded)
 	s := State{Nonce: reader.Uint64(), SurveyedAt: int64(reader.Uvarint()), ReceivedAt: int64(reader.Uvarint())}
 	flags := reader.Byte()
-	s.IsOtherBranch, s.IsCarried, s.Signed = flags&1 != 0, flags&carriedFlag != 0, reader.LengthPrefixed()
+	if s.IsOtherBranch, s.IsCarried = flags&1 != 0, flags&carriedFlag != 0; s.IsCarried {
+		s.collectedAt, s.isMisdated = int64(reader.Uvarint()), reader.Byte() == 1
+	}
+	s.Signed = reader.LengthPrefixed()
 	for reader.Len() > 0 && reader.Err() == nil {
 		s.history = append(s.history, namedResult{reader.Uint64(), client.OrderResult{
 			Count: 1, State: receiptStates[reader.Count(len(receiptStates)-1)], Cloned: reader.Byte() == 1, Reason: string(reader.LengthPrefixed()),

@@ -159,7 +159,8 @@ type statement struct {
 
 // ListResults returns the latest result of each station for orderIDs, which must be in ascending order.
 func (s *Store) ListResults(orderIDs []record.OrderID) (client.SavedResultList, error) {
-	chunks, err := s.listChunks(orderIDs)
+	prefixes := listPrefixes(orderIDs)
+	chunks, err := s.listChunks(orderIDs, func(f *file) bool { return len(f.prefixes) == 0 || f.countOrders(prefixes) > 0 })
 	if err != nil {
 		return client.SavedResultList{}, fmt.Errorf("read the saved results: %w", err)
 	}
@@ -207,7 +208,8 @@ func groupStations(latest map[stationID]*client.SavedResults) []client.SavedResu
 	return listed
 }
 
-func (s *Store) listChunks(orderIDs []record.OrderID) (listed []sourcedChunk, err error) {
+// listChunks reads the files that isSelected accepts, which it calls with s.mutex.
+func (s *Store) listChunks(orderIDs []record.OrderID, isSelected func(*file) bool) (listed []sourcedChunk, err error) {
 	s.removalMutex.Lock()
 	defer s.removalMutex.Unlock()
 	s.mutex.Lock()
@@ -216,14 +218,12 @@ func (s *Store) listChunks(orderIDs []record.OrderID) (listed []sourcedChunk, er
 	if s.mutex.Unlock(); err != nil {
 		return nil, err
 	}
-	prefixes := listPrefixes(orderIDs)
 	for _, f := range files {
-		if len(f.prefixes) > 0 && f.countOrders(prefixes) == 0 {
+		s.mutex.Lock()
+		isNeeded, isOpen := isSelected(f), f.isOpen // A read can see a part of a concurrent write.
+		if s.mutex.Unlock(); !isNeeded {
 			continue
 		}
-		s.mutex.Lock()
-		isOpen := f.isOpen // A read can see a part of a concurrent write.
-		s.mutex.Unlock()
 		fileIDs, chunks, isDamaged, err := f.readChunks()
 		if err != nil {
 			return nil, err

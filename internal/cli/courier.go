@@ -93,12 +93,13 @@ func packBundle(command *cobra.Command, options *stateOptions, _ []string) error
 	return err
 }
 
-// openedBundle is a bundle that is meant for peer. ownIDs has the orders that target it, in ascending order.
+// openedBundle is a bundle that is meant for peer. ownIDs has the orders for its targets, in ascending order.
 type openedBundle struct {
 	*courier.Bundle
-	peer   *client.Client
-	files  []*record.File
-	ownIDs []string
+	peer    *client.Client
+	files   []*record.File
+	ownIDs  []string
+	targets []string
 }
 
 func openBundle(ctx context.Context, dataPath, path string) (opened openedBundle, err error) {
@@ -115,14 +116,14 @@ func openBundle(ctx context.Context, dataPath, path string) (opened openedBundle
 	if err = cmp.Or(err, chainErr); err != nil {
 		return opened, err
 	}
-	targets := (&record.Certificate{Name: status.DeviceName, Groups: status.DeviceGroups}).ListTargets()
+	opened.targets = (&record.Certificate{Name: status.DeviceName, Groups: status.DeviceGroups}).ListTargets()
 	if chain.NetworkID().String() != status.NetworkID {
 		return opened, fmt.Errorf("%s is of another network: %q, %s", path, chain.Name(), chain.NetworkID())
-	} else if opened.Device != "" && !slices.Contains(targets, record.FormatDeviceTarget(opened.Device)) {
+	} else if opened.Device != "" && !slices.Contains(opened.targets, record.FormatDeviceTarget(opened.Device)) {
 		return opened, fmt.Errorf("%s is for the station %.70q, and this is %q", path, opened.Device, status.DeviceName)
 	}
 	for _, file := range opened.files {
-		if file.Header().Targets(targets) {
+		if file.Header().Targets(opened.targets) {
 			opened.ownIDs = append(opened.ownIDs, file.ID().String())
 		}
 	}
@@ -141,24 +142,47 @@ func applyBundle(command *cobra.Command, options *stateOptions, paths []string) 
 	if err := bundle.peer.Call(ctx, http.MethodPost, "/v1/courier/chain", bundle.Authority, &status); err != nil {
 		return fmt.Errorf("%s is not applied: %w", paths[0], err)
 	}
-	var failures []error
-	addedCount := 0
-	for index, publish := range bundleOrders(ctx, bundle.peer, bundle.files, bundleRotations(ctx, bundle.peer, bundle.files, false)) {
-		switch result, err := publish(); {
-		case client.HasCode(err, client.CodeRefused):
-			failures = append(failures, fmt.Errorf("the order for %q is refused: %w", bundle.files[index].Header().Subject, err))
-		case err != nil: // A later order may be one that this one supersedes.
-			return fmt.Errorf("%s is applied only in part: %w; apply it again", paths[0], err)
-		case !result.Duplicate:
-			addedCount++
-		}
+	addedCount, failures, err := bundle.storeOrders(ctx)
+	if err != nil {
+		return fmt.Errorf("%s is applied only in part: %w; apply it again", paths[0], err)
 	}
 	fmt.Fprintf(command.OutOrStdout(), "%s, packed %s: generation %d, %s, %d of %s new\n", display.Escape(paths[0]), formatAge(bundle.PackedAt.Time, time.Now()),
 		status.Generation, formatCount(status.RevokedDeviceCount, "revoked device"), addedCount, formatCount(len(bundle.files), "order"))
 	if len(failures) > maxListedItemCount {
-		failures = append(failures[:maxListedItemCount], fmt.Errorf("%d more are refused", len(failures)-maxListedItemCount))
+		failures = append(failures[:maxListedItemCount], fmt.Errorf("%d more are not stored", len(failures)-maxListedItemCount))
 	}
 	return errors.Join(append(failures, bundle.printResults(command))...)
+}
+
+// storeOrders stores an order of the station only once those before it of its subject are stored, since they may supersede it.
+func (b *openedBundle) storeOrders(ctx context.Context) (addedCount int, failures []error, err error) {
+	isRefused := map[string]bool{}
+	for remaining := b.files; len(remaining) > 0; {
+		var batch []*record.File
+		for isInBatch := map[string]bool{}; len(remaining) > 0; remaining = remaining[1:] {
+			subject, isOwn := remaining[0].Header().Subject, remaining[0].Header().Targets(b.targets)
+			if isOwn && isInBatch[subject] {
+				break
+			} else if isOwn && isRefused[subject] {
+				failures = append(failures, fmt.Errorf("an order for %q is omitted, because the refused one may supersede or precede it", subject))
+				continue
+			}
+			batch, isInBatch[subject] = append(batch, remaining[0]), isInBatch[subject] || isOwn
+		}
+		for index, publish := range bundleOrders(ctx, b.peer, batch, bundleRotations(ctx, b.peer, batch, false)) {
+			switch result, err := publish(); {
+			case client.HasCode(err, client.CodeRefused):
+				header := batch[index].Header()
+				isRefused[header.Subject] = isRefused[header.Subject] || header.Targets(b.targets)
+				failures = append(failures, fmt.Errorf("the order for %q is refused: %w", header.Subject, err))
+			case err != nil:
+				return 0, nil, err
+			case !result.Duplicate:
+				addedCount++
+			}
+		}
+	}
+	return addedCount, failures, nil
 }
 
 // printResults counts the station's orders by what it has done with them so far.

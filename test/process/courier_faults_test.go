@@ -1,11 +1,17 @@
 package process
 
 import (
+	"fmt"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/courier"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -64,4 +70,38 @@ func TestRevokedStationHasNoResultWhateverItHasSigned(t *testing.T) {
 	c.publishFile(c.Network.Revoke(c.station.Certificate.DeviceKey), "--local")
 	c.requireCollectFailure(t, "is revoked", second)
 	c.requireState(c.rosterPath, "gate .* revoked ", "--survey", "--device", "station-2")
+	var violation error
+	if saved := c.requireState(c.rosterPath, "", "--saved", "--device", "station-2"); !strings.Contains(saved, " revoked ") {
+		violation = fmt.Errorf("the saved state omits the revocation:\n%s", saved)
+	}
+	knownbug.ExpectFailure(t, "D111", violation)
+}
+
+func TestCourierDeliversNoOrderOfRemovedKeysOrWithARefusedSuccessor(t *testing.T) {
+	t.Parallel()
+	c := startCourierCluster(t)
+	forged := c.Network.NewOrder("forged", time.Now().UnixMilli(), nil)
+	fork, _ := c.Network.Rotate(credentials.RotationOptions{Branch: "false", Draft: record.RotationDraft{SealedOrders: credentials.ListSealEntries(forged)}})
+	c.rotate()
+	c.publishOrder(c.operator, c.Network.NewOrder("gate", time.Now().UnixMilli(), []byte("open")))
+	c.publishFor("station-2", record.Header{Subject: "valve"}, nil)
+	// The station's clock is an hour behind this order.
+	successor := c.Network.SignOrder(record.Header{
+		Subject: "gate", IssuedAt: time.Now().Add(time.Hour).UnixMilli(), TargetGroups: []string{record.FormatDeviceTarget("station-2")},
+	}, []byte("close"))
+	bundle := c.writeFile(c.operator, "2 orders", "pack")
+	requireSuccess(t, os.WriteFile(datadir.Directory(c.station.Directory).ConfigPath(), []byte("clock.trusted = true"), 0o600))
+	c.switchTo(c.station)
+	requireRefusal := func(expectedMessage string, edit func(*courier.Bundle)) {
+		t.Helper()
+		requireFailure(t, expectedMessage, "courier", "apply", "--data", c.station.Directory, editBundle(t, bundle, edit))
+		if status, err := c.station.Client.GetStatus(t.Context()); err != nil || status.OrderCount != 1 || status.ChainHead != c.Network.Chain.HeadHash().String() {
+			t.Fatalf("after %q the station has %d orders and the head %s, error %v; expected only the valve's order", expectedMessage, status.OrderCount, status.ChainHead, err)
+		}
+	}
+	requireRefusal("is issued in the future", func(b *courier.Bundle) { b.Orders = append(b.Orders, successor.File.Encode()) })
+	requireRefusal("is not sealed", func(b *courier.Bundle) { b.Orders = [][]byte{forged.File.Encode()} })
+	requireRefusal("another network or branch", func(b *courier.Bundle) {
+		b.Authority, b.Orders = client.ChainImport{Chain: fork.Chain.Encode()}, [][]byte{forged.File.Encode()}
+	})
 }

@@ -101,6 +101,10 @@ func (f *Fleet) readStatus(ctx context.Context) (isChainNew bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	return f.setStatus(status), nil
+}
+
+func (f *Fleet) setStatus(status client.Status) (isChainNew bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	previous := f.status
@@ -116,7 +120,7 @@ func (f *Fleet) readStatus(ctx context.Context) (isChainNew bool, err error) {
 		}
 		f.recount()
 	}
-	return status.ChainHead != previous.ChainHead, nil
+	return status.ChainHead != previous.ChainHead
 }
 
 // readLog replaces the orders. The stations of those that are new become due for a survey.

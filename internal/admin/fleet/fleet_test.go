@@ -256,6 +256,16 @@ func TestStationWithOtherGroupsInheritsNoResultForTheirOrders(t *testing.T) {
 	}
 }
 
+func TestOrderInheritsNoResultOfAnUnsealedSuccessor(t *testing.T) {
+	f := newTestFleet(1)
+	orders := f.publishSubjects("gate gate a b c d")
+	f.answer(1, nil)
+	f.setStatus(client.Status{UnsealedOrders: []string{orders[1].ID}})
+	if f.flushProfiles(); orders[0].counts.Applied != 0 || orders[0].counts.Unconfirmed != 1 {
+		t.Errorf("the counts are %+v, expected one unconfirmed station", orders[0].counts)
+	}
+}
+
 func TestStandingOfAnOrderDependsOnItsStations(t *testing.T) {
 	f, expected := newTestFleet(4), map[*order]string{}
 	for _, test := range [][2]string{

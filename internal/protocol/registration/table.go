@@ -118,7 +118,7 @@ func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, req
 	switch {
 	case isHeld && e.isSynced:
 		replyStatus(StatusStored)
-	case isStore && (t.hasFailed || !isHeld && !e.budget.Take(now, 1)):
+	case isStore && t.hasFailed:
 		replyStatus(StatusUnavailable)
 	case isHeld:
 		e.onSynced = replyStatus
@@ -130,6 +130,8 @@ func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, req
 			later.Certificate = nil
 		}
 		reply(Answer{Status: StatusRead, Later: &later})
+	case !e.budget.Take(now, 1): // The replay of an earlier request has ended above, so it takes nothing from the budget.
+		replyStatus(StatusUnavailable)
 	case !t.authority.isSignedBy(sender, *request.Token):
 		return fmt.Errorf("%w: token %d has no signature of its sender", wire.ErrMisbehavior, request.Token.Value)
 	case t.setToken(e, Token{request.Token.Value, request.Token.Note, request.Token.Signature, sender.Encode()}):

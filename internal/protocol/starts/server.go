@@ -170,6 +170,7 @@ func (s *Server) HandleSignal(now time.Duration, from netip.AddrPort, signal []b
 	switch {
 	case c != nil && c.key.IsAuthentic(d.Nonce, signal):
 		if j.client = c; !c.budget.Take(now, 1) {
+			s.escalate(&j) // Replays may have used up the budget, and they cannot reach a link.
 			return
 		}
 	case c == nil && stored != nil && (len(d.Certificate) == 0 || bytes.Equal(d.Certificate, stored)):

@@ -79,6 +79,8 @@ type sentRequest struct {
 	chainHash      record.Hash
 	wasCaughtUp    bool
 	hasCertificate bool
+	// isQueued means that a datagram with Answer.RetryAfter has arrived, so any further one is a copy.
+	isQueued bool
 }
 
 // narrow drops the parts that q lacks, and reports whether q has further ones.
@@ -274,12 +276,13 @@ func (s *Service) HandleSignal(now time.Duration, from netip.AddrPort, signal []
 			return
 		}
 		answer, err := starts.DecodeSealedAnswer(signal)
-		if err != nil || kind != starts.KindAnswer || !IsSameDevice(sent.witness, e.keyOwner) || !e.sharedKey.IsAuthentic(sent.Nonce, signal) ||
+		if err != nil || kind != starts.KindAnswer || sent.isQueued && answer.RetryAfter > 0 ||
+			!IsSameDevice(sent.witness, e.keyOwner) || !e.sharedKey.IsAuthentic(sent.Nonce, signal) ||
 			w.Link != nil && w.key != sent.witness.LinkKey ||
 			s.config.Chain.RecheckCertificate(sent.witness) != nil || !s.AdmitWitness(w.Address, sent.witness) {
 			return
 		}
-		e.applicant = nil
+		e.applicant, e.sent[index].isQueued = nil, answer.RetryAfter > 0
 		w.identify(sent.witness)
 		if s.handleAnswer(now, w, &sent, &answer) != nil {
 			w.exchange.needsLink = true // It may have a rotation that this peer needs for the token.

@@ -2,6 +2,7 @@ package orderset
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"marrowbasin.example/quorumcast/record"
@@ -38,5 +39,13 @@ func TestForgetRemovesOnlyPrunedOrdersThatAreNotBeingFetched(t *testing.T) {
 			index.setCondition([]record.OrderID{remaining[position].ID}, false, remaining[position].Damaged)
 		}
 		checkHeads(t, random, index, remaining)
+	}
+}
+
+// Forget bounds the number of entries by the window, and this test the memory of each.
+func TestEntrySizeIsLimited(t *testing.T) {
+	const maxSize = 112
+	if size := reflect.TypeFor[Entry]().Size(); size > maxSize {
+		t.Errorf("an Entry takes %d bytes, expected at most %d", size, maxSize)
 	}
 }

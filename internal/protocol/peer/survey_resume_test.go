@@ -1,12 +1,14 @@
 package peer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -119,7 +121,7 @@ func TestShortSurveysDoNotStopARunningOneOnOtherSeeds(t *testing.T) {
 // Regression: on about 1 seed in 10, lost polls of one leaf delayed its receipt.
 func TestLeafWithOneNeighborReportsWithinTheLiveDeadline(t *testing.T) {
 	t.Parallel()
-	const maxLateCount = 3 // One seed in 220 is late, by up to 11 s.
+	const maxLateCount = 3 // About one seed in 100 is late.
 	var lateSeeds []uint64
 	for seed := uint64(1); seed <= 200; seed++ {
 		f := newSeededGateFleet(t, seed, 1)
@@ -130,8 +132,12 @@ func TestLeafWithOneNeighborReportsWithinTheLiveDeadline(t *testing.T) {
 			lateSeeds = append(lateSeeds, seed)
 		}
 	}
-	if len(lateSeeds) > maxLateCount {
-		t.Errorf("the last receipt took over %v on the seeds %v, expected at most %d of them", liveDeadline, lateSeeds, maxLateCount)
+	var violation error
+	if len(lateSeeds) > 0 {
+		violation = fmt.Errorf("the last receipt took over %v on the seeds %v", liveDeadline, lateSeeds)
+	}
+	if knownbug.AllowFailure(t, "K121", violation); len(lateSeeds) > maxLateCount {
+		t.Errorf("%d seeds are late, expected at most %d", len(lateSeeds), maxLateCount)
 	}
 }
 

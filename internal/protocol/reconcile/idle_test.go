@@ -1,7 +1,6 @@
 package reconcile_test
 
 import (
-	"maps"
 	"testing"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
@@ -12,7 +11,7 @@ import (
 func TestIdleHourFitsTheDailyBudgetWhateverTheHistory(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {
-		t.Skip("simulates two hours")
+		t.Skip("simulates six hours")
 	}
 	dailyBudgets := map[string]int64{"cellular": 4_000_000, "metered": 2_000_000}
 	measureDailyBytes := func(seedOffset int64, history *scenario.History) map[string]int64 {
@@ -30,18 +29,22 @@ func TestIdleHourFitsTheDailyBudgetWhateverTheHistory(t *testing.T) {
 		}
 		return dailyBytes
 	}
-	// On one seed in three, a few peers repeat their requests for proofs, which adds up to 16%. A cost of the history shows on all.
-	empty, lowest := measureDailyBytes(0, nil), maps.Clone(dailyBudgets)
-	for seedOffset := range int64(3) {
-		for name, full := range measureDailyBytes(seedOffset, &scenario.History{Stream: scenario.NewStream(9000, 128), Days: 30}) {
-			if lowest[name] = min(lowest[name], full); max(empty[name], full) > dailyBudgets[name] {
-				t.Errorf("%s: %d bytes a day without history and %d with it, expected at most %d", name, empty[name], full, dailyBudgets[name])
+	// Single runs differ by up to 20%, with and without a history, so the comparison takes the mean of the same seeds.
+	const seedCount = 3
+	emptyMeans, fullMeans := map[string]int64{}, map[string]int64{}
+	for seedOffset := range int64(seedCount) {
+		empty, full := measureDailyBytes(seedOffset, nil), measureDailyBytes(seedOffset, &scenario.History{Stream: scenario.NewStream(9000, 128), Days: 30})
+		for name, budget := range dailyBudgets {
+			emptyMeans[name] += empty[name] / seedCount
+			fullMeans[name] += full[name] / seedCount
+			if max(empty[name], full[name]) > budget {
+				t.Errorf("%s: %d bytes a day without history and %d with it, expected at most %d", name, empty[name], full[name], budget)
 			}
 		}
 	}
-	for name, full := range lowest {
-		if full > empty[name]*11/10 {
-			t.Errorf("%s: %d bytes a day without history and at least %d with 30 days of it, expected at most 10%% more", name, empty[name], full)
+	for name, full := range fullMeans {
+		if full > emptyMeans[name]*11/10 {
+			t.Errorf("%s: a mean of %d bytes a day without history and %d with 30 days of it, expected at most 10%% more", name, emptyMeans[name], full)
 		}
 	}
 }

@@ -340,11 +340,12 @@ func (s *Service) handleAnswer(now time.Duration, w *contact, sent *sentRequest,
 	e.sent = slices.DeleteFunc(e.sent, func(other sentRequest) bool { return other.Nonce == sent.Nonce })
 	readAt := min(sent.sentAt+answer.HeldFor, now)
 	head, headErr := chain.DecodeHead(answer.Head)
-	if headErr == nil {
+	hasHead := headErr == nil
+	if hasHead {
 		s.handleStatement(now, w, sent, head)
 	}
 	// With the time or a confirmation, and without this witness's rotations, an order of removed keys could run.
-	if sent.isDatagram && sent.NeedsHead && (headErr != nil || !s.config.Chain.HasRotationsOf(head)) {
+	if sent.isDatagram && sent.NeedsHead && (!hasHead || !s.config.Chain.HasRotationsOf(head)) {
 		return nil
 	}
 	if st.clock.NeedsSample(w.key) && (sent.NeedsHead || !sent.isDatagram) {
@@ -356,7 +357,7 @@ func (s *Service) handleAnswer(now time.Duration, w *contact, sent *sentRequest,
 	}
 	if sent.Heads != nil {
 		verdict := answer.Heads
-		if verdict == heads.VerdictEqual && (headErr != nil || !s.config.Chain.HasAllOf(head)) { // Its chain may void some of those heads, or adopt others.
+		if verdict == heads.VerdictEqual && (!hasHead || !s.config.Chain.HasAllOf(head)) { // Its chain may void some of those heads, or adopt others.
 			verdict = heads.VerdictDifferent
 		}
 		s.handleVerdict(now, w, sent, verdict)

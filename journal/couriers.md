@@ -52,3 +52,4 @@ Real processes on loopback, except where a row says unit test. No daemon ran wit
 | A rotation that retires the enrollment key, with a revocation; 4 kills during the import | Three left nothing, and one the chain with both revocations and no order. A repetition stored all 42 orders. No kill is known to have fallen between two writes |
 | Expiring orders without a clock | Held as `awaits_time`, also the expired one |
 | An order of removed keys; a longer false branch that seals it; a rotation with a wrong signature | Refused. Unlike a neighbor's, a bundle's fork raises no alarm at the station; `apply` reports it |
+| A spare beside its running predecessor and after it; a group that only the roster gives | Correct in `state --survey` and on the page, after the fixes above |

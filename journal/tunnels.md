@@ -67,4 +67,11 @@ On seed 1, 13 of their starts time out. The late station received about 20 kB/s,
 Idle, in `idle-carrier-nat` at scale 0.2 with two added groups, a station without UDP uses 208 MB a month if it is metered (35 by UDP), and 494 MB if not (130).
 A keep-alive of 32 bytes becomes 86 and an acknowledgement of 52, and TCP repeats both.
 
+With 8 hubs and 8 metered stations, the idle use is 212 MB at 20% loss, 89 at 2% and 88 without loss (UDP: 32, 26, 26). So even without retransmissions it is twice the budget (R130).
+Three wiped stations that fetch 600 orders of 2.5 MB miss the catch-up deadline on 3 of 4 runs, and all 12 starts time out; by UDP they take 4.7 s, and none does (R131, R132).
+With 36 orders of 64 KiB no start times out, so the cause is probably the number of heads.
+
+Late small orders on NB-IoT need no tunnel (R133). In a fleet without `udp_blocked`, with 10 honest and 16 hostile hubs, they show on 0 of 8 seeds if 3 honest hubs lose power, 1 of 8 if 6 do, and 3 of 6 if 7 do.
+These runs were not traced, so their cause may differ from that of seed 2 above.
+
 The simulator dials no tunnel in a fleet without `udp_blocked`. In a real outage, a peer dials 8 times, and then once in 10 s, or in 2 minutes if it is metered. Each dial is at most 15 s of SYNs.

@@ -67,6 +67,18 @@ func TestSlowStationMeetsDeadlinesJustAfterARestart(t *testing.T) {
 	knownbug.AllowFailure(t, "K50", findMiss(t, buildStationFleet(20, narrowbandLink, events...), 4))
 }
 
+// Of the 10 honest hubs, 7 lose power. The stations stay up.
+func TestNarrowbandStationMeetsDeadlinesAfterAPowerLossOfHubs(t *testing.T) {
+	t.Parallel()
+	stop := scenario.NewEvent(5, scenario.EventStop, "wired")
+	stop.Percent, stop.Mode = 78, scenario.StopPowerLoss
+	description := buildStationFleet(30, narrowbandLink, stop, scenario.NewPublishEvent(0, "control_room", 50, scenario.NewStream(15, 128, 128, 512)))
+	description.Groups[0].Count, description.Groups[0].SeedCount, description.Groups[1].Metered = 9, 8, true
+	description.Groups = append(description.Groups, scenario.NewGroup("control_room", 1, description.Groups[0].Link))
+	addHostileHubs(description, 8, scenario.BehaviorDrop, scenario.BehaviorCensor)
+	knownbug.AllowFailure(t, "R133", findMiss(t, description, 6))
+}
+
 // buildSlowPublisherFleet returns a fleet whose 6 UHF peers miss 20 orders, restart, and publish 4 KiB each.
 // All relays but the 2 witnesses restart 2 s later.
 func buildSlowPublisherFleet() *scenario.Scenario {

@@ -39,11 +39,12 @@ type startingFleet struct {
 
 type startingStation struct {
 	credentials.Device
-	key       starts.Key
-	registrar *registration.Registrar
-	disk      []byte
-	request   starts.Request
-	retryAt   time.Duration
+	key, answerKey starts.Key
+	ephemeralKey   *session.EphemeralKey
+	registrar      *registration.Registrar
+	disk           []byte
+	request        starts.Request
+	retryAt        time.Duration
 	// confirmedToken is the value of the latest token that the witness has confirmed, and laterToken that of one it has stated.
 	confirmedToken, laterToken int64
 	sendsCertificate           bool
@@ -77,10 +78,14 @@ func (f *startingFleet) SendDatagram(_ netip.AddrPort, datagram []byte) {
 func (f *startingFleet) HandleSignal(now time.Duration, _ netip.AddrPort, signal []byte) {
 	s := f.stations[starts.ReadTag(signal)]
 	answer, err := starts.DecodeSealedAnswer(signal)
+	key := &s.answerKey
+	if answer.RetryAfter > 0 {
+		key = &s.key
+	}
 	switch {
 	case wire.Kind(signal[0]) == starts.KindEscalation:
 		s.sendsCertificate = true
-	case err != nil || !s.key.IsAuthentic(s.request.Nonce, signal) || s.registrar.IsConfirmed():
+	case err != nil || !key.IsAuthentic(s.request.Nonce, signal) || s.registrar.IsConfirmed():
 	case answer.RetryAfter > 0:
 		s.retryAt = now + answer.RetryAfter + time.Second/2
 	case answer.Token != nil && !answer.Token.Status.IsRefusal():
@@ -104,14 +109,17 @@ func (f *startingFleet) sendRequest(now time.Duration, tag starts.Tag) {
 		certificate = s.Certificate.Encode()
 	}
 	s.retryAt = now + wire.AddJitter(f.random, time.Second)
-	f.signals.SendSignal(netip.AddrPort{}, s.key.SealRequest(s.Certificate.Serial, certificate, &s.request))
+	f.signals.SendSignal(netip.AddrPort{}, s.key.SealRequest(s.Certificate.Serial, certificate, s.ephemeralKey.Public, &s.request))
 }
 
 // beginStart starts all stations at once.
 func (f *startingFleet) beginStart() {
 	f.confirmedCount, f.sentBytes = 0, 0
 	for _, s := range f.stations {
-		s.retryAt, s.laterToken = 0, 0
+		s.retryAt, s.laterToken, s.ephemeralKey = 0, 0, f.signals.GenerateEphemeralKey()
+		answerKey, err := f.signals.MixLocalEphemeralKey(s.key, s.ephemeralKey, f.witness.Certificate)
+		requireSuccess(f.t, err)
+		s.answerKey = answerKey
 		s.registrar = registration.NewRegistrar(0, registration.Config{
 			Authority: f.authority, Certificate: s.Certificate, DeviceKey: s.Key, Random: f.random, Saved: s.disk,
 			GetNote: func() []byte { return nil }, OnNote: func(time.Duration, []byte) {},

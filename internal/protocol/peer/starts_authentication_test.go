@@ -2,7 +2,6 @@ package peer
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -110,12 +108,20 @@ func TestCopyOfAStationsKeyCannotAnswerForItsWitnesses(t *testing.T) {
 		s.publishCommand("dose")
 		s.Run(registrationDelay)
 		var answers [][]byte
+		forgedCount, sessions := 0, s.station.endpoint.Sessions()
 		s.captureRequests(func(request capturedRequest) {
 			answer := starts.Answer{Tag: request.GetTag(), WallTime: uint64(credentials.Epoch + s.Now().Milliseconds()), Head: s.relay.chain.BuildHello()}
 			if answer.Token = (&registration.Answer{Status: registration.StatusRead}); isStore(&request.Request) {
 				answer.Token.Status = registration.StatusStored
 			}
-			answers = append(answers, request.key.SealAnswer(request.Nonce, &answer))
+			// The station's static key also agrees with its ephemeral public key, and another ephemeral key with the witness's.
+			staticMix, _ := sessions.MixRemoteEphemeralKey(request.key, request.EphemeralKey)
+			otherKey := sessions.GenerateEphemeralKey()
+			otherKey.Public = request.EphemeralKey
+			otherMix, _ := sessions.MixLocalEphemeralKey(request.key, otherKey, request.witness.config.Certificate)
+			for _, key := range []starts.Key{request.key, staticMix, otherMix, {}} {
+				answers, forgedCount = append(answers, key.SealAnswer(request.Nonce, &answer)), forgedCount+1
+			}
 		})
 		s.hideWitnesses(s.witnesses...)
 		restoreStation(s.relay)
@@ -124,11 +130,12 @@ func TestCopyOfAStationsKeyCannotAnswerForItsWitnesses(t *testing.T) {
 				s.station.witnesses.HandleSignal(s.Now(), s.relay.host.Address, answers[0])
 			}
 		})
-		var violation error
-		if s.getEvidence().IsConfirmed {
-			violation = fmt.Errorf("the restored station is confirmed without a witness, and has the actions %q", s.station.actuator.actions)
+		if forgedCount == 0 {
+			t.Error("no request was captured")
 		}
-		knownbug.ExpectFailure(t, "K120", violation)
+		if s.getEvidence().IsConfirmed {
+			t.Errorf("the restored station is confirmed without a witness, and has the actions %q", s.station.actuator.actions)
+		}
 	})
 }
 
@@ -149,6 +156,9 @@ func TestSharedKeyDiffersByDirectionAndRefusesALowOrderPoint(t *testing.T) {
 	for _, point := range [][32]byte{{0}, {1}} {
 		if _, err := a.endpoint.Sessions().DeriveSharedKey(&record.Certificate{LinkKey: point}, nil); err == nil {
 			t.Errorf("link key %x gave a key, expected an error", point)
+		}
+		if _, err := a.endpoint.Sessions().MixRemoteEphemeralKey([32]byte{}, point); err == nil {
+			t.Errorf("ephemeral key %x gave a key, expected an error", point)
 		}
 	}
 }

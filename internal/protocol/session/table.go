@@ -9,8 +9,6 @@ package session
 import (
 	"container/heap"
 	"crypto/ed25519"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -95,7 +93,8 @@ type Table struct {
 	config       Config
 	host         Host
 	staticKey    noise.DHKey
-	keyAgreement *x25519 // unused with Config.CipherSuite
+	keyAgreement *x25519       // unused with Config.CipherSuite
+	keySource    *rand.ChaCha8 // for the keys outside handshakes
 	presharedKey [32]byte
 	networkMAC   authenticator
 	cookieMAC    authenticator
@@ -135,13 +134,16 @@ func New(config Config, host Host) *Table {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	var cookieKey [32]byte
-	randomReader{config.Random}.fillBuffer(cookieKey[:])
+	var seed, cookieKey [32]byte
+	randomReader{config.Random}.fillBuffer(seed[:])
+	keySource := rand.NewChaCha8(seed)
+	_, _ = keySource.Read(cookieKey[:]) // It never fails.
 	t := &Table{
 		config:       config,
 		host:         host,
 		staticKey:    noise.DHKey{Private: private[:], Public: config.Certificate.LinkKey[:]},
 		keyAgreement: keyAgreement,
+		keySource:    keySource,
 		presharedKey: deriveNetworkKey(config.Network, "quorumcast session psk v2"),
 		networkMAC:   newAuthenticator(deriveNetworkKey(config.Network, "quorumcast session mac v2")),
 		cookieMAC:    newAuthenticator(cookieKey),
@@ -196,17 +198,6 @@ func (t *Table) SendSignal(to netip.AddrPort, payload []byte) {
 		panic(fmt.Sprintf("session: signal size %d, limit %d", len(payload), MaxSignalSize))
 	}
 	t.sendDatagram(to, t.networkMAC.appendMAC(append(append(t.buffer[:0], typeSignal), payload...), nil))
-}
-
-// DeriveSharedKey returns a key that only this device and remote can compute, and that differs for each context.
-// It takes one key agreement, of the two static keys, which no handshake combines.
-func (t *Table) DeriveSharedKey(remote *record.Certificate, context []byte) ([32]byte, error) {
-	secret, err := t.config.CipherSuite.DH(t.staticKey.Private, remote.LinkKey[:])
-	if err != nil {
-		return [32]byte{}, fmt.Errorf("agree on a key with device %q: %w", remote.Name, err)
-	}
-	key, err := hkdf.Key(sha256.New, secret, t.config.Network[:], "quorumcast shared key 1\x00"+string(context), keySize)
-	return [32]byte(key), err
 }
 
 func (t *Table) handleSignal(now time.Duration, from netip.AddrPort, datagram []byte) {

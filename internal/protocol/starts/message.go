@@ -1,8 +1,9 @@
 // Package starts carries what a start needs from a witness in one request and one answer: the time, the chain head,
 // a step of the registration, the comparison of a digest of the heads, and a checkpoint.
 //
-// Neither needs a session. A datagram has a MAC under the key that the two link keys agree on, so a witness checks a request
-// and authenticates its answer without a public-key operation. An open link carries the same messages without the MAC.
+// Neither needs a session. A request has a MAC under the key that the two link keys agree on, so a witness checks it without
+// a public-key operation. The key of an answer also depends on an ephemeral key of the station, so a copy of the station's
+// link key cannot forge one. An open link carries the same messages without the MAC.
 // journal/starts.md compares that with signatures over batches.
 //
 // The package does no I/O and is not safe for concurrent use.
@@ -153,7 +154,8 @@ func readDelay(reader *wire.Reader) time.Duration {
 	return time.Duration(reader.Count(int(MaxDelay.Milliseconds()))) * time.Millisecond
 }
 
-// Key authenticates the datagrams between one certificate of a station and one witness.
+// Key authenticates datagrams between one certificate of a station and one witness. Requests, and answers with RetryAfter,
+// use the shared key of the two link keys. Every other answer uses the answer key for Datagram.EphemeralKey.
 type Key [32]byte
 
 // computeMAC is keyed BLAKE2s-128. The kind, with which each message begins, separates the two directions.
@@ -171,9 +173,9 @@ func (k *Key) IsAuthentic(nonce uint64, signal []byte) bool {
 }
 
 // SealRequest returns a signal. certificate is the sender's, encoded, or nil if the witness has a token with it.
-func (k *Key) SealRequest(serial uint32, certificate []byte, request *Request) []byte {
+func (k *Key) SealRequest(serial uint32, certificate []byte, ephemeralKey [32]byte, request *Request) []byte {
 	signal := wire.AppendLengthPrefixed(binary.BigEndian.AppendUint32([]byte{byte(KindRequest)}, serial), certificate)
-	signal, size := append(signal, request.Encode()...), minRequestSize
+	signal, size := append(append(signal, ephemeralKey[:]...), request.Encode()...), minRequestSize
 	if request.NeedsCheckpoint {
 		size += checkpointSize
 	}
@@ -191,6 +193,8 @@ func (k *Key) SealAnswer(nonce uint64, answer *Answer) []byte {
 type Datagram struct {
 	Serial      uint32
 	Certificate []byte
+	// EphemeralKey is the public key that the station has generated for this start.
+	EphemeralKey [32]byte
 	Request
 }
 
@@ -199,6 +203,7 @@ func DecodeDatagram(signal []byte) (d Datagram, err error) {
 	reader := wire.NewReader(signal[:max(0, len(signal)-macSize)])
 	reader.Byte()
 	d.Serial, d.Certificate = reader.Uint32(), reader.LengthPrefixed()
+	copy(d.EphemeralKey[:], reader.Bytes(len(d.EphemeralKey)))
 	d.Request, err = DecodeRequest(reader.Rest())
 	return d, err
 }

@@ -63,8 +63,9 @@ type Config struct {
 	FindCertificate func(serial uint32) []byte
 	// CheckCertificate applies the chain's rules. It skips the signature if wasVerified is set.
 	CheckCertificate func(certificate *record.Certificate, wasVerified bool) error
-	// DeriveKey takes one public-key operation.
-	DeriveKey func(station *record.Certificate) (Key, error)
+	// DeriveKey and DeriveAnswerKey take one public-key operation each.
+	DeriveKey       func(station *record.Certificate) (Key, error)
+	DeriveAnswerKey func(sharedKey Key, ephemeralKey [32]byte) (Key, error)
 	// Serve calls reply at most once, possibly after a sync. It returns its number of public-key operations.
 	Serve      func(now time.Duration, sender *record.Certificate, request *Request, reply func(Answer)) (operationCount float64)
 	SendSignal func(to netip.AddrPort, signal []byte)
@@ -97,6 +98,9 @@ type client struct {
 	key         Key
 	revision    int
 	budget      wire.Budget
+	// answerKey, unless it is nil, is the one for ephemeralKey, so the requests of one start take one key agreement.
+	ephemeralKey [32]byte
+	answerKey    *Key
 }
 
 // jobKey keeps a forged certificate from replacing the request of a known one.
@@ -113,6 +117,8 @@ type job struct {
 	from   netip.AddrPort
 	signal []byte
 	client *client
+	// answerKey is set before a datagram is served, and outlasts a change of client.answerKey.
+	answerKey *Key
 
 	receivedAt, dueAt time.Duration
 	queue             int
@@ -278,13 +284,15 @@ func (s *Server) serve(j *job) (operationCount float64) {
 	if j.link != nil {
 		if sender = j.link.Certificate(); !j.link.IsOpen() {
 			return packetCost
-		} else if s.clients[j.Serial] == nil && s.config.IsWitness() { // Its next start then needs no key agreement.
+		} else if s.clients[j.Serial] == nil && s.config.IsWitness() { // That saves its next start one key agreement.
 			s.addClient(s.newClient(sender))
 			operationCount++
 		}
 	} else if operationCount = s.authenticate(j); j.client != nil {
 		sender = j.client.certificate
-	} else {
+		operationCount += s.prepareAnswerKey(j)
+	}
+	if j.link == nil && j.answerKey == nil {
 		s.escalate(j)
 		return operationCount + packetCost
 	}
@@ -329,6 +337,20 @@ func (s *Server) authenticate(j *job) (operationCount float64) {
 	return operationCount
 }
 
+// prepareAnswerKey sets j.answerKey, to nil for an ephemeral key of low order. It requires an authentic request.
+func (s *Server) prepareAnswerKey(j *job) (operationCount float64) {
+	c := j.client
+	if c.answerKey == nil || c.ephemeralKey != j.EphemeralKey {
+		key, err := s.config.DeriveAnswerKey(c.key, j.EphemeralKey)
+		if operationCount = 1; err != nil {
+			return operationCount
+		}
+		c.ephemeralKey, c.answerKey = j.EphemeralKey, &key
+	}
+	j.answerKey = c.answerKey
+	return operationCount
+}
+
 // newClient returns nil for a link key of low order.
 func (s *Server) newClient(certificate *record.Certificate) *client {
 	key, err := s.config.DeriveKey(certificate)
@@ -354,7 +376,11 @@ func (s *Server) send(j *job, answer *Answer, budget *wire.Budget) {
 		j.link.Send(link.Message{Kind: KindAnswer, Body: body, Unacknowledged: true})
 		return
 	}
-	signal := j.client.key.SealAnswer(j.Nonce, answer)
+	key := j.answerKey
+	if answer.RetryAfter > 0 { // A busy witness has no CPU time for the answer key yet.
+		key = &j.client.key
+	}
+	signal := key.SealAnswer(j.Nonce, answer)
 	if len(signal) > len(j.signal) {
 		signal = EncodeEscalation(answer.Tag)
 	}

@@ -31,6 +31,7 @@ type testWitness struct {
 	keys                      *credentials.Network
 	stations                  map[uint32]*record.Certificate
 	stored                    map[uint32][]byte
+	ephemeralKey              [32]byte
 	revokedSerial             uint32
 	answer                    Answer
 	served                    []uint32
@@ -40,6 +41,19 @@ type testWitness struct {
 
 func deriveTestKey(station *record.Certificate) *Key {
 	return new(Key(sha256.Sum256(station.Signature)))
+}
+
+// deriveTestAnswerKey treats the key {1} as one of low order.
+func deriveTestAnswerKey(sharedKey Key, ephemeralKey [32]byte) (Key, error) {
+	if ephemeralKey == [32]byte{1} {
+		return Key{}, errors.New("point of low order")
+	}
+	return sha256.Sum256(append(sharedKey[:], ephemeralKey[:]...)), nil
+}
+
+func (w *testWitness) getAnswerKey(serial uint32) *Key {
+	key, _ := deriveTestAnswerKey(*deriveTestKey(w.stations[serial]), w.ephemeralKey)
+	return &key
 }
 
 func newTestWitness(stationCount uint32) *testWitness {
@@ -64,6 +78,10 @@ func newTestWitness(stationCount uint32) *testWitness {
 			w.operationCount++
 			return *deriveTestKey(station), nil
 		},
+		DeriveAnswerKey: func(sharedKey Key, ephemeralKey [32]byte) (Key, error) {
+			w.operationCount++
+			return deriveTestAnswerKey(sharedKey, ephemeralKey)
+		},
 		Serve: func(_ time.Duration, sender *record.Certificate, _ *Request, reply func(Answer)) float64 {
 			w.served = append(w.served, sender.Serial)
 			reply(w.answer)
@@ -81,7 +99,7 @@ func getAddress(serial uint32) netip.AddrPort {
 }
 
 func (w *testWitness) ask(serial uint32, certificate []byte, request Request) (size int) {
-	signal := deriveTestKey(w.stations[serial]).SealRequest(serial, certificate, &request)
+	signal := deriveTestKey(w.stations[serial]).SealRequest(serial, certificate, w.ephemeralKey, &request)
 	w.HandleSignal(w.now, getAddress(serial), signal)
 	return len(signal)
 }
@@ -126,7 +144,7 @@ func TestBusyWitnessNamesADelayAndServesEachStationOnceWithUrgentOnesFirst(t *te
 		t.Fatalf("served %v, expected station %d first, and each other once in the order of arrival", w.served, urgentSerial)
 	}
 	last := w.sent[stationCount][len(w.sent[stationCount])-1]
-	if answer, _ := DecodeSealedAnswer(last); !deriveTestKey(w.stations[stationCount]).IsAuthentic(2, last) || !answer.IsBusy || answer.HeldFor < 2*time.Second {
+	if answer, _ := DecodeSealedAnswer(last); !w.getAnswerKey(stationCount).IsAuthentic(2, last) || !answer.IsBusy || answer.HeldFor < 2*time.Second {
 		t.Errorf("last answer %+v, expected one to the latest request that was held for over 2 s", answer)
 	}
 }
@@ -142,7 +160,7 @@ func TestFloodOfForgedRequestsDelaysNoKnownStation(t *testing.T) {
 			forged.Name = "forged"
 			certificate = forged.Encode()
 		}
-		signal := new(Key).SealRequest(forged.Serial, certificate, &Request{Nonce: random.Uint64(), IsUrgent: true})
+		signal := new(Key).SealRequest(forged.Serial, certificate, [32]byte{2, byte(index)}, &Request{Nonce: random.Uint64(), IsUrgent: true})
 		w.HandleSignal(w.now, getAddress(999), signal)
 		w.HandleCertificateRequest(w.now, getAddress(999), EncodeCertificateRequest(0)[:1+index%300])
 		receivedBytes += len(signal)
@@ -155,6 +173,24 @@ func TestFloodOfForgedRequestsDelaysNoKnownStation(t *testing.T) {
 	}
 	if cpuTime := time.Duration(w.operationCount) * testPublicKeyCost; cpuTime > duration/10 || w.sentBytes > receivedBytes/4 {
 		t.Errorf("the flood took %v of CPU and %d bytes of answers, expected at most %v and %d", cpuTime, w.sentBytes, duration/10, receivedBytes/4)
+	}
+}
+
+func TestAnswerKeyTakesOneKeyAgreementForEachStart(t *testing.T) {
+	w := newTestWitness(1)
+	w.askAll()
+	for index, ephemeralKey := range [][32]byte{{2}, {2}, {3}, {3}} {
+		w.ephemeralKey = ephemeralKey
+		w.ask(1, nil, Request{})
+		w.run(time.Second)
+		if answer := w.sent[1][index]; !w.getAnswerKey(1).IsAuthentic(0, answer) || w.operationCount != 1+index/2 {
+			t.Fatalf("request %d: answer %x after %d operations, expected the answer key and %d", index, answer, w.operationCount, 1+index/2)
+		}
+	}
+	w.ephemeralKey, w.served, w.sent[1] = [32]byte{1}, nil, nil
+	w.ask(1, nil, Request{})
+	if w.run(time.Second); len(w.served) > 0 || wire.Kind(w.sent[1][0][0]) != KindEscalation {
+		t.Errorf("served %v and sent %x for an ephemeral key of low order, expected only an escalation", w.served, w.sent[1])
 	}
 }
 
@@ -211,7 +247,7 @@ func FuzzMessages(f *testing.F) {
 	token := &registration.Token{Value: 7, Note: []byte("note"), Signature: make([]byte, 64)}
 	request := &Request{Nonce: 1, Token: &registration.Request{Seen: 3, Token: token}, Heads: &heads.Digest{Scope: heads.Scope{Before: 9}}}
 	f.Add(request.Encode())
-	f.Add(new(Key).SealRequest(1, []byte("certificate"), request))
+	f.Add(new(Key).SealRequest(1, []byte("certificate"), [32]byte{2}, request))
 	f.Add((&Answer{WallTime: 1, Head: []byte{1}, Checkpoint: []byte{2}, Token: &registration.Answer{Later: token}}).Encode())
 	w := newTestWitness(1)
 	f.Fuzz(func(t *testing.T, body []byte) {

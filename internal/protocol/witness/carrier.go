@@ -51,9 +51,11 @@ type carrier struct {
 	// hasCertificate means that the witness probably has this device's certificate, and needsLink that no datagram will do.
 	hasCertificate, lacksCertificate, needsLink bool
 
-	// applicant is the certificate that an unknown witness has stated. sharedKey is that for keyOwner.
-	applicant, keyOwner *record.Certificate
-	sharedKey           starts.Key
+	// applicant is the certificate that an unknown witness has stated. sharedKey is that for keyOwner,
+	// and answerKey that for keyOwner and ephemeralKey.
+	applicant, keyOwner  *record.Certificate
+	sharedKey, answerKey starts.Key
+	ephemeralKey         *session.EphemeralKey
 }
 
 // question describes the parts of a request, so that a new one need not wait for the next repetition.
@@ -203,12 +205,18 @@ func (s *Service) prepareKey(w *contact) bool {
 	e, certificate := &w.exchange, s.FindWitness(w.Address)
 	if certificate = cmp.Or(certificate, e.applicant); certificate == nil {
 		return false
-	} else if !IsSameDevice(certificate, e.keyOwner) {
-		key, err := s.config.Endpoint.Sessions().DeriveSharedKey(certificate, s.config.Certificate.Signature)
-		if err != nil {
+	}
+	st, sessions := &s.start, s.config.Endpoint.Sessions()
+	if st.ephemeralKey == nil {
+		st.ephemeralKey = sessions.GenerateEphemeralKey()
+	}
+	if !IsSameDevice(certificate, e.keyOwner) || e.ephemeralKey != st.ephemeralKey {
+		sharedKey, sharedErr := sessions.DeriveSharedKey(certificate, s.config.Certificate.Signature)
+		answerKey, answerErr := sessions.MixLocalEphemeralKey(sharedKey, st.ephemeralKey, certificate)
+		if sharedErr != nil || answerErr != nil {
 			return false
 		}
-		e.sharedKey = key
+		e.sharedKey, e.answerKey, e.ephemeralKey = sharedKey, answerKey, st.ephemeralKey
 	}
 	e.keyOwner = certificate
 	return true
@@ -225,10 +233,10 @@ func (s *Service) sendDatagram(now time.Duration, w *contact, sent *sentRequest)
 	if sent.hasCertificate = e.lacksCertificate || s.start.wasUnregistered && !e.hasCertificate; sent.hasCertificate {
 		certificate = s.config.Certificate.Encode()
 	}
-	signal := e.sharedKey.SealRequest(s.config.Certificate.Serial, certificate, &sent.Request)
+	signal := e.sharedKey.SealRequest(s.config.Certificate.Serial, certificate, e.ephemeralKey.Public, &sent.Request)
 	if len(signal) > session.MaxSignalSize && sent.NeedsCheckpoint {
 		sent.NeedsCheckpoint = false
-		signal = e.sharedKey.SealRequest(s.config.Certificate.Serial, certificate, &sent.Request)
+		signal = e.sharedKey.SealRequest(s.config.Certificate.Serial, certificate, e.ephemeralKey.Public, &sent.Request)
 	}
 	if sent.witness, e.needsLink = e.keyOwner, len(signal) > session.MaxSignalSize; e.needsLink {
 		s.visit(now, w, s.start.maxRetryDelay)
@@ -276,14 +284,20 @@ func (s *Service) HandleSignal(now time.Duration, from netip.AddrPort, signal []
 			return
 		}
 		answer, err := starts.DecodeSealedAnswer(signal)
-		if err != nil || kind != starts.KindAnswer || sent.isQueued && answer.RetryAfter > 0 ||
-			!IsSameDevice(sent.witness, e.keyOwner) || !e.sharedKey.IsAuthentic(sent.Nonce, signal) ||
+		key, isDelay := &e.answerKey, answer.RetryAfter > 0
+		if isDelay { // A copy of this device's key can forge it, so it identifies no witness.
+			key = &e.sharedKey
+		}
+		if err != nil || kind != starts.KindAnswer || sent.isQueued && isDelay ||
+			!IsSameDevice(sent.witness, e.keyOwner) || !key.IsAuthentic(sent.Nonce, signal) ||
 			w.Link != nil && w.key != sent.witness.LinkKey ||
-			s.config.Chain.RecheckCertificate(sent.witness) != nil || !s.AdmitWitness(w.Address, sent.witness) {
+			s.config.Chain.RecheckCertificate(sent.witness) != nil || !isDelay && !s.AdmitWitness(w.Address, sent.witness) {
 			return
 		}
-		e.applicant, e.sent[index].isQueued = nil, answer.RetryAfter > 0
-		w.identify(sent.witness)
+		if e.sent[index].isQueued = isDelay; !isDelay {
+			e.applicant = nil
+			w.identify(sent.witness)
+		}
 		if s.handleAnswer(now, w, &sent, &answer) != nil {
 			w.exchange.needsLink = true // It may have a rotation that this peer needs for the token.
 		}

@@ -48,6 +48,9 @@ func (s *Service) newServer(tokens *registration.Table) server {
 		DeriveKey: func(station *record.Certificate) (starts.Key, error) {
 			return endpoint.Sessions().DeriveSharedKey(station, station.Signature)
 		},
+		DeriveAnswerKey: func(sharedKey starts.Key, ephemeralKey [32]byte) (starts.Key, error) {
+			return endpoint.Sessions().MixRemoteEphemeralKey(sharedKey, ephemeralKey)
+		},
 		// The overlay must not take a reply for a contact: the sender's next packet is its proof that this peer is public.
 		Serve: s.serveStart, SendSignal: endpoint.SendSignal,
 	})}

@@ -10,6 +10,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/knowntime"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
+	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -29,6 +30,8 @@ type start struct {
 	clock     *knowntime.Clock
 	registrar *registration.Registrar
 	tracker   *fence.Tracker
+	// ephemeralKey is nil until the first datagram of each start.
+	ephemeralKey *session.EphemeralKey
 	// wasUnregistered means that the disk had no token at the start. Without a witness it then needs no confirmation.
 	wasUnregistered, usesNeighbors bool
 
@@ -142,6 +145,7 @@ func (s *Service) ObserveClock(now time.Duration, wasPaused bool) {
 		s.config.Chain.HandleSuspension(now, step)
 		st.registrar.BeginStart(now, uint64(st.clock.ReadWallClock(now)))
 		st.tracker.BeginStart(now)
+		st.ephemeralKey = nil
 		st.wasUnregistered, st.tokenProgressAt = !st.registrar.HasToken(), now
 		s.contacts.resetBackoff()
 		for _, w := range s.contacts.list {

@@ -1,0 +1,52 @@
+package session
+
+import (
+	"crypto/hkdf"
+	"crypto/sha256"
+	"fmt"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+// DeriveSharedKey returns a key that only this device and remote can compute, and that differs for each context.
+// It takes one key agreement, of the two static keys, which no handshake combines.
+func (t *Table) DeriveSharedKey(remote *record.Certificate, context []byte) ([32]byte, error) {
+	secret, err := t.config.CipherSuite.DH(t.staticKey.Private, remote.LinkKey[:])
+	if err != nil {
+		return [32]byte{}, fmt.Errorf("agree on a key with device %q: %w", remote.Name, err)
+	}
+	key, err := hkdf.Key(sha256.New, secret, t.config.Network[:], "quorumcast shared key 1\x00"+string(context), keySize)
+	return [32]byte(key), err
+}
+
+// EphemeralKey is an X25519 key pair that is never stored.
+type EphemeralKey struct {
+	Public  [keySize]byte
+	private []byte
+}
+
+// GenerateEphemeralKey takes one public-key operation.
+func (t *Table) GenerateEphemeralKey() *EphemeralKey {
+	pair, _ := t.config.CipherSuite.GenerateKeypair(t.keySource) // keySource never fails, and any 32 bytes are a private key.
+	return &EphemeralKey{Public: [keySize]byte(pair.Public), private: pair.Private}
+}
+
+// MixLocalEphemeralKey combines sharedKey with the agreement of ephemeral and the link key of remote, like the token es of Noise.
+// A copy of this device's static key does not give the result. It takes one key agreement.
+func (t *Table) MixLocalEphemeralKey(sharedKey [32]byte, ephemeral *EphemeralKey, remote *record.Certificate) ([32]byte, error) {
+	return t.mixKey(sharedKey, ephemeral.private, remote.LinkKey, ephemeral.Public)
+}
+
+// MixRemoteEphemeralKey returns the result of the remote's MixLocalEphemeralKey. It takes one key agreement.
+func (t *Table) MixRemoteEphemeralKey(sharedKey, ephemeralPublic [32]byte) ([32]byte, error) {
+	return t.mixKey(sharedKey, t.staticKey.Private, ephemeralPublic, ephemeralPublic)
+}
+
+func (t *Table) mixKey(sharedKey [32]byte, private []byte, remotePublic, ephemeralPublic [32]byte) ([32]byte, error) {
+	secret, err := t.config.CipherSuite.DH(private, remotePublic[:])
+	if err != nil {
+		return [32]byte{}, fmt.Errorf("agree on a key with public key %x: %w", remotePublic, err)
+	}
+	key, err := hkdf.Key(sha256.New, secret, sharedKey[:], "quorumcast answer key 1\x00"+string(ephemeralPublic[:]), keySize)
+	return [32]byte(key), err
+}

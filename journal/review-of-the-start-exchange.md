@@ -13,7 +13,7 @@ An independent reading of [starts without sessions](starts.md), and a check of t
 | Coverage | The MAC covers every byte and the whole nonce. The station reads the question from its own copy. An escalation has no MAC, needs the 32-bit tag, and leads only to a certificate check or a link. |
 | Replayed answers | A final answer counts once. Each process seeds its nonces from the kernel, so a disk image repeats none. A machine resumed with its memory and its clocks can (K90). **A delay counted repeatedly: fixed.** |
 | Replayed requests | **They prevented a registration: fixed.** A rest remains, below. |
-| Key-compromise impersonation | **New, and open: K120.** |
+| Key-compromise impersonation | **New: K120, fixed since.** |
 | Revoked devices | Refused at both ends, also if the request was already queued. One can still get a delay. |
 | Amplification | No reply exceeds its request. A busy witness sends a delay and an answer for an authentic one, which is about 1.5 times its bytes on the wire (calculated). |
 | Secrecy | Less than before. Both messages are cleartext, and any peer gives its certificate to a holder of the genesis record. |
@@ -28,12 +28,11 @@ By reading, and without a test: a replay can still replace the station's queued 
 
 ### K120
 
-Both ends can compute a MAC. So the holder of a copy of a station's key, who can read its requests, answers as each of its witnesses. A session needs the witness's own key.
+Both ends can compute a MAC. So the holder of a copy of a station's key, who could read its requests, answered as each of its witnesses. A session needs the witness's own key.
 The registration relies on that: with all witnesses hidden, a restored station ran its command once, and with such answers twice, on 3 of 3 seeds. The time, the chain head and the verdict on the heads rest on the same MAC.
 Orders, tokens and checkpoint proofs have signatures, so the effect stays at that station. A witness's stolen key likewise poses as any station toward that witness, but stores no token.
 
-The remedy is an ephemeral key of the station for each start, whose agreement with the witness's link key enters the answer's key, as in Noise K or KK. It costs 32 bytes for each request and one key agreement for each start.
-That is the load of a witness after its own restart, which misses the target of 20 s. It was not built.
+The remedy is an ephemeral key of the station for each start, whose agreement with the witness's link key enters the answer's key, as in Noise K or KK. It is [built](starts.md#an-ephemeral-key-for-the-answers).
 
 ## Changed tests
 

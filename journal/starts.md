@@ -42,6 +42,26 @@ At full size, the protocol of the third row, with the pause of the address queri
 A real witness spends 0.17 to 0.20 ms on a known station, against 1.9 ms before. About half of that is the token's signature. The last 1% of 60,000 starts take another 6 s, in which the stations only repeat lost exchanges.
 After its own restart it needs 0.3 ms. Deriving the keys of the stored tokens while idle, or saving them, would remove that; neither is done.
 
+## An ephemeral key for the answers
+
+With a MAC from the two link keys alone, [a copy of a station's key answered as its witnesses](review-of-the-start-exchange.md#k120). The figures above are from before this change.
+A station now generates one X25519 key for each start. Its agreement with the witness's link key enters the key of the answers, as `es` does in Noise.
+
+- A request keeps the static key, so a forged one still costs one MAC. The witness does the new agreement only for an authentic request, in its queue, and caches it for the rest of that start.
+- A delay keeps the static key too, since a busy witness sends it without a public-key operation. So it can be forged with the station's key. It only prolongs a wait, and no longer identifies or pins a witness.
+- Replays of two starts in turn cost an agreement each, within the device's 4 datagrams a second.
+- The key fits the padding of a plain read, of 80 bytes. A store grows from 116 to 148 bytes, and a request with a certificate by up to 32. Answers keep their size.
+- The key comes from a generator that is seeded with the bytes that were the cookie key, so no other random draw moves. The simulator counts its generation as one handshake of the station.
+
+BENCH
+
+The larger requests flip one seed each of two peer tests. So do 32 bytes of padding without the key, and both tests failed as often before (simulated):
+
+| Test | Failing seeds before | After |
+|---|---:|---:|
+| CatchUpFetchesOwnOrdersFirst | 20 of 60 | 22 of 60 |
+| SlowStationReplacesDeadStandbyWitnessesAfterAnOrder | 4 of 100 | 4 of 100 |
+
 ## Heads
 
 Equal digests replace the comparison of a routine start, and close a fence. Asking by digest alone would hold every setpoint until the whole catch-up has ended, which takes hours on UHF.

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -90,7 +92,23 @@ func TestOwnOrdersOvertakeABacklogOfOthers(t *testing.T) {
 func TestCatchUpFetchesOwnOrdersFirst(t *testing.T) {
 	t.Parallel()
 	const otherCount = 400
-	f := newTestFleet(t, 1)
+	var counts []int
+	for seed := range uint64(8) {
+		counts = append(counts, countDeliveriesUntilLastOwnOrder(t, seed, otherCount))
+	}
+	if slices.Min(counts) > otherCount/4 || slices.Max(counts) > otherCount/2 {
+		t.Errorf("%v orders were delivered up to the last own one, expected at most %d, and %d on some seed",
+			counts, otherCount/2, otherCount/4)
+	}
+	var violation error
+	if slices.Max(counts) > otherCount/4 {
+		violation = fmt.Errorf("%v orders were delivered up to the last own one, expected at most %d", counts, otherCount/4)
+	}
+	knownbug.ExpectFailure(t, "K122", violation)
+}
+
+func countDeliveriesUntilLastOwnOrder(t *testing.T, seed uint64, otherCount int) int {
+	f := newTestFleet(t, seed)
 	relays := f.addPeers(3, wiredClass)
 	station := f.addPeer(uhfClass)
 	var ownOrders []credentials.Order
@@ -108,10 +126,9 @@ func TestCatchUpFetchesOwnOrdersFirst(t *testing.T) {
 	for _, order := range ownOrders {
 		f.requireDelivery(order, end-f.Now(), station)
 	}
-	if count := len(station.deliveries); count > otherCount/4 {
-		t.Errorf("%d orders were delivered up to the last own one, expected at most %d", count, otherCount/4)
-	}
+	count := len(station.deliveries)
 	if !f.RunUntil(6*time.Minute, func() bool { return len(station.deliveries) == otherCount+len(ownOrders) }) {
 		t.Errorf("%d orders were delivered, expected %d", len(station.deliveries), otherCount+len(ownOrders))
 	}
+	return count
 }

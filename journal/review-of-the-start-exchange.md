@@ -48,3 +48,9 @@ Before is 4a743a21^, and after is 4a743a21.
 | TimelineAttributes | 6 / 8 of 40; with the longer warm-up 0 / 0 | Accepted. It tests the instrument, and its bound is unchanged. |
 | ReplaysCauseNoDelivery | not measured | Accepted by reading: the count of checks of orders is still exact. |
 | YearOfOrdersKeepsMemoryFlat (69f8ea47) | 106 B for each order before, 139 after, and 1 with `Forget`; one seed | Accepted: the daemon calls `Forget`, and the test fails without it. But a retained entry costs 33 B more, and nothing bounded that any longer. `TestEntrySizeIsLimited` now bounds its structure. |
+
+## Two tests that the ephemeral key changed
+
+Its 32 bytes moved two seeded tests across their limits. Both already failed on other seeds without it: `TestCatchUpFetchesOwnOrdersFirst` on 20 of 60 (22 with it),
+and `TestSlowStationReplacesDeadStandbyWitnessesAfterAnOrder` on 4 of 100 (4 with it). So each had hidden a bug, and these are now K122 and K123. Neither cause is traced.
+The original limits mark the known issues, and both tests also gained a wider limit that no seed may exceed. Nobody has checked these two changes independently.

@@ -9,8 +9,9 @@ The main job is a co-signed order reaching the consumer of every honest peer in 
 
 **Typical peers are near the limit, except for 64 KiB on fast links. The last peers are 3 to 15 times above it, and restarted ones far more.
 On real processes the fleet failed at 20,000, because the witnesses ran out of CPU time, which the simulator does not see.**
+[A rerun](#the-rerun) without that cause failed too, on two overloaded machines.
 
-All runs have the protocol of 0a6a2e76, 20% loss and seed 1. Each was made once, so a "last" is one sample: at 3,000 peers, LTE-M's was 2.0 s.
+All other runs have the protocol of 0a6a2e76, 20% loss and seed 1. Each was made once, so a "last" is one sample: at 3,000 peers, LTE-M's was 2.0 s.
 [The manual](../docs/timeline.md) defines the phases and causes.
 
 ## The table
@@ -144,7 +145,7 @@ In the order of their cost to a user. The figures are simulated unless stated.
 
 | | obstacle | measurement | twice the limit | what to change |
 |---|---|---|---|---|
-| 1 | A witness's work for each visitor grows with its links | Real: 7.2 million drops and 45,830 misses at 20,000. Three passes over all links are most of the simulator's CPU time at 60,000 | no miss | Make each link event cost a constant. 699e484e has since begun that; it was not measured at this size. The simulator should charge for such work |
+| 1 | A witness's work for each visitor grows with its links | Real: 7.2 million drops and 45,830 misses at 20,000. Three passes over all links are most of the simulator's CPU time at 60,000 | no miss | Make each link event cost a constant. That has since been done: see [the rerun](#the-rerun). The simulator should charge for such work |
 | 2 | Own orders wait behind all others on a slow link | `basin-plan`: 302 s on NB-IoT, 541 s on UHF | 16 s | Own orders first, which 0b78a15e has since added |
 | 3 | A restarted peer waits for busy witnesses | 10.2 s at 60,000 peers and 1.2 s at 3,000; 70% `held`, 29% `other_header` | 0.4 s | Fewer visits: a witness makes up to 352 handshakes a second |
 | 4 | 64 KiB waits for its sources, probably for their uplinks | 1.3 s for half and 2.3 s for the last, with the downlink idle for 82% of it. By calculation, the public peers' 25 Gbit/s need 1.1 s for the 41,280 peers of 300 kbit/s or more | 0.6 s | Use the uplinks behind NAT, and serve relays before leaves |
@@ -154,3 +155,50 @@ In the order of their cost to a user. The figures are simulated unless stated.
 | 8 | Two syncs precede a handout | 22 to 28% of a small order on LTE-M and weak 4G; real: a third on shared disks | within it | Share one sync between the log and the cursor |
 
 The bodies on NB-IoT and UHF are within twice the time that the whole burst needs, at 1.5 and 1.6 times. They still take up to 410 s, and only fewer bytes can shorten that.
+
+
+## The rerun
+
+Two questions were set before it. Does the real `flood-drill` at 20,000 processes pass with sessionless starts, constant work for each link event, own orders first and shared syncs,
+and where does its time go? Do the storm scenarios pass at full size on that protocol? The second is answered in [the scenario results](scenario-results.md#the-merged-protocol).
+
+**It still fails, with 16,751 misses and no violation. The fleet now joins in time, and the misses that were traced come from two overloaded machines.**
+It ran once, with the same scenario, seed and commands, on 102 new virtual machines of 8 cores. They were less contended than the earlier ones, so some of the gain is theirs.
+
+| | 0a6a2e76 | **4761f33e** |
+|---|---|---|
+| missed: all; on fast / slow links | 45,830; 16,503 / 29,327 | **16,751**; 16,380 / 371 |
+| missed: small orders / bodies | 42,952 / 2,878 | 2,646 / 14,105 |
+| violations; deliveries not yet due at the end | none; 9,116 | none; 4,715 |
+| starts that ran into their timeout | 128 | 0 |
+| honest peers whose first order came over 20 s into the burst | 829 | 0 |
+| witnesses: busiest 10 s after the warm-up, share of a core | 78 to 97% | 50 to 63% |
+| witnesses: CPU time of each, s | 72 to 132 | 48 to 57 |
+| socket drops: witnesses / all others | 7,201,884 / 428 | 1,213,652 / 3,572 |
+| median machine in the burst: user / kernel / taken by the hypervisor | 17 / 26 / 15% | 19 / 29 / 4% |
+| packets late; syncs: p50 / p99, ms | 1.1 / 1,948; 7.6 / 244 | 0.95 / 689; 7.6 / 145 |
+| small, wired: half / 90% / last, s | 0.14 / 1.9 / 53 | 0.11 / 0.93 / 84 |
+| small, 4G, NAT: half / 90% / last, s | 0.30 / 0.98 / 75 | 0.25 / 0.70 / 46 |
+| small, LTE-M: half / 90% / last, s | 0.44 / 1.7 / 140 | 0.39 / 0.86 / 49 |
+| small, NB-IoT: half / 90% / last, s | 5.5 / 49 / 155 | 3.2 / 6.8 / 51 |
+| small, UHF: half / 90% / last, s | 5.7 / 30 / 153 | 3.1 / 8.4 / 52 |
+| 64 KiB, wired: half / 90% / last, s | 1.6 / 3.3 / 86 | 1.2 / 2.6 / 53 |
+| 64 KiB, 4G, NAT: half / 90% / last, s | 2.2 / 4.1 / 76 | 2.0 / 2.7 / 40 |
+| 64 KiB, LTE-M: half / 90% / last, s | 4.3 / 8.7 / 144 | 3.9 / 5.1 / 47 |
+
+The fastest 90% of small orders on 4G behind NAT spent 73% of their time until the verification, and 26% in the two syncs. On NB-IoT and UHF, 98% was until the verification.
+
+**Why the last were last.** From 5 to 60 s, two machines lost 61% of their CPU time to the hypervisor, and their tasks waited for the disk 94 and 96% of the time, against 5 and 17% on the median machine.
+Their syncs took 0.12 s at the median and 1.2 and 1.6 s at the 99th percentile. The records of the 12,480 honest peers behind NAT on LTE-M or faster links, which have 14,505 of the misses, show two causes.
+Counted from each order's first record, which is slightly later than its publication:
+
+- **12,480 are one order of 4 KiB, late at every peer.** It was published at 8.6 s at a peer on one of those machines. Half of the peers had its envelope at 11.8 s, the publisher had logged it
+  at 16.0 s, and no other peer had the body before 44.5 s. 90% had it 0.8 s later. **Why the only source then needed 28 s was not traced**, and may be a defect.
+  Another body, published on the fourth most contended machine, took 8 s. Neither is in the table's rows.
+- **1,953 are at peers on those two machines.** For the last ten small orders on fast links, 72 to 90% of the time is `held`: the order was in the log, and the consumer had not yet asked for it.
+  That fits a backlog of handouts, each behind slow syncs.
+
+On the other 100 machines, every other order reached these peers within 15 s. The remaining 2,246 misses, at public peers and on slow links, were not attributed one by one.
+
+**The witnesses still drop packets.** Three quarters of the drops came in the warm-up, where samples of 5 s showed up to 94% of a core until the joins ended. The other 299,000 came in the burst, at no more than 66%.
+The witnesses were not profiled, so whether they waited for a shared core or for the disk is unknown. The next run should have fewer peers for each core, or machines of their own.

@@ -53,7 +53,15 @@ A station now generates one X25519 key for each start. Its agreement with the wi
 - The key fits the padding of a plain read, of 80 bytes. A store grows from 116 to 148 bytes, and a request with a certificate by up to 32. Answers keep their size.
 - The key comes from a generator that is seeded with the bytes that were the cookie key, so no other random draw moves. The simulator counts its generation as one handshake of the station.
 
-BENCH
+It costs a witness one key agreement for each start, about 0.1 ms. These are `BenchmarkStarts` on real processes, one run each on a busy machine:
+
+| 60,000 starts | CPU for each, ms: before / after | 99%, s | Last, s |
+|---|---|---|---|
+| of known stations | 0.19 / 0.29 | 13.9 / 18.5 | 21.0 / 25.2 |
+| after the witness's own restart | 0.38 / 0.42 | 34.0 / 29.4 | 39.8 / 35.5 |
+| of new devices | 0.42 / 0.54 | 26.3 / 33.4 | 32.4 / 41.9 |
+
+The second row's earlier figures are an outlier: two other runs took 0.29 to 0.30 ms, and 25.4 to 27.9 s for the last. `fleet-restart` was not run again.
 
 The larger requests flip one seed each of two peer tests. So do 32 bytes of padding without the key, and both tests failed as often before (simulated):
 

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
@@ -132,7 +133,13 @@ func (b *browser) typeText(selector, text string) {
 
 func (b *browser) pressKeys(keys, expectedFocus string) {
 	b.t.Helper()
-	b.runActions(chromedp.KeyEvent(keys))
+	// As with a real keyboard, a page that cancels a raw key event gets no character. Otherwise the character of Enter,
+	// which is sent separately, can activate a button that has got the focus meanwhile.
+	b.runActions(chromedp.KeyEvent(keys, func(event *input.DispatchKeyEventParams) {
+		if event.Type == kb.KeyDown {
+			event.Type = kb.KeyRawDown
+		}
+	}))
 	b.waitForCondition(fmt.Sprintf("document.activeElement.matches(%q)", expectedFocus))
 }
 
@@ -273,6 +280,8 @@ func TestDashboardWorksByKeyboard(t *testing.T) {
 	page.waitForText("#selected-order", "gate/18")
 	c.publishText("gate/20", "close")
 	page.waitForCondition(`document.activeElement.matches("#orders li:nth-child(3)")`)
+	page.waitForText("#orders li:first-child", "2 stored") // Until then, a station without that receipt is sorted first.
+	page.waitForText("#stations tr:last-child", "station-2")
 	page.pressKeys(kb.Tab+kb.Tab, "#search")
 	page.pressKeys(strings.Repeat(kb.Tab, 7), "#stations tr:first-child")
 	page.pressKeys(kb.End+kb.Enter, "#detail-dialog button")

@@ -49,12 +49,17 @@ function renderList(id, items, getKey, createItem) {
 // renderElement makes element the only child of a container, which is empty for null.
 const renderElement = (id, element) => renderList(id, element ? [element] : [], () => "", () => element);
 
-// renderRows is renderList for rows that act as buttons. The list has one tab stop, and the arrow keys move within it.
+// renderRows is renderList for rows that act as buttons. The arrow keys move within the list, whose one tab stop is
+// the row that last had the focus, or else the first.
 function renderRows(id, items, getKey, createItem) {
   const keys = items.map((item) => String(getKey(item)));
-  const activeKey = [...getElement(id).children].find((row) => row.tabIndex === 0 && keys.includes(row.dataset.key))?.dataset.key ?? keys[0];
+  const activeKey = keys.find((key) => key === getElement(id).dataset.focusedKey) ?? keys[0];
   renderList(id, items, getKey, (item) => Object.assign(createItem(item), { tabIndex: String(getKey(item)) === activeKey ? 0 : -1 }));
 }
+
+document.addEventListener("focusin", ({ target }) => {
+  if (target.matches(".rows > *")) target.parentElement.dataset.focusedKey = target.dataset.key;
+});
 
 document.addEventListener("keydown", (event) => {
   const row = event.target;

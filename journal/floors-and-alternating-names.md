@@ -49,7 +49,7 @@ A clock that the witnesses have outvoted no longer serves during a dispute.
 
 ## The signed predecessor: built and dropped
 
-On real processes, 0.7 and 1.0 in 1,000 deliveries were [overtaken avoidably](promise-check-ranks.md). With the branch `exp-actions-predecessor`, a command waits for the order that its author knew.
+On real processes, 0.7 and 1.0 in 1,000 deliveries were [overtaken avoidably](promise-check-ranks.md). With the branch that ends at 0053bc34, a command waits for the order that its author knew.
 Simulated with its `BenchmarkOvertakenOrders`: 32 peers, 20% loss, 50 orders a minute, 35% commands, half of the subjects targeted, a new partition every 5 to 45 s, 10 seeds, 72,927 deliveries in each row.
 
 | Desks | Relays name lower orders | Signed predecessor | `overtaken` in 1,000 | Of those, known to the command's desk |

@@ -8,7 +8,7 @@ Likewise, each order of a batch caused passes over every queued frame.
 
 | option | result |
 |---|---|
-| Above 1,024 links, merge the passes of 250 ms (branch `exp-timeline-x`, and 4a743a21 for `chain`) | The column "before" below. It delays work, runs only at sizes that no test has, and leaves the passes that messages and timers cause. Removed from `chain` |
+| Above 1,024 links, merge the passes of 250 ms (branch that ends at d1cdf448, and 4a743a21 for `chain`) | The column "before" below. It delays work, runs only at sizes that no test has, and leaves the passes that messages and timers cause. Removed from `chain` |
 | A timer heap for each package | Not built: it reorders the work on links, and so changes every seeded run |
 | **Keep the pass, but over a second table of the links that have work** | Chosen. The order stays, and `CheckInvariants` compares the table with the state in tests and simulations |
 

@@ -24,7 +24,7 @@ The fleet here is `basin-plan` cut to 150 peers, with 24 zones. A station's shar
 
 ## Steps
 
-The fleet here has 86 peers, 32 of them on UHF, and a station's share is about 4%. Each row adds to the last row that was kept, and `exp-own-x` has the switches. A difference of 3 s in "last" is within the spread between seeds.
+The fleet here has 86 peers, 32 of them on UHF, and a station's share is about 4%. Each row adds to the last row that was kept, and f8028684 has the switches. A difference of 3 s in "last" is within the spread between seeds.
 
 | step | NB-IoT p99 / last | UHF median / p99 / last | missed in 3 seeds | kept |
 |---|---|---|---|---|

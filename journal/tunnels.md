@@ -17,7 +17,7 @@ These were decided by reasoning; only the chosen design was built.
 
 ## The model against the kernel
 
-Branch `exp-tunnel-x`, `experiments/tcpcheck`: 100 real tunnels for 20 s between two network namespaces, through a TUN relay that drops 20% in each direction (Linux 7.3).
+Branch that ends at a717a8ec, `experiments/tcpcheck`: 100 real tunnels for 20 s between two network namespaces, through a TUN relay that drops 20% in each direction (Linux 7.3).
 The kernel had no netem, and did not allow CUBIC in a namespace. *Small* is 300 bytes every 200 ms, and *bulk* keeps the queue full. Model ranges are two runs.
 
 | Round trip | | Small: p90, p99 (s) | Bulk: kB/s | Bulk: ended by the stall timeout |

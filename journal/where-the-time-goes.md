@@ -80,7 +80,7 @@ Even with the index below, samples of the process showed at most eight busy thre
 
 With the index, the three passes still took about 16 s of real CPU time in each simulated second, which is up to two cores for each witness. The report says 36% for all its work.
 The index left the report at 3,000 peers identical. The second change delays some of a witness's work, and its effect on the 50 start timeouts was not isolated.
-Both are on the branch `exp-timeline-x`. The first guess was that the slowdown would end with the joins; it lasted through the warm-up.
+Both are on the branch that ends at d1cdf448. The first guess was that the slowdown would end with the joins; it lasted through the warm-up.
 
 ## Real processes
 

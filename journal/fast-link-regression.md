@@ -100,3 +100,14 @@ One real run just before bd779b3, which redesigned rate estimates, sent 41.2. Po
 - Two changes were simulated together on one seed, which is too little to keep them. `restartRequests` charged a request to the pacing budget only once, instead of again when its source completes.
   `hedgeHeader` asked as many sources as copies fit into 0.1 s. In `compare-large` the radios' median fell from 0.88 to 0.83 s, but their last peer rose from 1.09 to 1.11 s.
   In `basin-flood --scale 0.05`, LTE-M's last small order fell from 2.39 to 1.36 s, but its last body rose from 4.42 to 4.76 s, and the satellites' from 3.57 to 4.84 s.
+
+## After sessionless starts and shared syncs
+
+`compare-small` with seed 41 on 500 real processes, alternating on an otherwise idle machine with 32 cores. Seconds to the last consumer of the worst order:
+
+| | runs | the median order | mean peak RSS, MiB |
+|---|---|---|---|
+| 4abc533 | 0.132, 0.152, 0.136 | 0.112, 0.119, 0.109 | 18.9 |
+| 690839c1 | 0.131, 0.130, 0.152 | 0.118, 0.116, 0.114 | 22.0 |
+
+The two do not differ beyond their spread, and both miss the target of 0.10 s. Nothing has been tried yet against the [wait in the sender's queue](where-the-time-goes.md).

@@ -64,3 +64,15 @@ A station with a disk cap and without a consumer reported a pruned head of its g
 
 Wrong clocks at peers, faults at the first desk, changes of groups, renamed consumers, `order cancel` without `--tombstone`, `coverage --applied`, slow links together with bridges, consumers at peers of 4abc533,
 a kill of the subscriber, and a power loss of the bridge's and the broker's files. So these runs cannot show G47, K90, R102, R103 or R106.
+
+## Repeated after starts, shared syncs and own orders
+
+`test/promises/check.sh PROGRAM SEED 5m -old-executable OLD` with 9a6a1ac3 and relays of 4abc533, on seeds 101 and 202. No run had a violation, or a case outside the assumptions.
+
+| Load | Faults | Handed to consumers | `overtaken` in 1,000 targeted deliveries | Held for witnesses | `fenced` |
+|---|---|---|---|---|---|
+| Ordinary | 68 | 20,747 | 7.4 and 6.9 | 0 | 412 |
+| Harsh | 244 | 28,189 | 8.1 and 7.4 | 24 | 5,393 |
+
+**`overtaken` is four times the 1.7 of 0a6a2e76 under the ordinary load, and the cause is not traced.** Those runs had other seeds and a busier machine.
+A run of 0a6a2e76 on seed 101 stopped at the violation above, before it had counted. One guess is that a faster handout leaves less time for a rival order of the other desk to arrive.

@@ -12,7 +12,7 @@ Where two histories look alike to the station, the outcome names both, and the t
 | G21 | Fixed: tokens are kept by serial number | `TestSpareThatWasTestedRepeatsNoCommandOfItsPredecessor` |
 | E2 | Fixed | `TestCorrectionOfTheClockBetweenTwoBootsRepeatsNoCommand` |
 | B23 | After `recovery close`, a missing command is absent or late (table). It is reported when it arrives | `TestCommandThatArrivesAfterAClosedFenceIsReported` |
-| G47 | **Open, and a wrong action outside the table.** The wiped station was in the command's group, or never was | `TestCommandOfAFormerGroupIsUndoneOnlyAfterTheLossOfItsRecord` |
+| G47 | Fixed by [floors](floors-and-alternating-names.md). **Open** for a change of disk and groups at once, with over 20 such commands | `TestFloorOutlastsNamesAndDisks`, `TestNewDiskWithOtherGroupsUndoesNoCommand` |
 | H71, H73, E47 | Fixed: witnesses have no cap, and keep all heads | `TestWipedGatewaySuppliesTheOldHeadsOfItsStations`, `TestFenceGetsTheCommandThatANewOneHasDisplaced` |
 | U12 | Fixed: nothing below the cursor runs | `TestLateOrderIsReportedAndFollowsNoHigherOne`, `TestOrdersOfAnOutageRunByRank` |
 | K12 | A crash before the header's sync equals a lost packet. A neighbor supplies the header again before an order runs | `TestHeaderThatACrashHasLostSupersedesBeforeAnOrderRuns` |
@@ -23,7 +23,7 @@ Where two histories look alike to the station, the outcome names both, and the t
 | T72, U73 | Gone with shared topics | `TestSecondWriterOfTheSameTopicsIsNamed`, `TestExampleSubscriberAppliesNoMessageOfAnotherStation` |
 | V72, V73 | Fixed | `TestRefusedSubjectsBackOffAndDoNotRepeatAPermittedSetpoint`, `TestCommandDoesNotExpireBehindRefusedSubjects` |
 | A73, A75, V71 | Fixed: the migration hands out nothing that was passed, and reads no reason | `TestCursorIsTheHighestOrderThatWasHandedOutOrPassed` |
-| Q11 | Fixed for a name's first return. **Open as R103, and outside the table:** two names that alternate further equal two periodic consumers, and both run a command | `TestConsumerThatIsRenamedAndRenamedBackRepeatsNoCommand`, `TestSecondReturnToAnEarlierNameRepeatsNoCommand`, `TestPeriodicConsumersEachGetEveryCommandAfterOneFence` |
+| Q11 | Fixed, also for [names that alternate](floors-and-alternating-names.md) | `TestConsumerThatIsRenamedAndRenamedBackRepeatsNoCommand`, `TestNamesThatAlternateRunEachCommandOnce` |
 | U4 | Fixed | `TestEnrollmentOverAStoreThatNamesNoOwnerInheritsNothing` |
 | C15 | Fixed | `TestConsumerWithStartAtEndGetsItsSetpointsLongAfterALostDisk` |
 | Q8 | Fixed, for payloads too. A real note directly after a payload looks like its end, so that is refused as well | `TestIgnoredColumnTakesNoTargetOfTwoWordsWithoutRoster`, `TestSheetThatWouldLoseTextIsRefused` |

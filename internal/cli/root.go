@@ -61,14 +61,14 @@ func newRootCommand() *cobra.Command {
 		newKeyCommand(), newGenesisCommand(), newDeviceCommand())
 
 	addCommandGroup(root, "Create, sign and check records:",
-		newOrderCommand(), newSignCommand(), newMergeCommand(), newInspectCommand(), newVerifyCommand())
+		newOrderCommand(), newProposeCommand(), newSignCommand(), newMergeCommand(), newInspectCommand(), newVerifyCommand())
 
 	addCommandGroup(root, "Change who is trusted:",
 		newRotationCommand(), newRevocationCommand(), newSupplementCommand())
 
 	addCommandGroup(root, "Run and operate a peer:",
-		newDemoCommand(), newRunCommand(), newPublishCommand(), newStatusCommand(), newCoverageCommand(), newDashboardCommand(),
-		newDoctorCommand(), newRecoveryCommand(), newChainCommand(), newAuditCommand())
+		newDemoCommand(), newRunCommand(), newPublishCommand(), newStatusCommand(), newCoverageCommand(), newConsoleCommand(), newDashboardCommand(),
+		newDoctorCommand(), newRecoveryCommand(), newChainCommand(), newAuditCommand(), newCourierCommand())
 
 	addCommandGroup(root, "Read and act on orders:",
 		newStateCommand(), newLogCommand(), newCurrentCommand(), newConsumerCommand())

@@ -36,6 +36,8 @@ const (
 	ruleReported     = "reported"
 	ruleCoverage     = "coverage"
 	ruleRunning      = "running"
+	ruleInForce      = "in_force"
+	ruleUpgrade      = "upgrade"
 )
 
 type violation struct {
@@ -53,6 +55,8 @@ type verdict struct {
 	// whose deadline at the consumer was postponed for the witnesses, and skipCounts the skipped ones by reason.
 	targetedCount, heldCount int
 	skipCounts               map[string]int
+	// actionCounts counts the actions of handlers and subscribers by the kind of bridge.
+	actionCounts map[string]int
 }
 
 // diskHistory is what clients observed between two replacements of one peer's disk.
@@ -75,6 +79,10 @@ type diskHistory struct {
 	starts []time.Duration
 	// awaitingTimes has the time of each status that names missing evidence.
 	awaitingTimes []time.Duration
+	// confirmedAt is the time of the first status that is not recovering and names no missing evidence, or never.
+	confirmedAt time.Duration
+	// isReportedApplied has the orders for which the peer has stored the result applied.
+	isReportedApplied map[string]bool
 	// datingStart is the last start before a status showed the time as known, which hasKnownTime records.
 	datingStart  time.Duration
 	hasKnownTime bool
@@ -122,16 +130,19 @@ type copyKey struct {
 type consumerHistory struct {
 	attempts     map[string]int
 	acknowledged map[string]bool
+	isReturned   map[string]bool // since the last handout
 }
 
 type peerHistory struct {
 	followed []entry
 	// followedDisk is the disk that last accepted the follower's cursor.
-	followedDisk          int
-	actuations            []actuation
-	isRevoked, hasDiskCap bool
-	revokedAt             time.Duration
-	downlinkKbit          float64 // 0 unless the link is slow
+	followedDisk int
+	// actuations are the handouts to the default consumer, and actions what its bridge has then done.
+	actuations, actions                    []actuation
+	bridgeKind                             string
+	isRevoked, hasDiskCap, isCapBelowHeads bool
+	revokedAt                              time.Duration
+	downlinkKbit                           float64 // 0 unless the link is slow
 }
 
 type checker struct {
@@ -144,6 +155,7 @@ type checker struct {
 	isUnsealed map[string]bool
 	// generation is the newest one that may have been published.
 	generation int
+	rotatedAt  map[int]time.Duration // by new generation
 	abortedAt  time.Duration
 	expiresAt  map[string]time.Duration
 	copies     map[copyKey]*copyHistory
@@ -158,11 +170,11 @@ type checker struct {
 // checkHistory checks events, in which no fault follows a peer's last kindOnline, against every rule.
 func checkHistory(events []event) verdict {
 	c := &checker{
-		verdict:  verdict{times: map[float64]deliveryTimes{}, skipCounts: map[string]int{}},
+		verdict:  verdict{times: map[float64]deliveryTimes{}, skipCounts: map[string]int{}, actionCounts: map[string]int{}},
 		issuedAt: map[string]time.Duration{},
 		orders:   map[string]entry{}, signedAt: map[string]time.Duration{}, adoptedAt: map[string]time.Duration{},
 		expiresAt: map[string]time.Duration{}, copies: map[copyKey]*copyHistory{}, isOffered: map[copyKey]bool{}, isUnsealed: map[string]bool{},
-		generation: 1, abortedAt: never, peers: map[int]*peerHistory{}, disks: map[[2]int]*diskHistory{},
+		generation: 1, rotatedAt: map[int]time.Duration{}, abortedAt: never, peers: map[int]*peerHistory{}, disks: map[[2]int]*diskHistory{},
 	}
 	for _, observed := range events {
 		if observed.Kind == kindUnsealed {
@@ -210,10 +222,10 @@ func (c *checker) getHistories(observed event) (*peerHistory, *diskHistory) {
 			peer: observed.Peer, disk: observed.Disk, seenAt: map[string]time.Duration{}, consumers: map[string]*consumerHistory{},
 			startedAt: never, resumedAt: never, recoveredAt: never, replacedAt: never, actuatedAt: map[string]time.Duration{},
 			imageCreatedAt: never, interruptedAt: map[string]time.Duration{}, decidedAfter: map[string]time.Duration{},
-			dishonestSeenAt: map[string]time.Duration{},
+			dishonestSeenAt: map[string]time.Duration{}, confirmedAt: never, isReportedApplied: map[string]bool{},
 		}
 		for _, name := range []string{archiveConsumer, actuatorConsumer} {
-			c.disks[key].consumers[name] = &consumerHistory{map[string]int{}, map[string]bool{}}
+			c.disks[key].consumers[name] = &consumerHistory{map[string]int{}, map[string]bool{}, map[string]bool{}}
 		}
 	}
 	return c.peers[observed.Peer], c.disks[key]
@@ -232,6 +244,10 @@ func (c *checker) isInUse(disk *diskHistory, start, end time.Duration) bool {
 func (c *checker) checkEvent(observed event) {
 	peer, disk := c.getHistories(observed)
 	id := observed.Entry.ID
+	if observed.Kind == kindInForce { // Its entries are not those of a log.
+		c.checkOrdersInForce(observed, disk)
+		return
+	}
 	for _, delivered := range observed.Log {
 		c.recordCopy(observed, delivered)
 		if _, isSeen := disk.dishonestSeenAt[delivered.ID]; !isSeen && observed.Kind == kindDishonestLog {
@@ -253,7 +269,7 @@ func (c *checker) checkEvent(observed event) {
 	case kindAdopted:
 		c.adoptedAt[id] = observed.Time
 	case kindRotating:
-		c.generation = observed.Status.Generation
+		c.generation, c.rotatedAt[observed.Status.Generation] = observed.Status.Generation, observed.Time
 	case kindStarted:
 		disk.startedAt, disk.starts = min(disk.startedAt, observed.Time), append(disk.starts, observed.Time)
 		for index := range disk.downtimes {
@@ -262,7 +278,7 @@ func (c *checker) checkEvent(observed event) {
 	case kindStopped:
 		disk.downtimes = append(disk.downtimes, downtime{observed.Time, never})
 	case kindDiskCap:
-		peer.hasDiskCap = true
+		peer.hasDiskCap, peer.isCapBelowHeads = true, observed.Detail == capBelowHeads
 	case kindDiskReplaced:
 		c.findPreviousDisk(disk).replacedAt = observed.Time
 		disk.isEmpty, disk.mayBeIntact = observed.Detail == diskEmpty, observed.Detail == diskTruncated
@@ -301,7 +317,22 @@ func (c *checker) checkEvent(observed event) {
 	case kindHanded:
 		c.checkHandedOrder(observed, peer, disk)
 	case kindAcknowledged:
-		disk.consumers[observed.Detail].acknowledged[id] = true
+		// A handler can outlive the disk of its handout. The fence then rightly repeats its setpoint.
+		consumer := disk.consumers[observed.Detail]
+		consumer.acknowledged[id] = peer.bridgeKind == "" || consumer.attempts[id] > 0
+		disk.isReportedApplied[id] = disk.isReportedApplied[id] || observed.Reason == resultApplied
+	case kindResultStored:
+		disk.isReportedApplied[id] = true
+	case kindBridged:
+		peer.bridgeKind = observed.Detail
+	case kindReturned:
+		c.recordReturn(observed, peer, disk)
+	case kindActed:
+		c.checkAction(observed, peer, disk)
+	case kindOverlapped:
+		c.reportViolation(ruleConsumer, observed, "the handler of order %.8s overlapped another of its subject", id)
+	case kindOldLog:
+		c.checkOldLog(observed)
 	case kindRequestLost:
 		disk.lostRequests = append(disk.lostRequests, observed)
 	case kindSurveying:
@@ -315,26 +346,32 @@ func (c *checker) checkEvent(observed event) {
 		c.recordInterruption(observed, disk)
 		c.checkCoverage(observed, disk)
 	case kindLog:
-		c.checkLog(observed, peer, disk)
+		if c.checkLog(observed, peer, disk); peer.isRevoked {
+			c.checkSkips(observed, disk)
+		}
 	case kindFinalLog:
 		c.checkLog(observed, peer, disk)
 		c.checkFinalLog(observed, peer, disk)
 	}
 }
 
-// checkVersion requires that an informed desk outranks what the control room held, and that any other signs its issue time.
+// checkVersion requires that an informed desk outranks what its peer held, and that any other signs its issue time.
 func (c *checker) checkVersion(observed event) {
 	order := observed.Entry
-	if !order.IsInformed {
+	if order.Tombstone { // It outranks only the cancelled order, which issueTombstone checks.
+		return
+	} else if !order.IsInformed {
 		if order.Version != 0 && order.Version != order.IssuedAt.UnixMilli() {
 			c.reportViolation(ruleRank, observed, "order %.8s has version %d, expected its issue time %d", order.ID, order.Version, order.IssuedAt.UnixMilli())
 		}
 		return
 	}
-	_, reference := c.getHistories(event{Peer: controlRoomIndex})
+	_, reference := c.getHistories(observed)
 	for id, seenAt := range reference.seenAt {
-		if seenAt < observed.RequestedAt && !c.isUnsealed[id] && isHigherOfSubject(c.orders[id], order) {
-			c.reportViolation(ruleRank, observed, "order %.8s was drafted below order %.8s, which the control room held", order.ID, id)
+		held := c.copies[copyKey{id, observed.Peer}] // Drafting cannot verify a damaged entry of the second desk.
+		isDamaged := observed.Peer != controlRoomIndex && held != nil && (held.isUnavailable || reference.isRecovering(observed.Time))
+		if seenAt < observed.RequestedAt && !c.isUnsealed[id] && !isDamaged && isHigherOfSubject(c.orders[id], order) {
+			c.reportViolation(ruleRank, observed, "order %.8s was drafted below order %.8s, which its desk held", order.ID, id)
 		}
 	}
 }
@@ -352,6 +389,7 @@ func (c *checker) checkResponse(observed event, disk *diskHistory) {
 	case observed.Disk == unknownDisk:
 	case isConfirmed:
 		disk.confirmed = append(disk.confirmed, id)
+		c.checkPublishedStatus(observed, disk)
 		if observed.Kind == kindReplayed && !observed.Duplicate {
 			c.reportViolation(ruleOnce, observed, "the replay of order %.8s is not reported as a duplicate", id)
 		}
@@ -372,7 +410,9 @@ func (c *checker) checkStatus(observed event, disk *diskHistory) {
 		disk.awaitingTimes = append(disk.awaitingTimes, observed.Time)
 	}
 	if !observed.Status.Recovering {
-		disk.recoveredAt = min(disk.recoveredAt, observed.Time)
+		if disk.recoveredAt = min(disk.recoveredAt, observed.Time); len(observed.Status.Evidence.Awaited) == 0 {
+			disk.confirmedAt = min(disk.confirmedAt, observed.Time)
+		}
 	}
 	if status := observed.Status; status.Recovering && status.Synchronized || status.SnapshotOpen && status.Healthy {
 		c.reportViolation(ruleSynchronized, observed, "the status %+v claims more than a recovering peer knows", status)
@@ -451,12 +491,12 @@ func isSuperseded(order entry, others []entry, peerIndex int) bool {
 func (c *checker) checkHandedOrder(observed event, peer *peerHistory, disk *diskHistory) {
 	order, name, consumer := observed.Entry, observed.Detail, disk.consumers[observed.Detail]
 	c.checkAuthentic(observed, order)
-	if consumer.acknowledged[order.ID] || order.Attempt <= consumer.attempts[order.ID] || order.Unavailable != "" || order.Held != "" ||
+	if consumer.acknowledged[order.ID] || order.Attempt <= consumer.attempts[order.ID] && !consumer.isReturned[order.ID] || order.Unavailable != "" || order.Held != "" ||
 		!isTargeted(order, observed.Peer) {
 		c.reportViolation(ruleConsumer, observed, "%s received %+v after attempt %d, acknowledged %t",
 			name, order, consumer.attempts[order.ID], consumer.acknowledged[order.ID])
 	}
-	consumer.attempts[order.ID] = order.Attempt
+	consumer.attempts[order.ID], consumer.isReturned[order.ID] = order.Attempt, false
 	if _, isSigned := c.orders[order.ID]; isSigned && name == actuatorConsumer {
 		c.checkActuation(observed, peer, disk)
 	}
@@ -518,12 +558,25 @@ func (c *checker) checkFinalLog(observed event, peer *peerHistory, disk *diskHis
 		}
 		// An observer does not go back in the log when its device joins a group.
 		isBeforeGroup := len(order.TargetGroups) > 0 && disk.seenAt[order.ID] < disk.joinedGroupAt
-		if targeted && !isBeforeGroup && !c.hasReceived(disk, archiveConsumer, order.ID) {
+		// A cap keeps no order for an observer. One that was pruned is whole again if it was fetched as a head.
+		isPruned := peer.isCapBelowHeads && (order.Unavailable == unavailablePruned || !superseded)
+		if targeted && !isBeforeGroup && !isPruned && !c.hasReceived(disk, archiveConsumer, order.ID) {
 			c.reportViolation(ruleConsumer, observed, "%s never received order %.8s", archiveConsumer, order.ID)
 		}
 	}
-	if !peer.isRevoked {
-		c.checkSkips(observed, disk)
+	c.checkSkips(observed, disk)
+}
+
+// isReadableByOldRelease is false for a tombstone, and for an order outside the retention window.
+func isReadableByOldRelease(order entry, now time.Time) bool {
+	return !order.Tombstone && now.Sub(order.IssuedAt) < 30*24*time.Hour
+}
+
+func (c *checker) checkOldLog(observed event) {
+	for _, confirmation := range c.confirmations {
+		if order := c.orders[confirmation.Entry.ID]; isReadableByOldRelease(order, observed.WallTime) && !slices.Contains(observed.OrderIDs, order.ID) {
+			c.reportViolation(ruleUpgrade, observed, "the old release lacks the confirmed order %.8s of generation %d", order.ID, order.Generation)
+		}
 	}
 }
 

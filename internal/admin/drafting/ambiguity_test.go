@@ -34,8 +34,8 @@ func TestSheetThatWouldLoseTextIsRefused(t *testing.T) {
 		"reordered header":       {"subject,payload\na,1\npayload,subject\n2,b", "line 3: this header has other columns"},
 		"surplus empty cell":     {"subject,payload,devices,notes\ngate,close,a, c,", "line 2 has 5 cells and the header has 4"},
 		"target as note":         {"subject,payload,devices,notes\ngate,close,a, b", `line 2: the note "b" is the name of a target`},
-		"decimal comma":          {"subject,payload,notes\ngate,40,5", `the note "5" may be the decimals of the payload "40"`},
-		"decimal comma and unit": {"subject,payload,notes\ngate,level 1,25 m", `the note "25 m" may be the decimals`},
+		"decimal comma":          {"subject,payload,notes\ngate,40,5", `the note "5" may be the rest of the payload "40"`},
+		"decimal comma and unit": {"subject,payload,notes\ngate,level 1,25 m", `the note "25 m" may be the rest`},
 		"column of commands":     {"subject,payload,devices,Command\ndose,5,a,yes", `column "Command" resembles`},
 		"column of kinds":        {"subject,payload,devices,KIND\ndose,5,a,command", `column "KIND" resembles`},
 		"numbered formula error": {"subject,payload\na,Err:502", "spreadsheet formula"},
@@ -53,6 +53,7 @@ func TestDecorationDoesNotBecomeOrders(t *testing.T) {
 	for name, text := range map[string]string{
 		"concatenated files": "subject,payload\na,#FF0000\n\ufeffSubject,PAYLOAD\nb,2",
 		"Markdown":           "| subject | payload |\n|---|:-:|\n| a | 1 |\n| b | 2 |",
+		"code block":         "```csv\nsubject,payload\na,1\nb,2\n```",
 		"labelled title":     "Date:,Friday\nsubject,payload\na,1\nb,2",
 		"row index":          ",subject,payload\n0,a,1\n1,b,2",
 		"row numbers":        "#,subject,payload\n7,a,1\n3,b,2",

@@ -56,6 +56,8 @@ var orderSchema = sheet.Schema{
 type SheetParser struct {
 	// Defaults supplies Targets for a sheet without target columns, and IsOneShot and Expiry for empty cells.
 	Defaults Draft
+	// RequiresTargets refuses a sheet without a column of targets.
+	RequiresTargets bool
 	// Fleet may be nil.
 	Fleet *roster.Roster
 	// ReadPayload returns the content of the file that a payload_file cell names.
@@ -72,6 +74,9 @@ func (p *SheetParser) Parse(content []byte) (drafts []Draft, ignoredColumns []st
 	if hasTargetColumn && p.Defaults.Targets != nil {
 		return nil, nil, errors.New("the sheet has a column of targets, so --group and --device would have no effect; omit them")
 	}
+	if !hasTargetColumn && p.RequiresTargets {
+		return nil, nil, errors.New(`the sheet has no column "groups" or "devices"; add one, with * for every device`)
+	}
 	if !hasTargetColumn && p.Defaults.Targets == nil && len(rows.IgnoredColumns) > 0 {
 		return nil, nil, fmt.Errorf(`column %q is unknown, and without a column "groups" or "devices" each order would target every device; rename it to one of those, or to "notes"`,
 			rows.IgnoredColumns[0])
@@ -83,7 +88,8 @@ func (p *SheetParser) Parse(content []byte) (drafts []Draft, ignoredColumns []st
 		}
 		draft, err := p.parseRow(cells, hasTargetColumn)
 		if err == nil {
-			err = cmp.Or(p.checkTargetLists(rows, cells, draft.Targets), checkDecimalComma(rows, cells[payloadColumn]))
+			err = cmp.Or(p.checkTargetLists(rows, cells, draft.Targets),
+				rows.CheckTextCell(subjectColumn, nil), rows.CheckTextCell(payloadColumn, splitPayloadPattern))
 		}
 		if payloadSize += len(draft.Payload); payloadSize > record.MaxBatchPayloadSize {
 			return fmt.Errorf("the payloads exceed %d bytes in total; divide the sheet", record.MaxBatchPayloadSize)
@@ -127,7 +133,7 @@ func (p *SheetParser) parseRow(cells []string, hasTargetColumn bool) (draft Draf
 		}
 	}
 	if cell := cells[expiresColumn]; cell != "" {
-		draft.Expiry, err = parseExpiry(cell)
+		draft.Expiry, err = ParseExpiry(cell)
 	}
 	return draft, err
 }
@@ -160,18 +166,9 @@ func (p *SheetParser) checkTargetLists(rows *sheet.Sheet, cells, targets []strin
 	return nil
 }
 
-// splitNumberPattern matches a payload and a note, joined by a line break, that may be a number with a decimal comma and a unit.
-var splitNumberPattern = regexp.MustCompile(`\d\n\d+\pZ?[^\d\pZ]*$`)
-
-// checkDecimalComma refuses a row in which an unused cell after payload may be the rest of an unquoted number.
-func checkDecimalComma(rows *sheet.Sheet, payload string) error {
-	next, isUnused := rows.GetPossibleContinuation(payloadColumn)
-	if isUnused && rows.IsCommaSeparated() && rows.MayBeSplit(payloadColumn) && splitNumberPattern.MatchString(payload+"\n"+next) {
-		return fmt.Errorf("the note %.80q may be the decimals of the payload %.80q; if so, enclose the payload in quotes; "+
-			"if not, reword the note or move that column", next, payload)
-	}
-	return nil
-}
+// splitPayloadPattern matches a payload and a note, joined by a line break, that may be one text with a comma:
+// a number with decimals and a unit, a list in brackets, or assignments.
+var splitPayloadPattern = regexp.MustCompile(`\d\n\d+\pZ?[^\d\pZ]*$|[(\[{][^)\]}]*\n|=.*\n[^=\pZ]+=`)
 
 func (p *SheetParser) parsePayload(text, path string) ([]byte, error) {
 	switch {
@@ -188,7 +185,8 @@ func (p *SheetParser) parsePayload(text, path string) ([]byte, error) {
 // durationUnits converts a duration as people type it to the syntax of time.ParseDuration.
 var durationUnits = strings.NewReplacer(" ", "", "hours", "h", "hour", "h", "minutes", "m", "minute", "m", "mins", "m", "min", "m")
 
-func parseExpiry(cell string) (Expiry, error) {
+// ParseExpiry reads a duration, a time with a zone, or "never".
+func ParseExpiry(cell string) (Expiry, error) {
 	if strings.EqualFold(cell, "never") {
 		return Expiry{IsNever: true}, nil
 	}

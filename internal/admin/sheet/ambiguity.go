@@ -1,7 +1,9 @@
 package sheet
 
 import (
+	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -56,6 +58,30 @@ func (s *Sheet) checkRow(row []string, rowIndex int) error {
 	return nil
 }
 
+// CheckTextCell refuses the current row of ForEachRow if the unused cell after the element of Schema.Columns at columnIndex
+// may be the rest of that text, and the sheet shows that it was typed. A spreadsheet quotes a cell that holds the separator,
+// writes no space after a separator, and gives all rows the header's width. splitPattern, unless it is nil, also refuses
+// the two cells if it matches them, joined by a line break.
+func (s *Sheet) CheckTextCell(columnIndex int, splitPattern *regexp.Regexp) error {
+	next, isUnused := s.GetPossibleContinuation(columnIndex)
+	if !isUnused || next == "" || !s.MayBeSplit(columnIndex) {
+		return nil
+	}
+	cellIndex, separator := s.cellIndexes[columnIndex], s.table.rows.Comma
+	text := s.currentRow[cellIndex]
+	isTyped := separator != '|' && s.table.isAfterSpace[cellIndex+1] || separator == ',' && splitPattern != nil && splitPattern.MatchString(text+"\n"+next)
+	if text == "" {
+		return nil
+	}
+	err := fmt.Errorf("the note %.80q may be the rest of the %s %.80q; enclose the whole %[2]s in quotes, or make the notes the first column",
+		next, s.schema.Columns[columnIndex][0], text)
+	if isTyped {
+		return err
+	}
+	s.pendingSplitError = cmp.Or(s.pendingSplitError, fmt.Errorf("line %d: %w", s.currentLine, err))
+	return nil
+}
+
 func isRowNumberHeader(header string) bool { return header == "#" || header == "№" }
 
 // isRowNumber accepts a column without a header only if it precedes all others and counts the rows from 0 or 1.
@@ -66,7 +92,7 @@ func (s *Sheet) isRowNumber(cell string, cellIndex, rowIndex int) bool {
 	return !slices.ContainsFunc(s.table.header[:cellIndex], isFilled) && (cell == strconv.Itoa(rowIndex) || cell == strconv.Itoa(rowIndex+1))
 }
 
-// isHorizontalRule reports whether row is a line of dashes, as below the header of a Markdown table.
+// isHorizontalRule reports whether row is a line of dashes, as below the header of a Markdown table, or the end of a code block.
 func isHorizontalRule(row []string) bool {
-	return !slices.ContainsFunc(row, func(cell string) bool { return strings.Trim(cell, "-:+=") != "" })
+	return !slices.ContainsFunc(row, func(cell string) bool { return strings.Trim(cell, "-:+=`") != "" })
 }

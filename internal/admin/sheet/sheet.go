@@ -97,7 +97,10 @@ type Sheet struct {
 	// cellIndexes holds the index in a row of each element of Schema.Columns, or -1.
 	cellIndexes []int
 	// currentRow is the row that ForEachRow is processing.
-	currentRow []string
+	currentRow  []string
+	currentLine int
+	// pendingSplitError is the result of ForEachRow if the sheet has a short row; see CheckTextCell.
+	pendingSplitError error
 }
 
 // Open finds the header in input. The Sheet holds one row in memory at a time.
@@ -141,16 +144,19 @@ func (s *Sheet) HasColumn(columnIndex int) bool { return s.cellIndexes[columnInd
 func (s *Sheet) ForEachRow(process func(cells []string, lineNumber int) error) error {
 	for rowIndex := 0; ; {
 		row, lineNumber, err := s.table.readRow()
-		if errors.Is(err, io.EOF) {
+		switch isEnd := errors.Is(err, io.EOF); {
+		case isEnd && s.table.hasShortRow:
+			return s.pendingSplitError
+		case isEnd:
 			return nil
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
 		if slices.EqualFunc(row, s.table.header, isSameHeader) || isHorizontalRule(row) {
 			continue
 		}
 		if err = s.checkRow(row, rowIndex); err == nil {
-			s.currentRow = row
+			s.currentRow, s.currentLine = row, lineNumber
 			err = process(s.selectCells(row), lineNumber)
 		}
 		if err != nil {
@@ -176,15 +182,12 @@ func (s *Sheet) GetPossibleContinuation(columnIndex int) (cell string, isUnused 
 	return "", false
 }
 
-// MayBeSplit reports whether people type the sheet's separator in lists, and the current row's cell at columnIndex lacks it.
-// A cell that holds the separator was quoted, so its list is whole. The sheet must have that column.
+// MayBeSplit reports whether the separator after the current row's cell at columnIndex may be a part of its text: people
+// type that separator in text, and neither adjacent cell is quoted. The sheet must have that column.
 func (s *Sheet) MayBeSplit(columnIndex int) bool {
-	separator := s.table.rows.Comma
-	return separator != '\t' && !strings.ContainsRune(s.currentRow[s.cellIndexes[columnIndex]], separator)
+	cellIndex, isQuoted := s.cellIndexes[columnIndex], s.table.isQuoted
+	return s.table.rows.Comma != '\t' && cellIndex+1 < len(isQuoted) && !isQuoted[cellIndex] && !isQuoted[cellIndex+1]
 }
-
-// IsCommaSeparated reports whether the sheet's separator is a comma.
-func (s *Sheet) IsCommaSeparated() bool { return s.table.rows.Comma == ',' }
 
 // selectCells returns the cell of row for each element of Schema.Columns.
 func (s *Sheet) selectCells(row []string) []string {

@@ -85,6 +85,7 @@ func (v *validator) checkGroup(index int) {
 	v.checkRange(path+".hostile_from_s", group.HostileFromSeconds, 0, maxSeconds)
 	v.require(group.HostileFromSeconds == 0 || !group.IsHonest(), path+".hostile_from_s", "requires a hostile behavior")
 	v.require(group.NAT || !group.NATSymmetric, path+".nat_symmetric", "requires nat")
+	v.require(!group.UDPBlocked || group.IsHonest() && group.SeedCount == 0, path+".udp_blocked", "requires an honest group without seeds")
 	v.checkRange(path+".verify_ms", group.VerifyMilliseconds, 0, maxMilliseconds)
 	v.checkRange(path+".fsync_ms", group.FsyncMilliseconds, 0, maxMilliseconds)
 	v.checkRange(path+".seed_count", float64(group.SeedCount), 0, float64(group.Count))
@@ -97,6 +98,7 @@ func (v *validator) checkGroup(index int) {
 		v.require(!group.IsHonest(), path+".target", "requires a hostile behavior")
 		v.checkGroupName(path+".target", group.Target)
 	}
+	v.checkRange(path+".zones", float64(group.ZoneCount), 0, maxPeerCount)
 	v.checkRange(path+".missed_hours", group.MissedHours, 0, maxSeconds/3600)
 	v.checkRange(path+".clock_offset_s", group.ClockOffsetSeconds, -9e9, 9e9)
 }
@@ -153,6 +155,7 @@ func (v *validator) checkStream(path string, stream Stream) {
 	v.checkRange(path+".subject_count", float64(stream.SubjectCount), 1, maxSubjectCount)
 	v.checkRange(path+".subject_zipf", stream.SubjectZipf, 0, 100)
 	v.checkRange(path+".one_shot_percent", stream.OneShotPercent, 0, 100)
+	v.checkTargets(path+".targets", stream.Targets)
 }
 
 func (v *validator) checkLink(path string, link Link) {

@@ -22,6 +22,10 @@ type datagram struct {
 	rank          uint64
 	receiverIndex int
 	next          *datagram
+	// segment is nil for UDP.
+	segment *segment
+	// passage is valid between peers that have a probe.
+	passage passage
 }
 
 // datagramPools covers every size up to the largest MTU, 65,535.

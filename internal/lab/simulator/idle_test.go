@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -48,37 +47,26 @@ func TestIdleMeteredPeersStayWithinTheirBudgets(t *testing.T) {
 // Regression: the jitter of NB-IoT outlasted the timeout of a request for a lost tick, and each further round cost more.
 func TestIdleNarrowbandPeersStayWithinTheirBudget(t *testing.T) {
 	t.Parallel()
-	if monthlyBytes := measureNarrowbandBytes(t, 0); monthlyBytes > 40e6 {
-		t.Errorf("nb_iot uses %d bytes a month, limit 40 MB", monthlyBytes)
-	}
-}
-
-// The mean use is within 2% of the budget, which is about the spread between seeds.
-func TestIdleNarrowbandPeersStayWithinTheirBudgetOnOtherSeeds(t *testing.T) {
-	t.Parallel()
-	if testing.Short() {
-		t.Skip("simulates 4 hours")
-	}
-	checkNarrowbandBudget(t, 1, 2, 3, 4)
-}
-
-// checkNarrowbandBudget reports any excess as N25, and fails the test if the mean over seeds is more than 2% above the budget.
-func checkNarrowbandBudget(t *testing.T, seeds ...int64) {
-	var violation error
-	var meanBytes int64
-	for _, seed := range seeds {
-		monthlyBytes := measureNarrowbandBytes(t, seed)
-		if meanBytes += monthlyBytes / int64(len(seeds)); monthlyBytes > 40e6 {
-			violation = errors.Join(violation, fmt.Errorf("seed %d: nb_iot uses %d bytes a month, limit 40 MB", seed, monthlyBytes))
+	for seed := range int64(5) {
+		if monthlyBytes := measureNarrowbandBytes(t, seed, 0); monthlyBytes > 40e6 {
+			t.Errorf("seed %d: nb_iot uses %d bytes a month, limit 40 MB", seed, monthlyBytes)
+		}
+		if testing.Short() {
+			break
 		}
 	}
-	if meanBytes > 40.8e6 {
-		t.Errorf("seeds %v: nb_iot uses a mean of %d bytes a month, over 2%% above the limit of 40 MB", seeds, meanBytes)
+}
+
+func TestIdleNarrowbandPeersAmongCensorsStayWithinTheirBudget(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if monthlyBytes := measureNarrowbandBytes(t, 0, 32); monthlyBytes > 40e6 {
+		violation = fmt.Errorf("nb_iot uses %d bytes a month, limit 40 MB", monthlyBytes)
 	}
 	knownbug.AllowFailure(t, "N25", violation)
 }
 
-func measureNarrowbandBytes(t *testing.T, seed int64) int64 {
+func measureNarrowbandBytes(t *testing.T, seed int64, censorCount int) int64 {
 	description, wired := scenario.New("idle", 3600), scenario.NewLink(20000, 50000, 5)
 	narrowband, bootstrap := scenario.NewGroup("nb_iot", 24, scenario.NewLink(20, 25, 800)), scenario.NewGroup("bootstrap", 4, wired)
 	narrowband.Link.JitterMilliseconds, narrowband.Link.QueueMilliseconds, narrowband.NATTimeoutSeconds = 1500, 8000, 150
@@ -86,6 +74,11 @@ func measureNarrowbandBytes(t *testing.T, seed int64) int64 {
 	bootstrap.SeedCount = bootstrap.Count
 	description.Seed, description.Loss = seed, scenario.NewLoss(20)
 	description.Groups = []scenario.Group{narrowband, bootstrap, scenario.NewGroup("wired", 16, wired)}
+	if censorCount > 0 {
+		censors := scenario.NewGroup("censor", censorCount, wired)
+		censors.Behavior = scenario.BehaviorCensor
+		description.Groups = append(description.Groups, censors)
+	}
 	description.Events = []scenario.Event{scenario.NewPublishEvent(600, "wired", 0.05, scenario.NewStream(3, 128))}
 	result := finishRun(t, newSimulation(t, description, Options{}))
 	requirePass(t, result)

@@ -61,21 +61,22 @@ func TestFewHubsServeEveryStationInTime(t *testing.T) {
 	knownbug.ExpectFailure(t, "K47", findMiss(t, description, 4))
 }
 
-func TestHostileHubsDelayNoOrderWhileAllWitnessesAreDown(t *testing.T) {
-	t.Parallel()
-	description := buildFleet(3, 70, scenario.NewEvent(0, scenario.EventStop, "wired"),
-		scenario.NewPublishEvent(30, "cellular", 50, scenario.NewStream(20, 128)))
-	description.Groups = append(description.Groups, scenario.NewGroup("router", 3, description.Groups[1].Link))
-	addHostileHubs(description, 18, scenario.BehaviorEclipse)
-	description.WarmupSeconds, description.Groups[0].SeedCount, description.Groups[1].NATSymmetric = 120, 3, true
-	description.Groups[1].Metered = true
-	knownbug.AllowFailure(t, "K48", findMiss(t, description, 4))
-}
-
 func TestSlowStationMeetsDeadlinesJustAfterARestart(t *testing.T) {
 	t.Parallel()
 	events := append(newRestart(0, 40, scenario.StopKill, scenario.DiskKept), newBurst(20, 40, 128, 128, 512, 4096))
 	knownbug.AllowFailure(t, "K50", findMiss(t, buildStationFleet(20, narrowbandLink, events...), 4))
+}
+
+// Of the 10 honest hubs, 7 lose power. The stations stay up.
+func TestNarrowbandStationMeetsDeadlinesAfterAPowerLossOfHubs(t *testing.T) {
+	t.Parallel()
+	stop := scenario.NewEvent(5, scenario.EventStop, "wired")
+	stop.Percent, stop.Mode = 78, scenario.StopPowerLoss
+	description := buildStationFleet(30, narrowbandLink, stop, scenario.NewPublishEvent(0, "control_room", 50, scenario.NewStream(15, 128, 128, 512)))
+	description.Groups[0].Count, description.Groups[0].SeedCount, description.Groups[1].Metered = 9, 8, true
+	description.Groups = append(description.Groups, scenario.NewGroup("control_room", 1, description.Groups[0].Link))
+	addHostileHubs(description, 8, scenario.BehaviorDrop, scenario.BehaviorCensor)
+	knownbug.AllowFailure(t, "R133", findMiss(t, description, 6))
 }
 
 // buildSlowPublisherFleet returns a fleet whose 6 UHF peers miss 20 orders, restart, and publish 4 KiB each.

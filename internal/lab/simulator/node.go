@@ -32,6 +32,8 @@ type node struct {
 	downlink  datagramQueue
 	access    *netmodel.Access
 	sentCount uint64
+	// tunnelCount counts the dials of all runs.
+	tunnelCount int
 
 	cpu     processor
 	disk    disk
@@ -46,6 +48,8 @@ type node struct {
 	handshakes                                 peakMeter
 	// witnessLoad is nil unless the peer is an honest bootstrap peer.
 	witnessLoad *witnessLoad
+	// probe is nil for a hostile peer, and without Options.HasTimeline.
+	probe *probe
 	// wasMisled is isMisled when the last process ended.
 	wasMisled bool
 	// logger is nil unless the peer is logged or traced.
@@ -94,6 +98,7 @@ func (n *node) runUntil(end time.Duration, w *worker) time.Duration {
 func (n *node) enqueueArrival(d *datagram) {
 	var isQueued bool
 	if d.at, isQueued = n.access.Enqueue(n.now, d.Packet); isQueued {
+		n.probe.recordArrival(d)
 		n.downlink.push(d)
 		return
 	}
@@ -104,6 +109,8 @@ func (n *node) admitDatagram(d *datagram) {
 	switch {
 	case n.process == nil:
 		n.dropDatagram(d, "stopped")
+	case n.group.UDPBlocked && d.segment == nil:
+		n.dropDatagram(d, "firewall")
 	case !n.access.Admit(n.now, d.Packet):
 		n.dropDatagram(d, "nat")
 	case n.process.socket.length == maxSocketQueueLength:
@@ -122,7 +129,7 @@ func (n *node) dropDatagram(d *datagram, cause string) {
 }
 
 // sendPacket sends a packet as soon as the CPU has produced it.
-func (n *node) sendPacket(packet peer.Packet, w *worker) {
+func (n *node) sendPacket(packet peer.Packet, tcpSegment *segment, w *worker) {
 	n.cpu.chargePacket(len(packet.Data))
 	n.witnessLoad.countPacket(n.now, packet.To, len(packet.Data)+netmodel.HeaderSize)
 	route, arrival, isCarried := n.access.Send(n.cpu.idleAt, packet.To, len(packet.Data))
@@ -130,12 +137,15 @@ func (n *node) sendPacket(packet peer.Packet, w *worker) {
 		n.logger.Debug("packet sent", "to", n.simulation.describeAddress(packet.To), "size", len(packet.Data), "lost", !isCarried)
 	}
 	if !isCarried {
+		n.probe.recordSend(len(packet.Data), nil)
 		return
 	}
 	d := newDatagram(packet.Data)
 	n.sentCount++
+	d.segment = tcpSegment
 	d.Packet, d.at, d.rank = route, arrival, uint64(n.index)<<sequenceBits|n.sentCount
 	d.receiverIndex, _ = netmodel.FindPeer(n.simulation.plan, packet.To)
+	n.probe.recordSend(len(packet.Data), d)
 	w.transmit(d)
 }
 

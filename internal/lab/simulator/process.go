@@ -32,6 +32,8 @@ const (
 
 // process is one run of a peer's daemon, from its start until it is killed.
 type process struct {
+	startMeter startMeter
+
 	// core is a peer.Peer, or a hostile peer.
 	core hostile.Peer
 	// honestCore is core, or nil for a hostile peer.
@@ -41,6 +43,7 @@ type process struct {
 	startedAt time.Duration
 	isPaused  bool
 	socket    datagramQueue
+	tunnels   *tunnels // nil in a fleet without udp_blocked
 
 	timerAt           time.Duration
 	overdueTimerCount int
@@ -61,7 +64,7 @@ type process struct {
 }
 
 func (p *process) getNextTime() time.Duration {
-	return min(p.socket.getNextTime(), p.timerAt, p.orderSyncAt, p.stateSyncAt, p.journalSyncAt)
+	return min(p.socket.getNextTime(), p.timerAt, p.orderSyncAt, p.stateSyncAt, p.journalSyncAt, p.tunnels.getDeadline())
 }
 
 func (n *node) startProcess(diskKind scenario.Disk, w *worker) {
@@ -85,6 +88,7 @@ func (n *node) startProcess(diskKind scenario.Disk, w *worker) {
 		panic(fmt.Sprintf("start %d failed: %v", n.startCount, err))
 	}
 	n.process = p
+	n.startTunnels(p)
 	n.flushCore(0, w)
 }
 
@@ -107,8 +111,13 @@ func (n *node) createCore(p *process) (err error) {
 	}
 	if n.isTraced {
 		config.Interceptor = messageTracer{n}
+	} else if n.probe != nil {
+		config.Interceptor = n.probe
 	}
-	config.OnHeaderVerified = func(id record.OrderID) { n.simulation.checker.RecordHeader(n.index, n.now, id) }
+	config.OnHeaderVerified = func(id record.OrderID) {
+		n.simulation.checker.RecordHeader(n.index, n.now, id)
+		n.probe.recordHeader(id)
+	}
 	if p.honestCore, err = peer.New(0, config); err == nil {
 		p.core = p.honestCore
 		n.startConsumer(p)
@@ -173,6 +182,7 @@ func (n *node) runProcess(w *worker) {
 		write := p.stateWrites[0]
 		p.stateWrites, p.stateSyncAt = slices.Delete(p.stateWrites, 0, 1), scenario.Forever
 		n.disk.replaceState(n.now, write)
+		n.probe.recordSyncs(stateSyncCount)
 		p.core.HandleStateWritten(now, write.Name, nil)
 	}
 	if p.journalSyncAt <= n.now {
@@ -185,8 +195,17 @@ func (n *node) runProcess(w *worker) {
 		}
 		n.cpu.chargePacket(d.Size)
 		n.witnessLoad.countPacket(n.now, d.From, 0)
-		p.core.HandlePacket(now, d.From, d.data)
+		n.probe.setCurrentPacket(d)
+		if p.tunnels == nil {
+			p.core.HandlePacket(now, d.From, d.data)
+		} else {
+			p.tunnels.receive(now, d, w)
+		}
+		n.probe.setCurrentPacket(nil)
 		d.release()
+	}
+	if p.tunnels.getDeadline() <= n.now {
+		p.tunnels.runTimers(now, w)
 	}
 	if p.timerAt <= n.now {
 		p.core.HandleTimer(now)
@@ -208,8 +227,13 @@ func (n *node) flushCore(now time.Duration, w *worker) {
 		p.core.Flush(now, effects)
 	}
 	for _, packet := range effects.Packets {
-		n.sendPacket(packet, w)
+		if p.tunnels == nil {
+			n.sendPacket(packet, nil, w)
+		} else {
+			p.tunnels.send(now, packet, w)
+		}
 	}
+	n.probe.recordFlush(effects.OrderWrites)
 	syncTime := scenario.ConvertMilliseconds(n.group.FsyncMilliseconds)
 	if p.orderWrites = append(p.orderWrites, effects.OrderWrites...); len(p.orderWrites) > 0 && p.syncingCount == 0 {
 		p.syncingCount, p.orderSyncAt = len(p.orderWrites), n.cpu.idleAt+syncTime
@@ -229,6 +253,7 @@ func (n *node) flushCore(now time.Duration, w *worker) {
 		needsFlush = p.consumer.Run(now, isWoken) || needsFlush
 	}
 	effects.Reset()
+	p.measureStart(now)
 	p.checkInvariants()
 	if p.setTimer(now); needsFlush {
 		n.flushCore(now, w)
@@ -262,6 +287,7 @@ func (n *node) finishOrderSync(now time.Duration) {
 	p := n.process
 	writes := p.orderWrites[:p.syncingCount]
 	n.deliverOrders(writes)
+	n.probe.recordSyncs(1)
 	n.cpu.countOrderSync()
 	ids := make([]record.OrderID, len(writes))
 	for index, write := range writes {
@@ -278,6 +304,7 @@ func (n *node) finishJournalSync(now time.Duration) {
 	p := n.process
 	writeCount := p.committingCount
 	n.disk.commitJournal(n.now, p.journalWrites[:writeCount])
+	n.probe.recordSyncs(1)
 	n.cpu.countOrderSync()
 	p.journalWrites, p.committingCount, p.journalSyncAt = slices.Clone(p.journalWrites[writeCount:]), 0, scenario.Forever
 	p.core.HandleJournalWritten(now, writeCount, nil)

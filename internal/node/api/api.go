@@ -36,6 +36,8 @@ type Peer interface {
 	// Publish returns once the record is on disk.
 	Publish(context.Context, *record.File) (client.PublishResult, error)
 	PublishRotation(context.Context, *record.File, chain.RotationOptions) (client.PublishResult, error)
+	// PublishOrders is Publish for each of the files in sequence, with shared syncs.
+	PublishOrders(context.Context, []*record.File) ([]client.PublishResult, []error)
 	// Confirm returns once other peers have the records, or their transfer makes no more progress.
 	Confirm(context.Context, []record.Hash) ([]client.PublishStatus, error)
 	FindEffect(record.Hash) client.Effect
@@ -49,6 +51,8 @@ type Peer interface {
 	GetChain() *record.Chain
 	// PinChain returns once the pinned chain is on disk.
 	PinChain(context.Context, *record.Chain) error
+	// ImportChain returns once the chain, pages and amendments of a courier are on disk.
+	ImportChain(context.Context, *chain.Import) error
 }
 
 type server struct {
@@ -80,9 +84,14 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers, sch
 	add, addStream, addLogRead := newRequestClass(slotTimeout), newRequestClass(slotTimeout), newRequestClass(logReadSlotTimeout)
 	addWaiting, addPublishing := newRequestClass(slotTimeout), newRequestClass(slotTimeout)
 	addPublishing("POST /v1/records", s.servePublish, "wait")
+	addPublishing("POST /v1/batches", s.serveStoreOrders)
 	addPublishing("POST /v1/rotations", s.servePublishRotation, "wait")
 	addPublishing("POST /v1/confirmations", s.serveConfirmations)
 	add("POST /v1/effects", s.serveEffects)
+	addPublishing("POST /v1/courier/chain", s.serveChainImport)
+	add("POST /v1/courier/results", s.serveOwnResults)
+	add("POST /v1/courier/signatures", s.serveCourierSignatures)
+	add("POST /v1/courier/receipts", s.serveCourierReceipt)
 	add("GET /v1/status", s.serveStatus)
 	add("POST /v1/recovery/close", s.serveRecoveryClose)
 	add("GET /v1/chain", s.serveChain)
@@ -93,6 +102,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers, sch
 	addStream("GET /v1/events", s.serveEvents, "after")
 	newRequestClass(slotTimeout)("POST /v1/surveys", s.newSurveyEndpoint())
 	add("POST /v1/results", s.newResultsEndpoint())
+	add("GET /v1/states", s.serveStationStates, "after")
 	addLogRead("GET /v1/current", s.serveCurrentOrders, "subject")
 	addLogRead("GET /v1/heads", s.serveHeads, "subject", "incomplete")
 	add("GET /v1/consumers", s.serveConsumerList)

@@ -152,6 +152,9 @@ func (d *Daemon) start() (err error) {
 	d.log = delivery.NewLog(d.store, d.loop.inspectCore)
 	d.loop.wakeConsumers, d.consumers = d.log.Wake, delivery.NewConsumers(d.ctx, d.log, d.store.ReadJournal(), d.Call)
 	d.loop.setThreadCount, d.loop.isOperator = d.options.SetThreadCount, d.identity.Certificate.Operator
+	if err := d.startPaths(); err != nil {
+		return err
+	}
 	if err := d.startServers(); err != nil {
 		return err
 	}
@@ -176,7 +179,7 @@ func (d *Daemon) openStore() (states map[string][]byte, err error) {
 		Directory: d.options.Directory.StorePath(), Network: d.identity.Chain.NetworkID(),
 		FileSystem: fileSystem, MaxDiskBytes: int64(d.options.Config.Storage.MaxMiB) << 20,
 		NeverRunPath: d.options.Directory.NeverRunPath(), Owner: formatStoreOwner(d.identity.Certificate),
-		OnDamage: d.handleDamage, Logger: d.options.Logger,
+		OnDamage: d.handleDamage, OnSynced: d.reportOrdersSynced, Logger: d.options.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -188,7 +191,7 @@ func (d *Daemon) openStore() (states map[string][]byte, err error) {
 	}
 	d.rebuildAbandonedState(states)
 	d.migrateStates(states)
-	d.loadWitnesses(states)
+	d.loadKeptStates(states)
 	return states, nil
 }
 

@@ -10,7 +10,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
-	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -47,9 +46,11 @@ type diskWork struct {
 type diskWriter struct {
 	signal, damageSignal chan struct{}
 	busySince            atomic.Pointer[time.Time]
-	mutex                sync.Mutex
-	queued               diskWork
-	journal              *journalQueue
+	// knownTime is that of the last queued orders, or nil if the time was unknown.
+	knownTime atomic.Pointer[knownTime]
+	mutex     sync.Mutex
+	queued    diskWork
+	journal   *journalQueue
 }
 
 func newDiskWriter() *diskWriter {
@@ -152,9 +153,9 @@ func (d *Daemon) prepareLog() {
 // writeState performs write, and keeps it in failedWrites if it fails.
 func (d *Daemon) writeState(write peer.StateWrite, failedWrites map[string]peer.StateWrite) (err error) {
 	switch {
-	case write.Name == witness.DirectoryStateName:
-		if err = d.options.Directory.SaveWitnesses(write.Data); err != nil && failedWrites[write.Name].Name == "" {
-			d.options.Logger.Warn("cannot save the keys of the witnesses; the write will be repeated", "error", err)
+	case slices.Contains(keptStateNames, write.Name):
+		if err = d.options.Directory.SaveKeptState(write.Name, write.Data); err != nil && failedWrites[write.Name].Name == "" {
+			d.options.Logger.Warn("cannot save a file of the data directory; the write will be repeated", "name", write.Name, "error", err)
 		}
 	case len(write.Data) == 0:
 		err = d.store.RemoveState(write.Name)
@@ -208,7 +209,7 @@ func (d *Daemon) appendOrders(writes []orderset.Write) error {
 		orders[index] = store.Order{Order: write.Order, Payload: write.Payload, Published: write.Origin == orderset.OriginPublish}
 		orders[index].IsAwaited = !orders[index].Published // The core takes a pruned order from a neighbor only on request.
 	}
-	entries, err := d.store.Append(d.options.Now(), orders)
+	entries, err := d.store.Append(d.writer.knownTime.Load().correctTime(d.options.Now()), orders)
 	d.Call(func(now time.Duration, core *peer.Peer) {
 		core.HandleOrdersWritten(now, ids, markDiskError(err))
 		d.log.HandleAppendReported()
@@ -218,6 +219,11 @@ func (d *Daemon) appendOrders(writes []orderset.Write) error {
 	}
 	d.logDeliveries(entries)
 	return err
+}
+
+// reportOrdersSynced lets the journal sync the cursor of a handout while the store syncs its marker.
+func (d *Daemon) reportOrdersSynced(ids []record.OrderID) {
+	d.Call(func(now time.Duration, core *peer.Peer) { core.HandleOrdersSynced(now, ids) })
 }
 
 // maxLoggedDeliveries is the batch size above which deliveries are summarized.
@@ -234,7 +240,7 @@ func (d *Daemon) logDeliveries(entries []store.Entry) {
 }
 
 func buildIndex(orderStore *store.Store) *orderset.Index {
-	entries := make([]orderset.Entry, 0, orderStore.LastSequence())
+	entries := make([]orderset.Entry, 0, orderStore.CountEntries())
 	for entry := range orderStore.Entries(0) {
 		if entry.State != store.StateLost {
 			entries = append(entries, orderset.Entry{
@@ -245,7 +251,7 @@ func buildIndex(orderStore *store.Store) *orderset.Index {
 			})
 		}
 	}
-	return orderset.NewIndex(entries)
+	return orderset.AdoptEntries(entries)
 }
 
 func listPublishedOrders(orderStore *store.Store) (ids []record.OrderID) {

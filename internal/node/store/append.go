@@ -18,6 +18,8 @@ const (
 	// writeBufferSize is the size at which a batch's records are written out,
 	// so that a large batch is not copied in memory as a whole.
 	writeBufferSize = 256 << 10
+	// maxIndexSize ends a segment of small orders after about 1,800, since its entries stay in memory until the last is retired.
+	maxIndexSize = defaultSegmentSize / retirementDivisor
 )
 
 // Order is the input of Append.
@@ -135,7 +137,7 @@ func (s *Store) countFittingRecords(records []pendingRecord) (count int) {
 }
 
 func (s *Store) hasRoomInActiveSegment() bool {
-	return s.active != nil && s.segments[len(s.segments)-1].dataSize < s.config.segmentSize
+	return s.active != nil && s.segments[len(s.segments)-1].dataSize < s.config.segmentSize && s.segments[len(s.segments)-1].indexSize < maxIndexSize
 }
 
 // appendToSegment delivers all of records or none.
@@ -150,17 +152,20 @@ func (s *Store) appendToSegment(records []pendingRecord) ([]Entry, error) {
 	// The index is written before readers see the batch, so that after a kill
 	// every visible entry has both copies of its header.
 	var indexRecords []byte
+	ids := make([]record.OrderID, len(records))
 	for index := range records {
-		indexRecords = records[index].appendEncoded(indexRecords)
+		indexRecords, ids[index] = records[index].appendEncoded(indexRecords), records[index].id
 	}
 	summary := &s.segments[len(s.segments)-1]
 	_, err := s.active.index.WriteAt(indexRecords, int64(summary.indexSize))
-	s.logIndexError(err)
+	if s.logIndexError(err); s.config.OnSynced != nil {
+		s.config.OnSynced(ids)
+	}
 	// So is the marker, so that the loss of any visible entry starts a new epoch.
 	s.markerMutex.Lock()
 	defer s.markerMutex.Unlock()
 	if err := cmp.Or(s.renameMarker(records), s.config.FileSystem.SyncDirectory(s.stateDirectory)); err != nil {
-		s.config.Logger.Warn("cannot save the epoch marker; consumers wait until that succeeds", "error", err)
+		s.config.Logger.Warn("cannot save the epoch marker; the next write tries again", "error", err)
 	}
 	return s.commitRecords(summary, records, len(indexRecords)), nil
 }
@@ -192,14 +197,16 @@ func (s *Store) commitRecords(summary *segment, records []pendingRecord, addedIn
 func (s *Store) assignSequences(records []pendingRecord) []pendingRecord {
 	selected := records[:0]
 	batchIDs := make(map[record.OrderID]bool, len(records))
-	lastSequence := s.LastSequence()
+	lastSequence, retired := s.LastSequence(), s.findRetired(records)
 	for _, pending := range records {
 		if batchIDs[pending.id] {
 			continue
 		}
 		batchIDs[pending.id] = true
 		sequence := s.findSequence(pending.id)
-		if sequence == 0 {
+		if original, isRetired := retired[pending.id]; isRetired {
+			sequence, pending.startID, pending.deliveredAt = original.Sequence, original.startID, original.DeliveredAt
+		} else if sequence == 0 {
 			lastSequence++
 			sequence, pending.startID = lastSequence, s.startID
 		} else {

@@ -5,7 +5,7 @@
 // and an index file that repeats their headers. Append syncs the data
 // file and then extends the index, so an index record both proves that its
 // order was delivered and identifies the order if the data file is damaged.
-// docs/storage.md specifies the format and the recovery rules.
+// FORMAT.md specifies the format, and docs/storage.md the effect of each failure.
 package store
 
 import (
@@ -75,6 +75,8 @@ type Config struct {
 	// StateDamaged, on the goroutine of that call. It must not block. Damage
 	// found by Open shows in Entry.State only.
 	OnDamage func(Entry)
+	// OnSynced, if set, is called during an append, between the sync of its records and that of the marker.
+	OnSynced func([]record.OrderID)
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 
@@ -101,6 +103,8 @@ type Store struct {
 	unsyncedTail []recordHeader // see showUnsyncedTail
 	// compaction is nil unless the next Prune has one to finish.
 	compaction *compaction
+	// retiredIssuedAt is the newest issue time of a retired entry, and failedRetirement the argument of the last Retire that failed.
+	retiredIssuedAt, failedRetirement int64
 
 	// stateMutex serializes changes to state files. It is taken after writeMutex.
 	stateMutex sync.Mutex
@@ -175,7 +179,6 @@ func Open(config Config) (*Store, error) {
 		startID:        rand.Uint32(),
 		stateDirectory: filepath.Join(config.Directory, StateDirectoryName),
 		criticalStates: map[string]bool{},
-		table:          newEntryTable(),
 		stateErrors:    map[string]error{},
 		changeSignal:   make(chan struct{}),
 	}
@@ -183,7 +186,9 @@ func Open(config Config) (*Store, error) {
 	if err == nil {
 		err = s.load()
 	}
-	if err != nil {
+	if errors.Is(err, errManifestChanged) {
+		return Open(config)
+	} else if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log in %s: %w", config.Directory, err), s.Close())
 	}
 	return s, nil
@@ -250,6 +255,7 @@ func (s *Store) Status() Status {
 	defer s.mutex.RUnlock()
 	status := Status{
 		EntryCount:            s.table.count,
+		DiskBytes:             int64(s.table.retiredCount) * retiredRecordSize,
 		DamagedCount:          s.stateCounts[StateDamaged],
 		PrunedCount:           s.stateCounts[StatePruned],
 		LostCount:             s.stateCounts[StateLost],
@@ -296,10 +302,10 @@ func (s *Store) setEntryState(entry *metadata, state State) {
 // location of a repaired one. It requires s.mutex.
 func (s *Store) applyRecord(header *recordHeader) {
 	sequence, _ := s.numbering.findSequence(header.entryNumber)
-	if sequence <= s.table.count {
-		s.stateCounts[s.table.get(sequence).state]--
-	} else {
+	if sequence > s.table.count {
 		s.stateCounts[StateLost] += int(sequence - s.table.count - 1)
+	} else if state := s.table.get(sequence).state; state != StateLost || sequence > s.table.retiredCount {
+		s.stateCounts[state]--
 	}
 	s.stateCounts[header.state]++
 	s.table.set(sequence, header.metadata)

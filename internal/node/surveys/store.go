@@ -47,6 +47,9 @@ type Store struct {
 	lastSequence uint64
 	// lostUntil is the time of the newest result that may be missing, or zero.
 	lostUntil time.Time
+
+	// The mutex of table precedes mutex.
+	table stateTable
 }
 
 // file is the index entry of one survey. Its name is a sequence number.
@@ -156,7 +159,8 @@ type statement struct {
 
 // ListResults returns the latest result of each station for orderIDs, which must be in ascending order.
 func (s *Store) ListResults(orderIDs []record.OrderID) (client.SavedResultList, error) {
-	chunks, err := s.listChunks(orderIDs)
+	prefixes := listPrefixes(orderIDs)
+	chunks, err := s.listChunks(orderIDs, func(f *file) bool { return len(f.prefixes) == 0 || f.countOrders(prefixes) > 0 })
 	if err != nil {
 		return client.SavedResultList{}, fmt.Errorf("read the saved results: %w", err)
 	}
@@ -180,6 +184,9 @@ func (s *Store) ListResults(orderIDs []record.OrderID) (client.SavedResultList, 
 			}
 		}
 	}
+	if err := s.addStateResults(latest, orderIDs); err != nil {
+		return client.SavedResultList{}, err
+	}
 	listed := client.SavedResultList{Groups: groupStations(latest)}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -201,7 +208,8 @@ func groupStations(latest map[stationID]*client.SavedResults) []client.SavedResu
 	return listed
 }
 
-func (s *Store) listChunks(orderIDs []record.OrderID) (listed []sourcedChunk, err error) {
+// listChunks reads the files that isSelected accepts, which it calls with s.mutex.
+func (s *Store) listChunks(orderIDs []record.OrderID, isSelected func(*file) bool) (listed []sourcedChunk, err error) {
 	s.removalMutex.Lock()
 	defer s.removalMutex.Unlock()
 	s.mutex.Lock()
@@ -210,14 +218,12 @@ func (s *Store) listChunks(orderIDs []record.OrderID) (listed []sourcedChunk, er
 	if s.mutex.Unlock(); err != nil {
 		return nil, err
 	}
-	prefixes := listPrefixes(orderIDs)
 	for _, f := range files {
-		if len(f.prefixes) > 0 && f.countOrders(prefixes) == 0 {
+		s.mutex.Lock()
+		isNeeded, isOpen := isSelected(f), f.isOpen // A read can see a part of a concurrent write.
+		if s.mutex.Unlock(); !isNeeded {
 			continue
 		}
-		s.mutex.Lock()
-		isOpen := f.isOpen // A read can see a part of a concurrent write.
-		s.mutex.Unlock()
 		fileIDs, chunks, isDamaged, err := f.readChunks()
 		if err != nil {
 			return nil, err
@@ -241,10 +247,7 @@ func (s *Store) listChunks(orderIDs []record.OrderID) (listed []sourcedChunk, er
 func (c *sourcedChunk) overwriteResults(
 	previous *client.SavedResults, results []client.OrderResult, orderCount int,
 ) *client.SavedResults {
-	byOrder := make([]client.OrderResult, orderCount)
-	if previous != nil {
-		byOrder = client.ExpandResults(previous.Results)
-	}
+	byOrder := expandSavedResults(previous, orderCount)
 	for index, result := range client.ExpandResults(results) {
 		if requestIndex := c.requestIndexes[index]; requestIndex >= 0 {
 			result.ReceivedAt = c.ReceivedAt
@@ -254,6 +257,18 @@ func (c *sourcedChunk) overwriteResults(
 			byOrder[requestIndex] = result
 		}
 	}
+	return compressResults(byOrder)
+}
+
+// expandSavedResults takes nil for a station without results.
+func expandSavedResults(saved *client.SavedResults, orderCount int) []client.OrderResult {
+	if saved == nil {
+		return make([]client.OrderResult, orderCount)
+	}
+	return client.ExpandResults(saved.Results)
+}
+
+func compressResults(byOrder []client.OrderResult) *client.SavedResults {
 	merged := new(client.SavedResults)
 	for index, result := range byOrder {
 		if index == 0 || result != byOrder[index-1] {

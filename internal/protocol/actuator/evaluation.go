@@ -59,7 +59,8 @@ type watch struct {
 	openOrders      []openOrder
 	awaitsWitnesses bool
 	// handout is the cursor that is being synced, if there is one. It replaces the stored one only after that.
-	handout *Cursor
+	handout     *Cursor
+	reservation *reservation
 	// isAttemptConfirmed means that the attempt has begun, or was reported as running, since the start.
 	isAttemptConfirmed, isRetry bool
 	// interruptionCount is the number of consecutive attempts at the cursor's order that an opening has ended.
@@ -140,7 +141,7 @@ func (s *Set) evaluateSubject(a *actuator, subject string, selected scope) evalu
 	cursor, device := s.getCursor(a, subject), s.config.Device
 	e := evaluation{subject: subject, evidence: s.getEvidence(a), Subject: decision.Subject{
 		Cursor: cursor.Cursor, IsBusy: cursor.hasAttempt(), IncludesExpired: a.Options.IncludesExpired,
-		IncludesFenced: a.Options.IncludesFenced, RetriesCommands: a.Options.RetriesCommands,
+		IncludesFenced: a.Options.IncludesFenced, RetriesCommands: a.Options.RetriesCommands, Floor: s.getFloor(subject),
 	}}
 	e.insertOrders(a, device.ListOrders(subject, a.View.Targets, cursor.Rank))
 	if selected.hasRecentCommands && len(e.Orders) > 0 {
@@ -158,7 +159,9 @@ func (s *Set) evaluateSubject(a *actuator, subject string, selected scope) evalu
 	}
 	if fence := e.evidence.Fence; fence.Time != 0 && !fence.IsFirst {
 		for _, order := range device.ListUnsealedOrders(subject, a.View.Targets, cursor.Rank) {
-			e.UnsealedOrders = append(e.UnsealedOrders, order.Order)
+			if order.IssuedAt < fence.Time && order.Rank.IsAbove(e.Floor) { // It may have run while it was valid.
+				e.Floor = order.Rank
+			}
 		}
 	}
 	for _, id := range selected.ids {
@@ -208,6 +211,8 @@ func (s *Set) updateSubject(a *actuator, subject string, selected scope) {
 		}
 		e.ReviewAt = min(e.ReviewAt, s.startedAt+presenceTimeout)
 	}
+	s.updateFloor(a, &e)
+	s.updateGroupCommand(a, &e)
 	s.recordSkips(a, &e)
 	s.updateWatch(a, &e)
 	a.revision++
@@ -224,6 +229,7 @@ func (s *Set) materializeWatch(a *actuator, subject string) *watch {
 }
 
 func (s *Set) removeWatch(w *watch) {
+	s.cancelReservation(w)
 	s.reviews.update(w, false)
 	w.actuator.ready.update(w, false)
 	s.setWitnessWait(w, false)
@@ -256,6 +262,9 @@ func (s *Set) updateWatch(a *actuator, e *evaluation) {
 		return
 	}
 	w := s.materializeWatch(a, e.subject)
+	if w.reservation != nil && !s.isHandoutDue(a, e, w.reservation.cursor) {
+		s.cancelReservation(w)
+	}
 	w.reviewAt, w.openOrders, w.latestIssuedAt = e.ReviewAt, w.openOrders[:0], 0
 	for index, status := range e.Statuses {
 		if isOpen(status) {

@@ -24,6 +24,7 @@ const (
 	keyCounters            // "a/NAME/counters"
 	keyCursor              // "c/NAME/SUBJECT"
 	keyResult              // "r/NAME/ID"
+	keyFloor               // "floor/HASH"
 )
 
 // Cursor is the stored state of one actuator and subject.
@@ -42,6 +43,7 @@ type journalKey struct {
 	kind          int
 	name, subject string
 	id            record.OrderID
+	hash          subjectHash
 }
 
 func (k journalKey) String() string {
@@ -52,6 +54,8 @@ func (k journalKey) String() string {
 		return "c/" + k.name + "/" + k.subject
 	case keyResult:
 		return "r/" + k.name + "/" + k.id.String()
+	case keyFloor:
+		return fmt.Sprintf("floor/%016x", k.hash)
 	}
 	return "a/" + k.name
 }
@@ -81,7 +85,11 @@ func (s *Set) materializeCursor(a *actuator, subject string) *Cursor {
 	return a.cursors[subject]
 }
 
+// modifyCursor ends the subject's reservation.
 func (s *Set) modifyCursor(a *actuator, subject string) *Cursor {
+	if w := a.watches[subject]; w != nil {
+		w.reservation = nil
+	}
 	s.journal.changedKeys.add(journalKey{kind: keyCursor, name: a.name, subject: subject})
 	return s.materializeCursor(a, subject)
 }
@@ -160,6 +168,8 @@ func (s *Set) encodeValue(key journalKey) []byte {
 	index, exists := s.searchActuator(key.name)
 	if key.kind == keyDeletedEpoch {
 		return s.deleted.encode()
+	} else if floor, hasFloor := s.floors[key.hash]; key.kind == keyFloor && hasFloor {
+		return appendFloor(nil, key.hash, floor)
 	} else if !exists {
 		return nil
 	}
@@ -173,6 +183,8 @@ func (s *Set) encodeValue(key journalKey) []byte {
 	default:
 		if w := a.watches[key.subject]; w != nil && w.handout != nil {
 			return w.handout.encode()
+		} else if w != nil && w.reservation != nil {
+			return w.reservation.cursor.encode()
 		}
 		return a.cursors[key.subject].encode()
 	}
@@ -270,7 +282,7 @@ func readResult(reader *wire.Reader) *Result {
 func (s *Set) load(journal map[string][]byte) error {
 	for _, key := range slices.Sorted(maps.Keys(journal)) {
 		prefix, rest, _ := strings.Cut(key, "/")
-		if prefix != "a" && prefix != "c" && prefix != "r" || len(journal[key]) == 0 {
+		if !slices.Contains([]string{"a", "c", "r", "floor"}, prefix) || len(journal[key]) == 0 {
 			continue
 		}
 		if err := s.loadValue(prefix, rest, journal[key]); err != nil {
@@ -283,11 +295,16 @@ func (s *Set) load(journal map[string][]byte) error {
 func (s *Set) loadValue(prefix, path string, value []byte) error {
 	name, item, hasItem := strings.Cut(path, "/")
 	reader := wire.NewReader(value)
-	if prefix == "a" && path == "" {
+	switch {
+	case prefix == "floor":
+		hash, floor := readFloor(reader)
+		setElement(&s.floors, hash, floor)
+		return reader.Err()
+	case prefix == "a" && path == "":
 		reader.Flags(&s.deleted.HasHadActuator)
 		s.deleted.Epoch = reader.Uvarint()
 		return reader.Err()
-	} else if prefix == "a" && !hasItem {
+	case prefix == "a" && !hasItem:
 		return json.Unmarshal(value, &s.addActuator(name).definition)
 	}
 	a, err := s.findActuator(name, 0)

@@ -85,10 +85,11 @@ func (s *Set) getReceiptWithoutActuator(order *Order) (survey.State, string) {
 	a := &actuator{}
 	a.View = s.buildView(&a.Options)
 	result, reason := s.assessStanding(a, order)
-	// An order to every device also reaches those that act on none, where it expires or is pruned without harm.
+	// An order to every device also reaches those that act on none, where it expires without harm.
+	// A pruned order is fetched again as soon as a consumer needs it.
 	// A fence, or a hold that may end in one, is reported: the device may have lost its actuators with its disk.
-	isExpiredOrPruned := reason == string(ReasonExpired) || reason == decision.StatusAwaitsBody.String()
-	if result == standingPending || isExpiredOrPruned && order.Targets.Matches(nil) {
+	isPruned := reason == decision.StatusAwaitsBody.String()
+	if result == standingPending || isPruned || reason == string(ReasonExpired) && order.Targets.Matches(nil) {
 		return survey.StateStored, string(ReasonNoConsumer)
 	}
 	return receiptStates[result], reason
@@ -136,8 +137,18 @@ func (s *Set) assessStanding(a *actuator, order *Order) (standing, string) {
 		return standingPending, a.name // The cancelled order is still in progress.
 	case e.Statuses[index] == decision.StatusTombstone:
 		return standingCancellation, string(ReasonCancellation)
+	case e.Statuses[index] == decision.StatusSuperseded && cmp.Or(result.Skip, ReasonSuperseded) == ReasonSuperseded &&
+		!s.hasDurableSuccessor(&e, index):
+		return standingPending, a.name // The order would run after a power loss.
 	}
 	return a.assessSkip(&e, index, &result)
+}
+
+func (s *Set) hasDurableSuccessor(e *evaluation, index int) bool {
+	return slices.ContainsFunc(e.Orders[index+1:], func(higher decision.Order) bool {
+		order, isKnown := s.config.Device.FindOrder(higher.Rank.ID)
+		return isKnown && !order.IsVolatile && order.Kind != decision.KindCommand
+	})
 }
 
 // assessUnsealedOrder holds an order that a seal omits, unless it would be skipped even after its adoption. It modifies e.

@@ -145,6 +145,7 @@ func TestEveryOrderHasAReceiptWithoutAMatchingConsumer(t *testing.T) {
 	d.requireReceipt(superseded, survey.StateSkipped, ReasonSuperseded)
 	d.requireReceipt(current, survey.StateStored, ReasonNoConsumer)
 	d.requireReceipt(broadcast, survey.StateStored, ReasonNoConsumer)
+	d.requireReceipt(d.publish("e", "pruned", asIncomplete, withTargets("north")), survey.StateStored, ReasonNoConsumer)
 	d.requireReceipt(expired, survey.StateSkipped, ReasonExpired)
 	d.requireReceipt(unsealed, survey.StateHeld, ReasonUnsealed)
 	d.requireReceipt(abandoned, survey.StateSkipped, ReasonAbandoned)
@@ -260,4 +261,16 @@ func TestOrderThatASealOmitsIsHeldOnlyIfAnAdoptionCouldRunIt(t *testing.T) {
 	d.requireReceipt(superseded, survey.StateSkipped, ReasonSuperseded)
 	d.requireReceipt(overtaken, survey.StateSkipped, ReasonOvertaken)
 	d.requireReceipt(adoptable, survey.StateHeld, ReasonUnsealed)
+}
+
+func TestReceiptSaysSupersededOnlyOnceTheSuccessorSurvivesAPowerLoss(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	setpoint, command := d.publish("gate", "open"), d.publish("gate", "flush", asCommand)
+	successor := d.publish("gate", "close", asIncomplete, func(order *Order) { order.IsVolatile = true })
+	d.requireActions("a")
+	d.requireReceipt(setpoint, survey.StatePending, "a")
+	d.requireReceipt(command, survey.StatePending, "a")
+	successor.IsVolatile = false
+	d.requireReceipt(setpoint, survey.StateSkipped, ReasonSuperseded)
+	d.requireReceipt(command, survey.StateSkipped, ReasonSuperseded)
 }

@@ -22,6 +22,11 @@ type Order struct {
 	Targets orderset.TargetSet
 	// IsInvalid means that a seal omits the order.
 	IsInvalid bool
+	// IsAppending means that the order is complete, and that the log has yet to sync the evidence of that. Its cursor can be
+	// synced meanwhile, but its handout waits.
+	IsAppending bool
+	// IsVolatile means that a power loss would make the device forget even the header.
+	IsVolatile bool
 }
 
 // Device is what a Set reads from the rest of the core. No method may call the Set.
@@ -60,6 +65,8 @@ type Config struct {
 	OnChanged func()
 	// OnCommandHandedOut is called before the handout of a command is released.
 	OnCommandHandedOut func(now time.Duration)
+	// OnFloorRaised means that the witnesses need a new result of EncodeFloors.
+	OnFloorRaised func(now time.Duration)
 	// OnBodyAwaited is called, possibly many times, for an order whose payload an actuator lacks.
 	OnBodyAwaited func(record.OrderID)
 	// OnWitnessesAwaited is called when Set.AwaitsWitnesses becomes true.
@@ -76,6 +83,7 @@ type Set struct {
 	startedAt time.Duration
 	actuators []*actuator // by name
 	deleted   deletions
+	floors    map[subjectHash]record.Rank
 	evidence  decision.Evidence
 	// newestIssuedAt is the latest issue time of the evaluated orders.
 	newestIssuedAt int64
@@ -83,11 +91,15 @@ type Set struct {
 	changedSubjects                    orderedSet[string]
 	changedIDs                         map[string][]record.OrderID
 	isEvidenceChanged, isRescanPending bool
+	scan                               scan
 	reviews                            queue
 	watchCount                         uint64
 	// witnessWaitCount counts the watches with awaitsWitnesses.
 	witnessWaitCount int
 	journal          journalState
+	// suspendedHandouts are on disk, and wait for the end of Order.IsAppending.
+	suspendedHandouts []func()
+	isResumptionDue   bool
 }
 
 // actuator is one named consumer.
@@ -102,6 +114,8 @@ type actuator struct {
 	// watches has the subjects whose decision can change without a new order.
 	watches map[string]*watch
 	ready   queue
+	// groupCommands has the cursors that would be floors if the device left their groups.
+	groupCommands map[subjectHash]record.Rank
 	// attempts has the subjects with an attempt in progress.
 	attempts orderedSet[string]
 	// undatedHandouts has the monotonic time of each cursor that was set while the time was unknown.
@@ -156,7 +170,7 @@ func (s *Set) findActuator(name string, epoch uint64) (*actuator, error) {
 
 // HandleOrderChanged must follow the arrival of an order that targets the device, and every change of it.
 func (s *Set) HandleOrderChanged(subject string, id record.OrderID) {
-	if len(s.actuators) > 0 {
+	if s.isResumptionDue = len(s.suspendedHandouts) > 0; len(s.actuators) > 0 {
 		s.changedSubjects.add(subject)
 		setElement(&s.changedIDs, subject, append(s.changedIDs[subject], id))
 	}
@@ -173,7 +187,8 @@ func (s *Set) AwaitsWitnesses() bool { return s.witnessWaitCount > 0 }
 
 // NextDeadline returns the time at which to call HandleTimer, or wire.Never.
 func (s *Set) NextDeadline() time.Duration {
-	if len(s.actuators) > 0 && (s.isRescanPending || s.isEvidenceChanged || s.changedSubjects.count() > 0) {
+	isChanged := s.isRescanPending || s.isEvidenceChanged || s.changedSubjects.count() > 0
+	if len(s.actuators) > 0 && isChanged || len(s.scan.actuators) > 0 || s.isResumptionDue {
 		return s.now
 	}
 	if next := s.reviews.peek(); next != nil {
@@ -184,13 +199,15 @@ func (s *Set) NextDeadline() time.Duration {
 
 // HandleTimer evaluates the subjects that have changed or are due, and repeats failed writes.
 func (s *Set) HandleTimer(now time.Duration) {
-	s.refresh(now)
+	if s.refresh(now); s.isResumptionDue {
+		s.resumeHandouts()
+	}
 	if now >= s.journal.retryAt {
 		s.commit(nil)
 	}
 }
 
-// refresh brings every decision up to date. Its cost is proportional to the subjects that changed.
+// refresh evaluates the subjects that have changed or are due, and one batch of a scan.
 func (s *Set) refresh(now time.Duration) {
 	previous := s.evidence
 	s.now, s.evidence = now, s.config.Device.GetEvidence(now)
@@ -201,14 +218,13 @@ func (s *Set) refresh(now time.Duration) {
 		previous.IsStartAwaited != s.evidence.IsStartAwaited || previous.Time.IsKnown != s.evidence.Time.IsKnown
 	changedSubjects, changedIDs, isEvidenceChanged := s.changedSubjects.take(), s.changedIDs, s.isEvidenceChanged
 	s.changedIDs, s.isRescanPending, s.isEvidenceChanged = nil, false, false
-	var subjects subjectLists
 	for _, a := range s.actuators {
 		isDated := s.dateChanges(a)
 		for _, subject := range changedSubjects {
 			s.updateSubject(a, subject, scope{ids: changedIDs[subject]})
 		}
 		if isRescanDue || isDated {
-			s.updateAllSubjects(a, &subjects)
+			s.beginScan(a)
 		} else if isEvidenceChanged {
 			a.revision++
 			for _, w := range a.listWatches() {
@@ -217,49 +233,9 @@ func (s *Set) refresh(now time.Duration) {
 		}
 		s.discardResults(a)
 	}
+	s.advanceScan(scanBatchSize)
 	for next := s.reviews.peek(); next != nil && next.reviewAt <= now; next = s.reviews.peek() {
 		s.updateSubject(next.actuator, next.subject, scope{})
 	}
 	s.commitChanges()
-}
-
-// subjectLists keeps the results of Device.ListSubjects during one call, for all actuators.
-type subjectLists struct{ all, afterHistory []string }
-
-func (s *Set) updateAllSubjects(a *actuator, lists *subjectLists) {
-	// Only a fence makes an order of the history due again.
-	fence, list := s.getEvidence(a).Fence, &lists.all
-	omitsHistory := s.config.IsInHistory != nil && len(a.PastViews) == 0 && (fence.Time == 0 || fence.IsFirst)
-	if omitsHistory {
-		list = &lists.afterHistory
-	}
-	if *list == nil {
-		*list = s.config.Device.ListSubjects(omitsHistory)
-	}
-	for _, subject := range a.selectSubjects(*list) {
-		s.updateSubject(a, subject, scope{hasRecentCommands: true})
-	}
-}
-
-// selectSubjects returns those of deviceSubjects and of the cursors that match the filters of a, and the watched subjects.
-func (a *actuator) selectSubjects(deviceSubjects []string) []string {
-	var subjects orderedSet[string]
-	for _, subject := range deviceSubjects {
-		if MatchesSubject(a.View.Subjects, subject) {
-			subjects.add(subject)
-		}
-	}
-	var others []string
-	for subject := range a.cursors {
-		if !subjects.contains(subject) && MatchesSubject(a.View.Subjects, subject) {
-			others = append(others, subject)
-		}
-	}
-	for subject := range a.watches {
-		if !subjects.contains(subject) && a.cursors[subject] == nil {
-			others = append(others, subject)
-		}
-	}
-	slices.Sort(others)
-	return append(subjects.take(), others...)
 }

@@ -43,7 +43,7 @@ func (r Reason) IsFailure() bool {
 
 // GetStatus returns the status of an actuator, or ErrNotFound. Its cost is proportional to the unread and unresolved orders.
 func (s *Set) GetStatus(now time.Duration, name string) (Status, error) {
-	s.refresh(now)
+	s.refreshAll(now)
 	a, err := s.findActuator(name, 0)
 	if err != nil {
 		return Status{}, err
@@ -199,7 +199,7 @@ func (s *Set) describeSubject(a *actuator, subject string) (state SubjectState, 
 
 // IsOrderNeeded reports whether an actuator works on an order or may still get it, so that pruning must keep its payload.
 func (s *Set) IsOrderNeeded(now time.Duration, id record.OrderID) bool {
-	s.refresh(now)
+	s.refreshAll(now)
 	order, isKnown := s.config.Device.FindOrder(id)
 	return isKnown && slices.ContainsFunc(s.actuators, func(a *actuator) bool {
 		if !a.View.matchesOrder(&order) {
@@ -213,5 +213,13 @@ func (s *Set) IsOrderNeeded(now time.Duration, id record.OrderID) bool {
 		e := s.evaluateSubject(a, order.Subject, scope{})
 		index := e.findIndex(id)
 		return index >= 0 && isOpen(e.Statuses[index]) || s.getCursor(a, order.Subject).AttemptID == id
+	})
+}
+
+// IsOrderReferenced reports whether a cursor or an unresolved report names the order id of subject.
+func (s *Set) IsOrderReferenced(subject string, id record.OrderID) bool {
+	return slices.ContainsFunc(s.actuators, func(a *actuator) bool {
+		cursor := a.cursors[subject]
+		return cursor != nil && (cursor.Rank.ID == id || cursor.AttemptID == id) || a.reported.contains(id)
 	})
 }

@@ -55,8 +55,8 @@ func (s *Service) HandleVerified(now time.Duration, order *record.VerifiedOrder)
 func (s *Service) handleAccepted(now time.Duration, write orderset.Write) {
 	a := s.recordArrival(now, write.Order)
 	a.isAccepted, a.acceptedAt = true, now
-	// A new order comes by catch-up too, if the neighbors have withheld it.
-	a.isNew = write.Origin != orderset.OriginCatchUp ||
+	// A new order comes by catch-up too, if the neighbors have withheld it. Few peers would fetch a head from before the window.
+	a.isNew = write.Origin != orderset.OriginCatchUp || a.key.IssuedAt >= s.config.OrderSet.WindowStart() &&
 		s.GetStatus(now).IsCurrent && s.config.Transfer.CountListed() < MaxPrefixCount
 	if a.isNew {
 		s.escapeState.probationOrderCount = max(s.escapeState.probationOrderCount-1, 0)
@@ -96,7 +96,8 @@ func (s *Service) hasAcceptedSince(since time.Duration) bool {
 // listRecentPrefixes returns the latest new orders that were accepted after since.
 func (s *Service) listRecentPrefixes(since time.Duration) (prefixes []uint64) {
 	for _, a := range slices.Backward(s.holdings.arrivals) {
-		if a.isNew && a.acceptedAt > since && !s.isPruned(a.key.Prefix) && len(prefixes) < MaxPrefixCount {
+		isInWindow := a.key.IssuedAt >= s.config.OrderSet.WindowStart() // A peer refuses an older head of another target.
+		if a.isNew && a.acceptedAt > since && isInWindow && !s.isPruned(a.key.Prefix) && len(prefixes) < MaxPrefixCount {
 			prefixes = append(prefixes, a.key.Prefix)
 		}
 	}

@@ -15,6 +15,8 @@ func (h *history) checkEffect(s *state) string {
 	switch {
 	case h.kinds[rank] == decision.KindCommand && contains(s.effectMask, rank):
 		return "a command runs twice"
+	case rank < s.lastEffect && s.lastEffect == s.registeredFloorRank && h.kinds[rank] == decision.KindSetpoint:
+		return "a setpoint undoes a command of a former group"
 	case rank >= s.lastEffect || !contains(h.getApplicableMask(s), s.lastEffect) || s.isHandoutExcused:
 		return ""
 	}
@@ -74,6 +76,7 @@ func (h *history) checkWait(s *state, subject decision.Subject, highest decision
 	hasPassed := s.isTimeKnown && highest.IssuedAt <= int64(s.getWallTime())
 	switch {
 	case !highest.IsComplete:
+	case subject.Floor.IsAbove(highest.Rank) && (s.disk.isRenamed || s.disk.needsFence && !s.isFenceDated):
 	case highest.Kind == decision.KindSetpoint && highest.ExpiresAt == 0 && !s.disk.needsFence && !subject.IsCursorVoid:
 		return "an intact station holds a setpoint without an expiry"
 	case hasPassed && highest.IssuedAt > max(int64(s.startedAt), int64(s.disk.joinedAt), at.FenceTime) && !subject.IsCursorVoid:
@@ -97,7 +100,7 @@ func (h *history) checkFinalStatus(s *state, highest decision.Order, status deci
 		isRight = h.isExpired(s, rank)
 	case decision.StatusFenced:
 		isFenceDue := s.hasLostWork || highest.IssuedAt < int64(s.disk.fenceTime)
-		isRight = highest.Kind == decision.KindCommand && isFenceDue || isBelowFormerCommand
+		isRight = highest.Kind == decision.KindCommand && isFenceDue || isBelowFormerCommand || rank < s.disk.floorRank
 	case decision.StatusOvertaken:
 		isRight = isBelowFormerCommand
 	case decision.StatusAtCursor:

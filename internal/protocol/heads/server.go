@@ -31,15 +31,17 @@ type client struct {
 }
 
 type server struct {
+	ration      ration
 	fleetBudget wire.Budget
 	// fleetHeads serves the later pages of Scope.IsFleet. A first page always replaces it.
 	fleetHeads headList
-	// universalHeads has the heads for all devices of a routine scope, and universalSummary describes the orders before that.
-	universalHeads   headList
-	universalSummary orderset.Summary
+	// invitationBudget holds the bytes of the lists that VerdictDifferent invites.
+	invitationBudget wire.Budget
 }
 
-func newServer() server { return server{fleetBudget: wire.NewBudget(fleetHeadRate, 20*fleetHeadRate)} }
+func newServer() server {
+	return server{ration: newRation(), fleetBudget: wire.NewBudget(fleetHeadRate, 20*fleetHeadRate)}
+}
 
 func computeBusyUntil(now time.Duration, l *link.Link) time.Duration {
 	return now + idleTimeout + 4*l.RetransmitTimeout()
@@ -61,20 +63,25 @@ func (c *Comparer) handleRequest(now time.Duration, l *link.Link, body []byte) e
 		return err
 	}
 	client, isFirstPage := c.getClient(l), request.Bound == record.MaxRank
+	byteBudget, isRationed := &client.byteBudget, c.isRationed(l)
+	if isRationed {
+		byteBudget = &c.server.ration.bytes
+	}
 	// The client's offers of the previous page must leave room for the next.
-	if client.headBudget.Available(now) < 0 || client.byteBudget.Available(now) < 0 ||
+	if client.headBudget.Available(now) < 0 || byteBudget.Available(now) < 0 ||
 		!isFirstPage && c.config.Transfer.GetListingAllowance(l) < maxOfferLength {
 		return nil
 	}
 	var heads []Head
 	if !request.IsFleet {
-		heads = c.listStationHeads(now, l, request.Scope)
+		universal, targeted := c.listStationHeads(now, l.Certificate().ListTargets(), request.Scope, false)
+		heads = universal.mergeHeads(targeted)
 		client.headBudget.Charge(now, float64(len(heads)))
 	} else if heads = c.server.fleetHeads.heads; isFirstPage || c.server.fleetHeads.scope != request.Scope {
 		if c.server.fleetBudget.Available(now) < 0 {
 			return nil
 		}
-		c.server.fleetHeads = c.listServedHeads(now, orderset.AllTargets, request.Scope)
+		c.server.fleetHeads = c.listHeads(now, orderset.AllTargets, request.Scope, request.isServed)
 		heads = c.server.fleetHeads.heads
 		c.server.fleetBudget.Charge(now, float64(len(heads)))
 		c.wakeAt(c.server.fleetHeads.expiresAt)
@@ -84,8 +91,15 @@ func (c *Comparer) handleRequest(now time.Duration, l *link.Link, body []byte) e
 	if len(message.Body) > l.MaxUnfragmentedSize() {
 		message.Priority = link.PriorityBody
 	}
+	if request.includesUnsealed() { // The station may have a rotation that this peer lacks.
+		for range page.Heads {
+			if !isRationed || c.server.ration.headers.Take(now, 1) {
+				c.config.Successors.AllowHeaderRequest(l)
+			}
+		}
+	}
 	client.headBudget.Charge(now, requestHeadCount)
-	client.byteBudget.Charge(now, float64(len(message.Body))/float64(listBurstFactor*headSize*len(heads)+minBurstBytes))
+	byteBudget.Charge(now, float64(len(message.Body))/float64(listBurstFactor*headSize*len(heads)+minBurstBytes))
 	if page.Outcome != OutcomeEqual {
 		client.busyUntil = computeBusyUntil(now, l)
 	}
@@ -93,30 +107,10 @@ func (c *Comparer) handleRequest(now time.Duration, l *link.Link, body []byte) e
 	return nil
 }
 
-func (c *Comparer) listServedHeads(now time.Duration, devices orderset.Scope, scope Scope) headList {
-	// A fence must wait for a damaged head, which this witness or another will supply. No peer may be able to prove a pruned one.
-	return c.listHeads(now, devices, scope, func(entry *orderset.Entry) bool {
-		return !entry.Pruned && (!entry.Damaged || !scope.IsBeforeOnly)
-	})
-}
-
-// listStationHeads shares the heads for all devices among the routine comparisons of a mass restart.
-func (c *Comparer) listStationHeads(now time.Duration, l *link.Link, scope Scope) []Head {
-	devices := orderset.Scope{Targets: l.Certificate().ListTargets(), OmitsUniversal: scope.IsBeforeOnly}
-	heads := c.listServedHeads(now, devices, scope).heads
-	if !scope.IsBeforeOnly {
-		return heads
-	}
-	s, summary := &c.server, c.config.OrderSet.Index().Summarize(orderset.Range{To: orderset.Key{IssuedAt: scope.Before}})
-	if s.universalHeads.scope != scope || now >= s.universalHeads.expiresAt || summary != s.universalSummary {
-		s.universalHeads, s.universalSummary = c.listServedHeads(now, orderset.Scope{}, scope), summary
-	}
-	merged, universal := make([]Head, 0, len(heads)+len(s.universalHeads.heads)), s.universalHeads.heads
-	for _, head := range heads {
-		lower := selectBelow(universal, head.Rank)
-		merged, universal = append(append(merged, universal[:len(universal)-len(lower)]...), head), lower
-	}
-	return append(merged, universal...)
+// isServed includes a damaged head for a fence, which must wait until this witness or another supplies it.
+// No peer may be able to prove a pruned one.
+func (s Scope) isServed(entry *orderset.Entry) bool {
+	return !entry.Pruned && (!entry.Damaged || !s.IsBeforeOnly)
 }
 
 // BuildPage returns the answer to request of a witness with heads, which descend by rank.

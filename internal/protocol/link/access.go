@@ -30,6 +30,7 @@ type access struct {
 	estimate, announced AccessEstimate
 	announcedAt         time.Duration
 	isPublic            bool
+	isTunneled          bool // see SetTunneled
 
 	uplink, downlink rateMeter
 	arrivals         throughputMeter
@@ -93,14 +94,14 @@ func (a *access) notifyObserver(now time.Duration, l *Link) {
 
 // initializeAccess starts from the saved measurements, or else from the stated class.
 func (e *Endpoint) initializeAccess() {
-	stated, defaults := e.config.Session.Link, record.LinkClass{}.WithDefaults()
 	a := &e.access
+	uplink, downlink := e.newRateMeters()
 	*a = access{
-		uplink:        newRateMeter(directionUp, stated.UplinkKbit, defaults.UplinkKbit, e.config.IsUplinkCapped),
-		downlink:      newRateMeter(directionDown, stated.DownlinkKbit, defaults.DownlinkKbit, e.config.IsDownlinkCapped),
+		uplink:        uplink,
+		downlink:      downlink,
 		growth:        newUplinkGrowth(),
 		saturation:    saturationDetector{confirmAt: wire.Never},
-		mtu:           newMTUMeter(stated),
+		mtu:           newMTUMeter(e.config.Session.Link),
 		nat:           newNATMeter(),
 		sharing:       newSharingDetector(),
 		site:          siteAccess{measureAt: wire.Never},
@@ -117,6 +118,12 @@ func (e *Endpoint) initializeAccess() {
 	e.downlink.setRate(0, a.estimate)
 }
 
+func (e *Endpoint) newRateMeters() (uplink, downlink rateMeter) {
+	stated, defaults := e.config.Session.Link, record.LinkClass{}.WithDefaults()
+	return newRateMeter(directionUp, stated.UplinkKbit, defaults.UplinkKbit, e.config.IsUplinkCapped),
+		newRateMeter(directionDown, stated.DownlinkKbit, defaults.DownlinkKbit, e.config.IsDownlinkCapped)
+}
+
 func (e *Endpoint) computeAccess() AccessEstimate {
 	a, stated, certified := &e.access, e.config.Session.Link, e.config.Session.Certificate.Link
 	estimate := AccessEstimate{
@@ -126,6 +133,9 @@ func (e *Endpoint) computeAccess() AccessEstimate {
 	// The configuration may state more than the certificate, but neighbors grant only the roles of the latter.
 	granted := encodeClaim(estimate).decode(certified)
 	estimate.IsRelay, estimate.IsHub = granted.IsRelay, granted.IsHub
+	if a.isTunneled {
+		estimate.IsPublic, estimate.IsRelay, estimate.IsHub = false, false, false
+	}
 	return estimate
 }
 

@@ -37,10 +37,18 @@ type Config struct {
 	IsBusy func(l *link.Link) bool
 	// IsWitnessing, if not nil, reports whether a visit must stay open for questions to or from a witness.
 	IsWitnessing func(now time.Duration, l *link.Link) bool
+	// GetBusyTime returns until when the witnesses are busy with starts. A peer with addresses spares them its handshakes. It may be nil.
+	GetBusyTime func() time.Duration
 	// HasEnoughSources reports that new orders would arrive in time without further links.
 	HasEnoughSources func(now time.Duration) bool
 	// IsSubscribed reports whether a link pushes new orders to this peer.
 	IsSubscribed func(*link.Link) bool
+	// GetLatestOrder returns the ID prefix of the order that a peer in an eclipse most likely lacks, or 0.
+	GetLatestOrder func() uint64
+	// KnowsOrder reports whether this peer has verified or refused the header of an order.
+	KnowsOrder func(prefix uint64) bool
+	// HasListedOrder reports whether a link has listed a missing order that proved real.
+	HasListedOrder func(*link.Link) bool
 	// SaveState persists the address book. It may retain its argument.
 	SaveState func(encoded []byte)
 }
@@ -58,7 +66,7 @@ const (
 	roleChosen       role = iota // neighbor that this peer selected from its address book
 	rolePinned                   // neighbor that the operator configured
 	roleInbound                  // neighbor that selected this peer
-	roleVisit                    // short link to a fresh peer
+	rolePoll                     // attempt that ends with its pong; see search
 	roleBootstrap                // short link to a bootstrap peer
 	roleWitness                  // short link to a bootstrap peer, without a query
 	roleInboundVisit             // short link that the remote peer opened
@@ -68,7 +76,8 @@ func (r role) isNeighbor() bool { return r <= roleInbound }
 
 // linkState is the overlay's state for one link.
 type linkState struct {
-	link *link.Link
+	link          *link.Link
+	openedAddress netip.AddrPort
 	// candidate is the entry that was dialed, or nil for an inbound link.
 	candidate *candidate
 	// alternate is the address that the remote peer states in the other IP version, or nil.
@@ -85,6 +94,8 @@ type linkState struct {
 	isInsideSite                 bool           // Overlay.isInsideSite when the link opened
 	isRetiring                   bool           // is closed as soon as a replacement is confirmed
 	isOnTrial                    bool           // see trials
+	isSubstitute                 bool           // opened while awaitsFormerNeighbors, and has delivered nothing since
+	isHinted                     bool           // its trial follows a hint
 	provenAt                     time.Duration  // of the latest EndTrial, or 0
 	isFeed                       bool           // a visit that carries broadcast; see purposeFeed
 	standby                      standbyKind
@@ -100,7 +111,8 @@ type Overlay struct {
 	bans   banList
 
 	links             link.Table[linkState]
-	chosen            []*linkState // the links with roleChosen
+	linksByAddress    map[netip.AddrPort]*linkState // the newest link with each openedAddress
+	chosen            []*linkState                  // the links with roleChosen
 	neighborCount     int
 	siteNeighborCount int // the neighbors with isInsideSite
 	pinned            []*candidate
@@ -115,6 +127,7 @@ type Overlay struct {
 	quality      quality
 	health       health
 	trials       trials
+	search       search
 	nat          natDetector
 	reachability reachability
 	clones       cloneDetector
@@ -132,9 +145,10 @@ type Overlay struct {
 // New returns an Overlay that starts to connect at its first HandleTimer.
 func New(now time.Duration, config Config) *Overlay {
 	o := &Overlay{
-		config: config, maintainAt: now, startedAt: now,
+		config: config, maintainAt: now, startedAt: now, linksByAddress: map[netip.AddrPort]*linkState{},
 		admission: admission{sweepAt: wire.Never, shedAt: wire.Never, scanBudget: wire.NewBudget(500, 100)},
 		saver:     newSaver(), health: newHealth(now), reachability: reachability{testAt: now},
+		search: search{speedUpAt: now + maxProofAge, doubtedAt: wire.Past},
 	}
 	o.applyAccess(now)
 	o.roundTrip = min(100*time.Millisecond+o.access.Uplink.ComputeTransmitTime(4000), maxInitialRoundTrip)
@@ -146,8 +160,8 @@ func New(now time.Duration, config Config) *Overlay {
 		o.book.rankKey[index] = byte(config.Random.Uint32())
 	}
 	o.quality = quality{
-		checkAt: wire.Never, verdictAt: wire.Never, rotateAt: now + o.addJitter(o.pace.refresh),
-		budget: newReplacementBudget(o.pace), starvationBudget: newReplacementBudget(o.pace),
+		checkAt: wire.Never, rotateAt: now + o.addJitter(o.pace.refresh),
+		budget:     newReplacementBudget(o.pace),
 		testBudget: wire.NewBudget(1/(4*o.pace.deficitAttempt).Seconds(), 16),
 	}
 	if err := o.restoreState(now, config.SavedState); err != nil {
@@ -197,7 +211,7 @@ func (o *Overlay) IsNeighbor(l *link.Link) bool {
 
 // NextDeadline returns the time at which HandleTimer must be called.
 func (o *Overlay) NextDeadline() time.Duration {
-	return min(o.maintainAt, o.admission.sweepAt, o.health.checkAt)
+	return min(o.maintainAt, o.admission.sweepAt, o.health.checkAt, o.search.speedUpAt)
 }
 
 // HandleTimer runs the work that is due.
@@ -208,7 +222,7 @@ func (o *Overlay) HandleTimer(now time.Duration) {
 	if now >= o.health.checkAt {
 		o.checkHealth(now)
 	}
-	if now >= o.maintainAt {
+	if now >= min(o.maintainAt, o.search.speedUpAt) {
 		o.maintainLinks(now)
 	}
 }
@@ -225,6 +239,7 @@ func (o *Overlay) maintainLinks(now time.Duration) {
 	o.connectPinned(now)
 	o.fillSlots(now)
 	o.runTrials(now)
+	o.runSearch(now)
 	o.testReachability(now)
 	o.discoverPeers(now)
 	o.saveState(now)
@@ -263,10 +278,11 @@ func (o *Overlay) addLink(now time.Duration, l *link.Link, linkRole role, c *can
 	}
 	state := o.links.Add(l)
 	*state = linkState{
-		link: l, candidate: c, role: linkRole, addedAtOrder: o.quality.orderCount,
+		link: l, openedAddress: l.Address(), candidate: c, role: linkRole, addedAtOrder: o.quality.orderCount,
 		requestBudget: wire.NewBudget(requestsPerSecond, requestBurst), dialBackBudget: wire.NewBudget(dialBacksPerSecond, dialBackBurst),
 		class: getApplicantClass(l.GetRemoteAccess()),
 	}
+	o.linksByAddress[state.openedAddress] = state
 	if linkRole == roleChosen {
 		o.chosen = append(o.chosen, state)
 	}
@@ -298,13 +314,19 @@ func (o *Overlay) HandleLinkDown(now time.Duration, l *link.Link, reason link.Cl
 		return
 	}
 	o.links.Delete(l)
+	if o.health.proofLink == l {
+		o.health.proofLink = nil
+	}
+	if o.linksByAddress[state.openedAddress] == state {
+		delete(o.linksByAddress, state.openedAddress)
+	}
 	o.reachability.markContacted(l.Address())
 	isThisLink := func(other *linkState) bool { return other == state }
 	o.discovery.visits = slices.DeleteFunc(o.discovery.visits, isThisLink)
 	if state.candidate != nil {
 		state.candidate.inUse = false
-		if reason.IsRemote() && reason.Cause() == link.ReasonCloned {
-			o.recordCloneReport(now, l, state.candidate)
+		if reason.IsRemote() && reason.Cause() == link.ReasonCloned && o.recordCloneReport(now, l, state.candidate) {
+			reason = link.ReasonReplaced
 		}
 	}
 	if state.role.isNeighbor() {

@@ -9,9 +9,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -81,7 +79,7 @@ func TestFirstWitnessesToReturnDoNotDateAFenceAgainstTheStation(t *testing.T) {
 		setOffline(true, s.witnesses...)
 		s.wipeStation()
 		s.Run(outage)
-		s.witnesses[2].filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != witness.KindTimeRequest }
+		s.witnesses[2].dropsRequest = dropAllRequests
 		for _, w := range s.witnesses[:2] {
 			w.setClock(-outage)
 			s.restart(w)
@@ -89,7 +87,7 @@ func TestFirstWitnessesToReturnDoNotDateAFenceAgainstTheStation(t *testing.T) {
 		setOffline(false, s.witnesses...)
 		s.RunUntil(time.Minute, func() bool { return s.getEvidence().Time.IsKnown })
 		s.Run(2 * time.Second)
-		s.witnesses[2].filterIncoming = nil
+		s.witnesses[2].dropsRequest = nil
 		s.expectActions(2*outage, "dose")
 	})
 }
@@ -147,13 +145,37 @@ func TestResumedSnapshotWithItsOldClocksRepeatsNoCommand(t *testing.T) {
 
 // The command's issue time passes again before the link to a silent witness has failed.
 func TestResumedSnapshotRepeatsNoCommandOfItsFirstSeconds(t *testing.T) {
+	for _, delay := range []time.Duration{0, 3 * time.Second, 10 * time.Second, 25 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runSite(t, func(t *testing.T, s *site) {
+				if actions, _ := s.resumeSnapshotAfterCommand(delay, s.witnesses[0]); len(actions) != 1 {
+					t.Fatalf("actions %q, expected the command once", actions)
+				}
+			})
+		})
+	}
+}
+
+// The snapshot holds a command that the consumer has yet to request.
+func TestResumedSnapshotRepeatsNoCommandThatWasDueInIt(t *testing.T) {
 	t.Parallel()
+	s := newSite(t, 0, cellularClass)
+	s.Run(time.Minute)
+	s.station.actuator.isPaused = true
+	s.publishCommand("dose")
+	s.Run(registrationDelay)
+	snapshot, consumer, takenAt := s.station.Peer, *s.station.actuator, s.Now()
+	journal, states := maps.Clone(s.station.journal), maps.Clone(s.station.states)
+	s.station.actuator.isPaused = false
+	s.restartStation()
+	s.expectActions(time.Minute, "dose")
+	consumer.actions, consumer.isPaused, consumer.isDue = s.station.actuator.actions, false, true
+	s.station.Peer, s.station.journal, s.station.states, *s.station.actuator = snapshot, journal, states, consumer
+	s.station.host.Node = laggingNode{s.station, s.Now() - takenAt}
+	s.Run(time.Minute)
 	var violation error
-	for seed := range uint64(siteSeedCount) {
-		s := newSite(t, seed, cellularClass)
-		if actions, _ := s.resumeSnapshotAfterCommand(10*time.Second, s.witnesses[0]); len(actions) != 1 {
-			violation = fmt.Errorf("seed %d: actions %q, expected the command once", seed, actions)
-		}
+	if actions := s.station.actuator.actions; len(actions) != 1 {
+		violation = fmt.Errorf("actions %q, expected the command once", actions)
 	}
 	knownbug.ExpectFailure(t, "K90", violation)
 }
@@ -167,11 +189,11 @@ func TestImageOfAWitnessHidesNoImageOfAStation(t *testing.T) {
 		s.publishCommand("dose")
 		s.Run(registrationDelay)
 		s.hideWitnesses(s.witnesses[1])
-		s.witnesses[0].filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != registration.KindAnswer }
+		s.witnesses[0].dropsAnswers = dropAllAnswers
 		restoreWitness()
 		restoreStation(s.relay)
 		s.Run(3 * time.Second)
-		s.witnesses[0].filterIncoming = nil
+		s.witnesses[0].dropsAnswers = nil
 		s.expectActions(2*time.Minute, "dose")
 	})
 }

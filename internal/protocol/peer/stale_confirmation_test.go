@@ -132,8 +132,8 @@ func TestIdleLinkDoesNotHideAnOutage(t *testing.T) {
 	}
 }
 
-// L42 covers only an outage in which fewer than two links have failed.
-func TestStationWaitsAfterAnOutageInWhichItsLinksWereIdle(t *testing.T) {
+// With fewer than two failed links an outage equals a quiet period; see TestStationRefusesRemovedKeysSoonAfterAnUnnoticedOutage.
+func TestMeteredStationWaitsAfterAnOutageInWhichTwoLinksFailed(t *testing.T) {
 	t.Parallel()
 	var idleViolation error
 	for seed := range uint64(8) {

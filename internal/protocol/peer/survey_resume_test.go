@@ -118,20 +118,27 @@ func TestShortSurveysDoNotStopARunningOneOnOtherSeeds(t *testing.T) {
 	}
 }
 
-// On about 1 seed in 10, lost polls of one leaf delay its receipt.
+// Regression: on about 1 seed in 10, lost polls of one leaf delayed its receipt.
 func TestLeafWithOneNeighborReportsWithinTheLiveDeadline(t *testing.T) {
 	t.Parallel()
-	var violation error
-	for seed := uint64(1); seed <= 200 && violation == nil; seed++ {
+	const maxLateCount = 3 // About one seed in 100 is late.
+	var lateSeeds []uint64
+	for seed := uint64(1); seed <= 200; seed++ {
 		f := newSeededGateFleet(t, seed, 1)
 		running := f.runShortSurveys()
 		appliedAt := f.Now()
 		f.applyOrder(survey.DefaultDuration, running)
-		if delay := f.Now() - appliedAt; delay > liveDeadline {
-			violation = fmt.Errorf("seed %d: the last receipt took %v, expected at most %v", seed, delay, liveDeadline)
+		if f.Now()-appliedAt > liveDeadline {
+			lateSeeds = append(lateSeeds, seed)
 		}
 	}
-	knownbug.ExpectFailure(t, "Y52", violation)
+	var violation error
+	if len(lateSeeds) > 0 {
+		violation = fmt.Errorf("the last receipt took over %v on the seeds %v", liveDeadline, lateSeeds)
+	}
+	if knownbug.AllowFailure(t, "K121", violation); len(lateSeeds) > maxLateCount {
+		t.Errorf("%d seeds are late, expected at most %d", len(lateSeeds), maxLateCount)
+	}
 }
 
 func TestSurveyResumesAfterAnOutage(t *testing.T) {

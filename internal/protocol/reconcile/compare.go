@@ -107,7 +107,8 @@ func (r *Reconciler) endComparison(p *partner) {
 func (r *Reconciler) completeComparison(p *partner) {
 	p.mayHaveUnlisted = p.comparison.prunedCount >= maxPrunedEntries
 	r.endComparison(p)
-	p.isConfirmed, p.isFinalDue, p.compared = true, true, p.digest
+	r.confirmPartner(p)
+	p.isFinalDue, p.compared = true, p.digest
 	p.isProvisional = p.isProvisional || r.transfer.CountListed() > 0
 }
 
@@ -115,7 +116,7 @@ func (r *Reconciler) completeComparison(p *partner) {
 // list the same orders; another partner waits for it no longer than its own answer could take.
 func (r *Reconciler) advanceComparisons(now time.Duration) {
 	var next *partner
-	for _, p := range r.partners.All() {
+	for _, p := range r.active.All() {
 		if p.comparison == nil {
 			continue
 		}
@@ -150,7 +151,8 @@ func (r *Reconciler) advanceComparisons(now time.Duration) {
 // yieldsToLiveOrders reports whether the next query of p waits. During a backlog, a difference from a partner that
 // has once been confirmed is mostly that backlog, and the answer would only delay it.
 func (r *Reconciler) yieldsToLiveOrders(now time.Duration, p *partner) bool {
-	return p.isConfirmed && r.transfer.HasLiveBacklog(now) && now < max(r.queriedAt, p.comparison.startedAt)+maxYieldTime
+	hasBacklog := r.transfer.HasLiveBacklog(now) || r.transfer.HasOwnBodyBacklog()
+	return p.isConfirmed && hasBacklog && now < max(r.queriedAt, p.comparison.startedAt)+maxYieldTime
 }
 
 // computeQueryDelay returns how long next waits for another partner's answer to active. The wait only saves
@@ -232,7 +234,7 @@ func (r *Reconciler) isListingPaused(now time.Duration, p *partner) bool {
 
 func (r *Reconciler) hasEnoughListed() bool {
 	lookahead := r.getAccess().Downlink.ComputeBytesIn(lookaheadTime) / headerBytes
-	return r.transfer.CountOldHeaders()-r.transfer.CountDemoted() > max(lookahead, 2*minEntryLimit)
+	return r.transfer.CountOwnOldHeaders() > max(lookahead, 2*minEntryLimit)
 }
 
 // computeEntryLimit returns the length of the next answer of p, which must list more than the downlink can fetch
@@ -480,7 +482,7 @@ func (r *Reconciler) addListed(now time.Duration, p *partner, entries []ListedEn
 	recentFrom := r.orderSet.NewestIssuedAt() - maxRecentAge.Milliseconds()
 	for _, entry := range entries {
 		isRecent := r.progress.wasSynchronized && isFew && entry.IssuedAt > recentFrom
-		if entry.IsPruned {
+		if entry.Mark = entry.Mark.Resolve(p.link); entry.IsPruned {
 			r.addUnavailable(p, entry)
 			p.comparison.prunedCount++
 		} else if r.transfer.AddListing(now, p.link, entry.Listing, isRecent) {

@@ -93,7 +93,8 @@ type Table struct {
 	config       Config
 	host         Host
 	staticKey    noise.DHKey
-	keyAgreement *x25519 // unused with Config.CipherSuite
+	keyAgreement *x25519       // unused with Config.CipherSuite
+	keySource    *rand.ChaCha8 // for the keys outside handshakes
 	presharedKey [32]byte
 	networkMAC   authenticator
 	cookieMAC    authenticator
@@ -133,13 +134,16 @@ func New(config Config, host Host) *Table {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	var cookieKey [32]byte
-	randomReader{config.Random}.fillBuffer(cookieKey[:])
+	var seed, cookieKey [32]byte
+	randomReader{config.Random}.fillBuffer(seed[:])
+	keySource := rand.NewChaCha8(seed)
+	_, _ = keySource.Read(cookieKey[:]) // It never fails.
 	t := &Table{
 		config:       config,
 		host:         host,
 		staticKey:    noise.DHKey{Private: private[:], Public: config.Certificate.LinkKey[:]},
 		keyAgreement: keyAgreement,
+		keySource:    keySource,
 		presharedKey: deriveNetworkKey(config.Network, "quorumcast session psk v2"),
 		networkMAC:   newAuthenticator(deriveNetworkKey(config.Network, "quorumcast session mac v2")),
 		cookieMAC:    newAuthenticator(cookieKey),

@@ -61,6 +61,8 @@ type Config struct {
 	SendDigest func(now time.Duration, l *link.Link)
 	// GetHeldRange returns the range in which a client on a link claims to hold every order of this peer.
 	GetHeldRange func(*link.Link) orderset.Range
+	// ListTargets returns the targets that address this peer. If it is nil, all do.
+	ListTargets func() []string
 	// SupportsRanks reports whether the remote peer of a link accepts tombstones. It may be nil.
 	SupportsRanks func(*link.Link) bool
 
@@ -93,6 +95,8 @@ type Transfer struct {
 	ranking ranking
 	window  window
 	server  server
+
+	otherHistory otherHistory
 
 	// unsentSources have requests that the current pass of the scheduler has yet to send.
 	unsentSources []*neighbor
@@ -128,6 +132,7 @@ func New(now time.Duration, config Config) *Transfer {
 		missing: missingSet{reviewedAt: now}, offersDueAt: wire.Never,
 		startedAt: now, disputedUntil: now, heardAt: now, resumedAt: now, scheduleAt: wire.Never, expireAt: wire.Never,
 	}
+	t.loadOtherHistory()
 	config.OrderSet.Subscribe(t.handleAccepted)
 	config.Endpoint.ReserveUplink(t.hasEntries)
 	return t
@@ -143,7 +148,7 @@ func (t *Transfer) HandleLinkUp(now time.Duration, l *link.Link) {
 	n.offerPhase = t.config.Random.Float64()
 	t.neighbors = append(t.neighbors, n)
 	t.pushEntries(now, n)
-	t.ranking.reviewAt = now
+	t.reviewLinkChange(now, n)
 }
 
 // AddNeighbor makes l carry new orders too.
@@ -152,7 +157,7 @@ func (t *Transfer) AddNeighbor(now time.Duration, l *link.Link) {
 	if n := t.byLink.Get(l); !n.isSubscribable {
 		n.isSubscribable = true
 		t.offerRecentOrders(now, n)
-		t.ranking.reviewAt = now
+		t.reviewLinkChange(now, n)
 	}
 }
 
@@ -160,6 +165,7 @@ func (t *Transfer) AddNeighbor(now time.Duration, l *link.Link) {
 func (t *Transfer) RemoveNeighbor(now time.Duration, l *link.Link) {
 	if n := t.byLink.Get(l); n != nil {
 		n.isSubscribable, n.subscribedCopies, n.subscription.CopyCount = false, 0, 0
+		n.isSparePusher, n.subscription.IsSpare = false, false
 		n.pushesEndAt, t.ranking.reviewAt = now+2*t.GetAttemptTime(), now
 	}
 }
@@ -170,9 +176,9 @@ func (t *Transfer) HandleLinkDown(now time.Duration, l *link.Link, reason link.C
 	if n == nil {
 		return
 	}
-	isClosed := func(other *neighbor) bool { return other == n }
-	t.neighbors = slices.DeleteFunc(t.neighbors, isClosed)
-	t.ranking.candidates = slices.DeleteFunc(t.ranking.candidates, isClosed)
+	index := slices.Index(t.neighbors, n)
+	t.neighbors = slices.Delete(t.neighbors, index, index+1)
+	t.ranking.candidates = slices.DeleteFunc(t.ranking.candidates, func(other *neighbor) bool { return other == n })
 	for len(n.requests) > 0 {
 		t.removeRequest(n.requests[0])
 	}
@@ -181,8 +187,8 @@ func (t *Transfer) HandleLinkDown(now time.Duration, l *link.Link, reason link.C
 	}
 	t.withdrawClaims(now, n)
 	t.server.dismissClient(now, n, t.computeQuota())
+	t.reviewLinkChange(now, n)
 	t.byLink.Delete(l)
-	t.ranking.reviewAt = now
 }
 
 // HandleMessage processes one message. It ignores unknown kinds.

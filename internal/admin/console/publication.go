@@ -1,0 +1,228 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/parallel"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// publicationGracePeriod is how long after its deadline a signed proposal may still reach the peer.
+// Later, the control room must be able to assume that it will not, and act otherwise.
+const publicationGracePeriod = time.Minute
+
+// runPublications keeps one goroutine for each proposal that is publishing, until ctx ends.
+func (s *Server) runPublications(ctx context.Context) {
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	var running, stored sync.Map
+	progress := make(chan struct{}, 1)
+	for ctx.Err() == nil {
+		s.mutex.Lock()
+		changed := s.changed
+		s.mutex.Unlock()
+		for _, id := range s.listDuePublications(func(id string) bool { _, isStored := stored.Load(id); return isStored }) {
+			if _, isRunning := running.LoadOrStore(id, true); isRunning {
+				continue
+			}
+			goroutines.Go(func() {
+				defer running.Delete(id)
+				defer stored.Delete(id)
+				s.completePublication(ctx, id, func() {
+					stored.Store(id, true)
+					select {
+					case progress <- struct{}{}:
+					default:
+					}
+				})
+			})
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-progress:
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// listDuePublications returns the publishing proposals that the peer has not stored, except those that follow another
+// one with a common subject. A station skips an order that a later command has overtaken.
+func (s *Server) listDuePublications(isStored func(id string) bool) (ids []string) {
+	s.proposals.mutex.Lock()
+	defer s.proposals.mutex.Unlock()
+	proposals := s.proposals.listProposals(func(proposal Proposal) bool { return proposal.State == StatePublishing && !isStored(proposal.ID) })
+	slices.SortFunc(proposals, func(a, b Proposal) int {
+		return cmp.Or(a.Orders[0].IssuedAt.Compare(b.Orders[0].IssuedAt.Time), cmp.Compare(a.Orders[0].Version, b.Orders[0].Version))
+	})
+	hasEarlierProposal := map[string]bool{}
+	for _, proposal := range proposals {
+		isDue := true
+		for subject := range s.proposals.versions[proposal.ID] {
+			isDue, hasEarlierProposal[subject] = isDue && !hasEarlierProposal[subject], true
+		}
+		if isDue {
+			ids = append(ids, proposal.ID)
+		}
+	}
+	return ids
+}
+
+// completePublication repeats until the proposal is published or has failed. The orders have IDs that exclude
+// their signatures, so neither a repetition after a crash nor a second console can publish anything twice.
+// It calls onStored once the peer has all orders.
+func (s *Server) completePublication(ctx context.Context, id string, onStored func()) {
+	for {
+		proposal, document, failure := s.loadProposal(id)
+		if proposal.State != StatePublishing {
+			return
+		}
+		var warnings []string
+		if failure == nil {
+			failure = s.storeOrders(ctx, document.Files(), proposal.Deadline.Add(publicationGracePeriod))
+		}
+		if failure == nil {
+			warnings, failure = s.confirmOrders(ctx, document.Files(), onStored)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		proposal, err := s.updateProposal(id, func(c *change) error {
+			switch {
+			case failure == nil:
+				c.State, c.Detail, c.Warnings = StatePublished, "", append(slices.Clip(c.Warnings), warnings...)
+				if len(warnings) > 0 {
+					c.Detail = warnings[0]
+				} else if len(c.Signed) < c.Threshold {
+					c.Detail = foreignPublicationDetail
+				}
+			case client.HasCode(failure, client.CodeRefused):
+				c.State, c.Detail = StateFailed, failure.Error()
+			case c.Detail != failure.Error() && (c.Detail == "" || time.Since(c.UpdatedAt.Time) > heartbeatInterval):
+				c.kind, c.summary, c.Detail = "delayed", "is delayed: "+failure.Error(), failure.Error()
+			}
+			return nil
+		})
+		if s.SetProblem("record a publication", err); err == nil && proposal.State != StatePublishing || !Sleep(ctx, pollInterval) {
+			return
+		}
+	}
+}
+
+// listDelivered reports for each of files whether it is in the peer's log.
+func (s *Server) listDelivered(ctx context.Context, files []*record.File) ([]bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	isDelivered := make([]bool, len(files))
+	return isDelivered, parallel.ForEachWith(peerRequestCount, len(files), func(index int) error {
+		_, err := s.peer.GetOrder(ctx, files[index].ID().String())
+		if isDelivered[index] = err == nil; client.HasCode(err, client.CodeNotFound) {
+			return nil
+		}
+		return err
+	})
+}
+
+// storeOrders hands the orders of each subject to the peer in sequence. Its error has client.CodeRefused if a repetition cannot succeed.
+func (s *Server) storeOrders(ctx context.Context, files []*record.File, deadline time.Time) error {
+	isDelivered, err := s.listDelivered(ctx, files)
+	if err != nil {
+		return err
+	} else if !slices.Contains(isDelivered, true) && time.Now().After(deadline) {
+		return client.NewError(client.CodeRefused, "the peer or the console was down until after the deadline, so nothing was published")
+	}
+	indexesBySubject, refusals := map[string][]int{}, make([]error, len(files))
+	for index, file := range files {
+		if subject := file.Header().Subject; !isDelivered[index] {
+			indexesBySubject[subject] = append(indexesBySubject[subject], index)
+		}
+	}
+	sequences := slices.SortedFunc(maps.Values(indexesBySubject), slices.Compare)
+	if err := parallel.ForEachWith(peerRequestCount, len(sequences), func(sequenceIndex int) error {
+		for _, index := range sequences[sequenceIndex] { // As in 'publish', a refused order does not stop the others.
+			if _, refusals[index] = s.peer.Publish(ctx, files[index].Armor()); errors.Is(refusals[index], client.ErrUnavailable) || ctx.Err() != nil {
+				return cmp.Or(refusals[index], ctx.Err())
+			}
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	if refusals = slices.DeleteFunc(refusals, func(err error) bool { return err == nil }); len(refusals) > 0 {
+		return client.NewError(client.CodeRefused, "the peer has published %d of %d orders: %v", len(files)-len(refusals), len(files), refusals[0])
+	}
+	return nil
+}
+
+// confirmOrders returns an error as storeOrders does. The warnings say why stations will not act on some of the orders.
+func (s *Server) confirmOrders(ctx context.Context, files []*record.File, onStored func()) (warnings []string, err error) {
+	ids := make([]string, len(files))
+	for index, file := range files {
+		ids[index] = file.ID().String()
+	}
+	firstEffects, err := s.peer.GetEffects(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	onStored()
+	statuses, err := s.peer.Confirm(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	effects, err := s.peer.GetEffects(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	for index, effect := range effects {
+		if statuses[index] != client.StatusConfirmed && effect.Status != client.StatusUnavailable {
+			return nil, fmt.Errorf("order %.12s is on this peer's disk and spreads, but is not confirmed (%s)", ids[index], statuses[index])
+		}
+		// A station runs a command that this console has published later after this order, and not instead of it.
+		isFollowed := effect.Status == client.StatusOutranked && firstEffects[index].Status == "" && s.loadValue(orderBucket, effect.SupersededBy) != nil
+		if effect.Status == client.StatusUnavailable {
+			return nil, client.NewError(client.CodeRefused, "stations cannot get order %.12s: %s", ids[index], effect.Reason)
+		} else if effect.Status != "" && !isFollowed && !slices.Contains(ids, effect.SupersededBy) { // The signers saw how a batch's orders interact.
+			warnings = append(warnings, fmt.Sprintf("order %.12s is %s, so stations may not act on it", ids[index], effect.Status))
+		}
+	}
+	return warnings, nil
+}
+
+const foreignPublicationDetail = "it was signed and published elsewhere"
+
+// detectForeignPublication notices that another console or a file has published all orders of a proposal, even of a withdrawn one.
+func (s *Server) detectForeignPublication(ctx context.Context, id string) error {
+	s.proposals.mutex.Lock()
+	proposal, isKnown := s.proposals.byID[id]
+	s.proposals.mutex.Unlock()
+	if !isKnown || proposal.State == StatePublishing || proposal.State == StatePublished {
+		return nil
+	}
+	_, document, err := s.loadProposal(id)
+	if err != nil {
+		return err
+	}
+	for _, files := range [][]*record.File{document.Files()[:1], document.Files()[1:]} { // Usually the first is missing.
+		if isDelivered, err := s.listDelivered(ctx, files); err != nil || slices.Contains(isDelivered, false) {
+			return err
+		}
+	}
+	_, err = s.updateProposal(id, func(c *change) error {
+		if c.State != StatePublishing && c.State != StatePublished {
+			if c.State != StateOpen {
+				c.Warnings = append(slices.Clip(c.Warnings), fmt.Sprintf("it was %s at this console, and has been published all the same", c.State))
+			}
+			c.State, c.Detail = StatePublishing, ""
+		}
+		return nil
+	})
+	return err
+}

@@ -31,7 +31,7 @@ type Order struct {
 	IsComplete bool
 	// IsSealAwaited means that the order's generation has ended, and that the seal may or may not list it.
 	IsSealAwaited bool
-	// IsLowerOrderMissing means that a source of this command has named a lower order whose header is unknown.
+	// IsLowerOrderMissing means that this command or its source has named a lower order whose header is unknown.
 	IsLowerOrderMissing bool
 }
 

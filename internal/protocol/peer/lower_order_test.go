@@ -136,3 +136,33 @@ func TestHeaderOfACommandOutlastsARestart(t *testing.T) {
 		t.Error("the header stays in the journal after its order has reached the log")
 	}
 }
+
+// The relay has the command first, as after a partition, so it cannot name the lower order.
+func TestCommandWaitsForItsSignedPredecessor(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		targets  []string
+		delay    time.Duration
+		expected []string
+	}{
+		"in time":       {nil, 3 * time.Second, []string{"set 40", "add 10"}},
+		"other targets": {[]string{"south"}, 3 * time.Second, []string{"add 10"}},
+		"too late":      {nil, decision.LowerOrderTimeout + 2*time.Second, []string{"add 10"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTestFleet(t, 1)
+			f.LossRate = 0
+			relay := f.addPeer(wiredClass)
+			station := f.addStation(cellularClass, relay)
+			f.settle()
+			lower := f.newAgedOrder(record.Header{Subject: "gate", TargetGroups: test.targets}, time.Second, "set 40", 0)
+			f.publishAt(f.newAgedOrder(record.Header{Subject: "gate", OneShot: true, Predecessor: lower.ID.Prefix()}, 0, "add 10", 0), relay)
+			if f.Run(test.delay); test.delay < decision.LowerOrderTimeout {
+				f.requireActions(station)
+			}
+			f.publishAt(lower, relay)
+			f.Run(2 * time.Second)
+			f.requireActions(station, test.expected...)
+		})
+	}
+}

@@ -19,10 +19,10 @@ const (
 	maxLinkLowerCount = 4096
 )
 
-// lowerOrder is a source's claim that an order precedes a command, until the header of that order is verified.
+// lowerOrder is the claim that an order precedes a command, until the header of that order is verified.
 type lowerOrder struct {
 	prefix    uint64
-	source    *linkState
+	source    *linkState // nil if the command is signed with the claim
 	expiresAt time.Duration
 }
 
@@ -56,6 +56,25 @@ func (t *Tracker) listLowerOrders(now time.Duration, command *orderset.Entry, ta
 	return named
 }
 
+// addPredecessor makes a command wait for the order that its author knew, whether or not a relay has that yet.
+func (t *Tracker) addPredecessor(now time.Duration, command *pendingHeader, prefix uint64) {
+	if command.OneShot && command.isOwn && prefix != 0 && !t.IsHeaderKnown(prefix) {
+		t.addLowerOrder(command.ID.Prefix(), lowerOrder{prefix: prefix, expiresAt: now + lowerOrderLifetime})
+	}
+}
+
+func (t *Tracker) addLowerOrder(commandPrefix uint64, added lowerOrder) {
+	if slices.ContainsFunc(t.lowerOrders[commandPrefix], func(named lowerOrder) bool { return named.prefix == added.prefix }) {
+		return
+	} else if t.lowerOrders == nil {
+		t.lowerOrders = map[uint64][]lowerOrder{}
+	}
+	if t.lowerOrders[commandPrefix] = append(t.lowerOrders[commandPrefix], added); added.source != nil {
+		added.source.lowerCount++
+	}
+	t.wakeAt(added.expiresAt)
+}
+
 // addLowerOrders makes a command wait for the orders that l has named with it, unless its wait may have ended.
 func (t *Tracker) addLowerOrders(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64) {
 	command := t.pending.byPrefix[commandPrefix]
@@ -71,20 +90,13 @@ func (t *Tracker) addLowerOrders(now time.Duration, l *link.Link, commandPrefix 
 	if len(prefixes) == 0 || state.hasFalseName || state.lowerCount >= maxLinkLowerCount {
 		return
 	}
-	if t.lowerOrders == nil {
-		t.lowerOrders = map[uint64][]lowerOrder{}
-	}
 	for _, prefix := range prefixes {
-		if !slices.ContainsFunc(t.lowerOrders[commandPrefix], func(named lowerOrder) bool { return named.prefix == prefix }) {
-			t.lowerOrders[commandPrefix] = append(t.lowerOrders[commandPrefix], lowerOrder{prefix, state, now + lowerOrderLifetime})
-			state.lowerCount++
-		}
+		t.addLowerOrder(commandPrefix, lowerOrder{prefix, state, now + lowerOrderLifetime})
 	}
-	t.wakeAt(now + lowerOrderLifetime)
 	t.config.FetchLowerOrders(now, l, commandPrefix, prefixes)
 }
 
-// IsLowerOrderMissing reports whether a source of a command has named a lower order whose header is unknown.
+// IsLowerOrderMissing reports whether a command or its source has named a lower order whose header is unknown.
 func (t *Tracker) IsLowerOrderMissing(id record.OrderID) bool {
 	return slices.ContainsFunc(t.lowerOrders[id.Prefix()], func(named lowerOrder) bool { return !t.IsHeaderKnown(named.prefix) })
 }
@@ -92,15 +104,19 @@ func (t *Tracker) IsLowerOrderMissing(id record.OrderID) bool {
 // expireLowerOrders forgets the names whose headers have arrived, or are overdue. A false name delays a command, so its
 // link may name no more.
 func (t *Tracker) expireLowerOrders(now time.Duration) {
-	for commandPrefix, named := range t.lowerOrders {
-		t.lowerOrders[commandPrefix] = slices.DeleteFunc(named, func(named lowerOrder) bool {
+	for _, commandPrefix := range slices.Sorted(maps.Keys(t.lowerOrders)) {
+		t.lowerOrders[commandPrefix] = slices.DeleteFunc(t.lowerOrders[commandPrefix], func(named lowerOrder) bool {
 			isKnown := t.IsHeaderKnown(named.prefix)
 			if !isKnown && now < named.expiresAt {
 				t.wakeAt(named.expiresAt)
 				return false
 			}
-			named.source.lowerCount--
-			named.source.hasFalseName = named.source.hasFalseName || !isKnown
+			if named.source != nil {
+				named.source.lowerCount--
+				named.source.hasFalseName = named.source.hasFalseName || !isKnown
+			} else if command, isFound := t.FindHeader(commandPrefix); isFound { // The predecessor may have other targets.
+				t.config.OnSubjectChanged(&command)
+			}
 			return true
 		})
 	}

@@ -4,8 +4,8 @@
 // data only after it has verified their headers, so a false claim withholds nothing but the sender's own copy.
 // A verified header is a known order at once, and is saved until its order is in the log.
 //
-// The sender of a command also names the lower orders that the receiver would run first. The receiver stores and relays
-// the command at once, and only its actuators wait for those orders, for a bounded time.
+// A command names its predecessor, and its sender the lower orders that the receiver would run first. The receiver stores and
+// relays the command at once, and only its actuators wait for those orders, for a bounded time.
 //
 // The package does no I/O and is not safe for concurrent use. docs/protocol.md describes the protocol.
 package successor

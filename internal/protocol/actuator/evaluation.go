@@ -158,7 +158,9 @@ func (s *Set) evaluateSubject(a *actuator, subject string, selected scope) evalu
 	}
 	if fence := e.evidence.Fence; fence.Time != 0 && !fence.IsFirst {
 		for _, order := range device.ListUnsealedOrders(subject, a.View.Targets, cursor.Rank) {
-			e.UnsealedOrders = append(e.UnsealedOrders, order.Order)
+			if order.IssuedAt < fence.Time && order.Rank.IsAbove(e.Floor) { // It may have run while it was valid.
+				e.Floor = order.Rank
+			}
 		}
 	}
 	for _, id := range selected.ids {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"testing"
+	"time"
 )
 
 // newDeviceAfterAFormerCommand returns a device that has run, for each of subjectCount subjects, a setpoint and then a command
@@ -62,6 +63,22 @@ func TestDeviceThatNeverRanTheCommandGetsItsSetpointAfterALostDisk(t *testing.T)
 	d.publish("gate", "close", asCommand, withTargets("north"))
 	d.replaceDisk()
 	d.requireActions("a", "open#2")
+}
+
+func TestOnlyAnUnsealedOrderFromBeforeAFenceWithholdsASetpoint(t *testing.T) {
+	for hasEarlier, expected := range map[bool][]string{true: nil, false: {"open#2"}} {
+		d := newOpenDevice(t, Options{})
+		d.remove("a")
+		d.publish("gate", "open")
+		if hasEarlier {
+			d.invalid[d.publish("gate", "close").Rank.ID] = true
+		}
+		d.open("b", Options{})
+		d.advance(time.Second)
+		d.invalid[d.publish("gate", "flush", asCommand).Rank.ID] = true
+		d.HandleAllSubjectsChanged()
+		d.requireActions("b", expected...)
+	}
 }
 
 func TestFloorsBeyondTheSizeOfATokenWithholdEveryLowerSetpoint(t *testing.T) {

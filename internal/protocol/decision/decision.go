@@ -76,6 +76,9 @@ func (e *evaluation) assessOrder(order *Order) Status {
 	case position == 0 && order.Kind == KindCommand && !e.IncludesFenced && (e.Cursor.Result == ResultFenced || e.mayHaveRun(order)):
 		return StatusFenced
 	case e.Floor.IsAbove(order.Rank) && e.Fence.Time != 0 && !e.Fence.IsFirst && (position > 0 || e.Cursor.Result == ResultFenced):
+		if e.Fence.Time == Undated {
+			return StatusAwaitsTime
+		}
 		return StatusFenced
 	}
 	return e.assessEvidence(order)

@@ -122,19 +122,9 @@ var ruleCases = []ruleCase{
 		prepare: func(_ *decision.Subject, e *decision.Evidence) {
 			e.Fence.Time, e.StartedAt, e.IsFenceOpen, e.PassedRank = 63_002, 63_002, true, convertRank(2)
 		}},
-	{name: "a fence covers an unsealed order below a new one", kinds: "s", statuses: []string{"fenced"},
+	{name: "an undated fence holds the order below a floor", kinds: "s", statuses: []string{"awaits_time"},
 		prepare: func(s *decision.Subject, e *decision.Evidence) {
-			e.Fence.Time, e.StartedAt, s.UnsealedOrders = 70_000, 70_000, newOrders("ssc")[1:]
-			s.UnsealedOrders[1].IssuedAt = 80_000
-		}},
-	{name: "it covers no new unsealed order", kinds: "s", statuses: []string{"pending"}, rank: 1, attempt: 2,
-		prepare: func(s *decision.Subject, e *decision.Evidence) {
-			e.Fence.Time, e.StartedAt, s.UnsealedOrders = 70_000, 70_000, newOrders("sc")[1:]
-			s.UnsealedOrders[0].IssuedAt = 80_000
-		}},
-	{name: "an undated fence holds the order below an unsealed one", kinds: "s", statuses: []string{"awaits_time"},
-		prepare: func(s *decision.Subject, e *decision.Evidence) {
-			e.Fence.Time, e.Time, s.UnsealedOrders = decision.Undated, decision.Time{}, newOrders("sc")[1:]
+			e.Fence.Time, e.Time, s.Floor = decision.Undated, decision.Time{}, convertRank(2)
 		}},
 	{name: "a first fence keeps a result", kinds: "s", statuses: []string{"at_cursor"},
 		prepare: func(s *decision.Subject, e *decision.Evidence) {

@@ -14,24 +14,17 @@ func (e *evaluation) applyFences() {
 	if index := findLastIndex(e.Orders, e.isFencedCommand); index >= 0 && e.Orders[index].Rank.IsAbove(e.Cursor.Rank) {
 		e.fenceCursorAt(&e.Orders[index])
 	}
-	isCovered := func(order *Order) bool { return !e.Fence.IsFirst && order.IssuedAt < e.Fence.getDate() }
-	if index := findLastIndex(e.UnsealedOrders, isCovered); index >= 0 && e.UnsealedOrders[index].Rank.IsAbove(e.Cursor.Rank) {
-		e.fenceCursorAt(&e.UnsealedOrders[index])
-	}
 }
 
 // findUndatedRank returns the highest rank to which a fence may move the cursor once it has a time, or zero.
-func (e *evaluation) findUndatedRank() (rank record.Rank) {
+func (e *evaluation) findUndatedRank() record.Rank {
 	isUndatedCommand := func(order *Order) bool {
 		return order.Kind == KindCommand && !e.IncludesFenced && e.isFenceUndated(order)
 	}
 	if index := findLastIndex(e.Orders, isUndatedCommand); index >= 0 {
-		rank = e.Orders[index].Rank
+		return e.Orders[index].Rank
 	}
-	if count := len(e.UnsealedOrders); count > 0 && e.Fence == (Fence{Time: Undated}) && e.UnsealedOrders[count-1].Rank.IsAbove(rank) {
-		rank = e.UnsealedOrders[count-1].Rank
-	}
-	return rank
+	return record.Rank{}
 }
 
 // lowerCursor fences one subject now, and moves its cursor to the highest remaining order below it.

@@ -76,6 +76,7 @@ func (h *history) checkWait(s *state, subject decision.Subject, highest decision
 	hasPassed := s.isTimeKnown && highest.IssuedAt <= int64(s.getWallTime())
 	switch {
 	case !highest.IsComplete:
+	case subject.Floor.IsAbove(highest.Rank) && (s.disk.isRenamed || s.disk.needsFence && !s.isFenceDated):
 	case highest.Kind == decision.KindSetpoint && highest.ExpiresAt == 0 && !s.disk.needsFence && !subject.IsCursorVoid:
 		return "an intact station holds a setpoint without an expiry"
 	case hasPassed && highest.IssuedAt > max(int64(s.startedAt), int64(s.disk.joinedAt), at.FenceTime) && !subject.IsCursorVoid:

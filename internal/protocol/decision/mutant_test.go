@@ -51,7 +51,6 @@ var mutants = []struct {
 	{"a fence forgets the result", "fence.go", "&& !e.Fence.IsFirst {", "&& false {", true},
 	{"a fenced command moves the cursor", "fence.go", "index >= 0 && e.Orders[index].Rank.IsAbove(e.Cursor.Rank)", "index >= 0 && false", false},
 	{"a fence lowers no valid cursor", "fence.go", "index >= 0 && e.Orders[index].Rank.IsAbove(e.Cursor.Rank)", "index >= 0", false},
-	{"a fence covers an unsealed order", "fence.go", "isCovered); index >= 0 &&", "isCovered); false &&", true},
 	{"a void cursor is lowered", "fence.go", "if e.IsCursorVoid && e.Time.IsKnown {", "if false {", false},
 	{"lowering fences the subject", "fence.go", "max(e.Cursor.FenceTime, e.Time.PassedThrough) + 1", "0", false},
 	{"a joined group is fenced", "fence.go", "e.Fence.getDate(), order.Fence.getDate(),", "e.Fence.getDate(),", false},

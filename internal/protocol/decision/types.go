@@ -114,10 +114,7 @@ type Subject struct {
 	Cursor Cursor
 	// Orders ascend by rank. Those below the highest setpoint or tombstone may be omitted, unless their status is needed.
 	Orders []Order
-	// UnsealedOrders are in the log although a seal omits them, and ascend by rank. They never run and supersede nothing.
-	// A fence covers them like commands, since they may have run while they were valid.
-	UnsealedOrders []Order
-	// Floor is the rank of an order that has run at this device, and that is not among its heads.
+	// Floor is the rank of an order that may have run at this device, and that is not among its heads.
 	// An actuator with a fence may lack the record of that, so it gets no lower order.
 	Floor record.Rank
 	// IsCursorVoid means that the order at the cursor has become invalid, or is a setpoint that no longer targets the actuator.

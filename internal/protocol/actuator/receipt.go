@@ -85,10 +85,11 @@ func (s *Set) getReceiptWithoutActuator(order *Order) (survey.State, string) {
 	a := &actuator{}
 	a.View = s.buildView(&a.Options)
 	result, reason := s.assessStanding(a, order)
-	// An order to every device also reaches those that act on none, where it expires or is pruned without harm.
+	// An order to every device also reaches those that act on none, where it expires without harm.
+	// A pruned order is fetched again as soon as a consumer needs it.
 	// A fence, or a hold that may end in one, is reported: the device may have lost its actuators with its disk.
-	isExpiredOrPruned := reason == string(ReasonExpired) || reason == decision.StatusAwaitsBody.String()
-	if result == standingPending || isExpiredOrPruned && order.Targets.Matches(nil) {
+	isPruned := reason == decision.StatusAwaitsBody.String()
+	if result == standingPending || isPruned || reason == string(ReasonExpired) && order.Targets.Matches(nil) {
 		return survey.StateStored, string(ReasonNoConsumer)
 	}
 	return receiptStates[result], reason

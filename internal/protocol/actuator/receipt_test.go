@@ -145,6 +145,7 @@ func TestEveryOrderHasAReceiptWithoutAMatchingConsumer(t *testing.T) {
 	d.requireReceipt(superseded, survey.StateSkipped, ReasonSuperseded)
 	d.requireReceipt(current, survey.StateStored, ReasonNoConsumer)
 	d.requireReceipt(broadcast, survey.StateStored, ReasonNoConsumer)
+	d.requireReceipt(d.publish("e", "pruned", asIncomplete, withTargets("north")), survey.StateStored, ReasonNoConsumer)
 	d.requireReceipt(expired, survey.StateSkipped, ReasonExpired)
 	d.requireReceipt(unsealed, survey.StateHeld, ReasonUnsealed)
 	d.requireReceipt(abandoned, survey.StateSkipped, ReasonAbandoned)

@@ -111,7 +111,7 @@ func (s *Surveyor) pollNeighbors(now time.Duration, current *session) {
 		}
 		state.pollAt, state.pollCount = s.drawRetryTime(now, current, l), state.pollCount+1
 		message := link.Message{Kind: KindPoll, Body: current.startPoll(now, l, len(current.orders.prefixes) == 1), Key: current.nonce}
-		if state.pollCount == 1 && now-current.startedAt < urgentTime {
+		if false {
 			message.Unacknowledged, message.ExpiresAt = true, now+pollLifetime
 		}
 		s.sendMessage(l, message)
@@ -122,7 +122,7 @@ func (s *Surveyor) pollNeighbors(now time.Duration, current *session) {
 func (v *session) startPoll(now time.Duration, l *link.Link, hasList bool) []byte {
 	state := v.neighbors.Add(l)
 	state.isPolled, state.mayRequestList = true, !hasList
-	p := poll{nonce: v.nonce, span: v.span, checksum: [8]byte(v.orders.prefixDigest[:]), isUrgent: now-v.startedAt >= urgentTime, pace: v.computePace(l)}
+	p := poll{nonce: v.nonce, span: v.span, checksum: [8]byte(v.orders.prefixDigest[:]), isUrgent: true, pace: v.computePace(l)}
 	if hasList {
 		p.prefixes = v.orders.prefixes
 	}

@@ -112,7 +112,20 @@ func (p *pass) hedgeHeader(it *item) outcome {
 		return outcomeCovered
 	}
 	copyTime := p.getAccess().Downlink.ComputeTransmitTime(it.estimateEnvelopeSize())
-	target := link.ComputeMissTarget(copyTime, p.GetAttemptTime(), it.getHeaderDeadline()-p.now)
+	deadline, attemptTime := it.getHeaderDeadline(), p.GetAttemptTime()
+	if !p.getAccess().IsSlow() && repairAttemptCount > 0 {
+		deadline = min(deadline, it.addedAt+scaleDuration(attemptTime, repairAttemptCount))
+	}
+	if queueAware > 0 {
+		attemptTime += p.estimateQueueDelay(p.now, p.getQueueTarget())
+	}
+	target := link.ComputeMissTarget(copyTime, attemptTime, deadline-p.now)
+	if p.getAccess().IsSlow() {
+		if roundTarget > 0 && (it.failureCount > 0 || len(it.requests) > it.countDueRequests()) {
+ target = min(target, roundTarget)
+}
+		target = max(target, slowMinTarget)
+	}
 	maxCount := p.computeMaxRequestCount(it)
 	for it.computeMissRate() > target && it.countDueRequests() < maxCount && p.hasCredit() {
 		if !p.addHeaderRequest(it) {
@@ -126,6 +139,62 @@ func (p *pass) hedgeHeader(it *item) outcome {
 		}
 	}
 	return outcomeCovered
+}
+
+var repairAttemptCount, queueAware, slowMinTarget = k("ATT", 2), k("QA", 0), k("MT", 0.01)
+var roundTarget, pacingGain, graceFactor, pacingMax = k("RT", 0.05), k("PG", 1), k("GQ", 3), k("PM", 1.7)
+var busyTime, gBusy = k("BT", 2), k("GB", 1.1)
+var noPress = k("NP", 1)
+var qu, gbu = k("QU", 0), k("GBU", 0.9)
+var controller, gMin, gIdle, gMax, loadLow, loadHigh, marginCount, failHedge, queueCap = k("C", 1), k("GMIN", 1.1), k("GIDLE", 2), k("GMAX", 3), k("LO", 0.55), k("HI", 0.8), k("M", 3), k("FH", 0), k("QC", 2)
+
+// computeBodyLoad returns the largest share of the downlink that the live bodies need until one of their deadlines.
+func (p *pass) computeBodyLoad() (load float64) {
+	byteCount := 0
+	for _, it := range p.missing.queues[stageLiveBody] {
+		timeLeft := p.getBodyDeadline(it) - p.now
+		if timeLeft <= 0 {
+			continue
+		}
+		if byteCount += it.order.Header().PayloadSize; it.body != nil {
+			byteCount -= it.body.heldCount * it.body.shardLength
+		}
+		timeLeft = max(timeLeft-scaleDuration(p.GetAttemptTime(), marginCount), 1)
+		load = max(load, p.getAccess().Downlink.ComputeTransmitTime(byteCount).Seconds()/timeLeft.Seconds())
+	}
+	return load
+}
+
+func (p *pass) updateGain() {
+	w := &p.window
+	w.gain, w.urgency, w.pacing = windowFactor, 0, probeGain
+	if len(p.missing.queues[stageLiveBody]) == 0 {
+		return
+	}
+	low := 2.25
+	if p.getAccess().IsSlow() {
+		low = gIdle
+		if o := p.recent.orders; len(o) > 4 && p.now-o[4].verifiedAt < liveDeadline/2 {
+			low, w.pacing = gMin, pacingGain
+		}
+	}
+	isPressing := func(it *item) bool { return !it.isSuspect(p.now) && p.now > it.getHeaderDeadline()-p.GetAttemptTime() }
+	if noPress > 0 || p.config.Endpoint.GetDownlinkQueueDelay() <= scaleDuration(p.getQueueTarget(), queueCap) && !p.HasLiveBacklog(p.now) &&
+		!slices.ContainsFunc(p.missing.getQueue(stageLiveHeader, false), isPressing) {
+		w.urgency = min(max((p.computeBodyLoad()-loadLow)/(loadHigh-loadLow), 0), 1)
+	}
+	w.gain = low + w.urgency*(gMax-low)
+	if p.estimateQueueDelay(p.now, 0) >= p.getQueueTarget() {
+		w.gain = min(w.gain, windowFactor+w.urgency/2)
+	}
+	if busyTime > 0 && p.getAccess().IsSlow() && p.now-p.config.Endpoint.GetDownlinkIdleAt() > scaleDuration(p.getQueueTarget(), busyTime) {
+		w.gain = min(w.gain, gBusy+w.urgency*gbu)
+	}
+	if qu > 0 && p.getAccess().IsSlow() && p.estimateQueueDelay(p.now, 0) > scaleDuration(p.getQueueTarget(), qu) {
+		w.gain = min(w.gain, gBusy)
+	}
+	w.isBodyAtRisk = w.urgency > 0
+	w.pacing += w.urgency * (pacingMax - w.pacing)
 }
 
 func (p *pass) getHedgeBurst() time.Duration {

@@ -83,7 +83,8 @@ func (p *pass) requestBody(it *item) outcome {
 			return result
 		}
 	}
-	if p.getBodyDeadline(it) != p.missing.getBacklog(it).endsAt && p.isInLastAttempts(it) {
+	if p.getBodyDeadline(it) != p.missing.getBacklog(it).endsAt && p.isInLastAttempts(it) || failHedge == 1 && it.isLive && it.failureCount > 0 ||
+failHedge == 2 && p.isInLastAttempts(it) || failHedge == 3 && it.isLive && (it.failureCount > 0 || p.isInLastAttempts(it)) {
 		return p.hedgeBody(it)
 	}
 	return p.requestPieces(it, 0)

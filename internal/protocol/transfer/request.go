@@ -373,7 +373,7 @@ func (t *Transfer) mayBeQueued(now time.Duration, r *request) bool {
 	if !r.isLost && (now < r.queuedAt+t.config.Endpoint.GetFadeDelay() || t.isBehindStall(now, r)) {
 		return true
 	}
-	return now < r.graceUntil && now < r.queuedAt+t.estimateQueueDelay(now, scaleDuration(t.getQueueTarget(), graceQueueFactor))
+	return now < r.graceUntil && now < r.queuedAt+t.estimateQueueDelay(now, scaleDuration(t.getQueueTarget(), graceFactor))
 }
 
 func (t *Transfer) isBehindStall(now time.Duration, r *request) bool {

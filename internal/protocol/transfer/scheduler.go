@@ -79,7 +79,11 @@ func (t *Transfer) schedule(now time.Duration) {
 		p.wakeForCredit(p.queueLimit - 1)
 	}
 	p.queueLimit, p.isUrgent, p.isDue = target, false, true
+	if p.window.isBodyAtRisk = false; controller > 0 {
+ p.updateGain()
+} else {
 	p.window.isBodyAtRisk = p.isBodyAtRisk()
+}
 	if p.hasBulkCredit() {
 		p.serveQueue(stageLiveBody, p.requestDueBody)
 	}
@@ -99,6 +103,7 @@ func (t *Transfer) schedule(now time.Duration) {
 	if (!hasBulkCredit || !p.hasCredit()) && len(t.missing.byPrefix) > 0 {
 		p.wakeForCredit(p.queueLimit / 2)
 	}
+	p.debug()
 	t.sendRequests(now)
 }
 

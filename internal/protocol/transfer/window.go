@@ -56,6 +56,7 @@ type window struct {
 	backlogUntil time.Duration
 	// isBodyAtRisk is pass.isBodyAtRisk as of the last pass.
 	isBodyAtRisk bool
+	gain, urgency, pacing float64
 	// hedges limits the requests for live envelopes that are already being requested.
 	hedges timeBudget
 	// uplink limits the requests themselves, which would otherwise time out in this peer's own queue.
@@ -74,6 +75,9 @@ func (t *Transfer) getCreditRate() link.Rate {
 	gain := probeGain
 	if t.window.isBodyAtRisk {
 		gain *= atRiskFactor
+	}
+	if controller > 0 && t.window.pacing > 0 {
+		gain = t.window.pacing
 	}
 	if queueDelay := t.config.Endpoint.GetDownlinkQueueDelay(); !hasLiveOrders && queueDelay > t.getQueueTarget() {
 		gain = max(t.getQueueTarget().Seconds()/queueDelay.Seconds(), minGain)
@@ -156,6 +160,9 @@ func (p *pass) getCreditBytes() int {
 	}
 	if p.window.isBodyAtRisk {
 		byteLimit = int(atRiskFactor * float64(byteLimit))
+	}
+	if controller > 0 {
+		byteLimit = p.getAvailableRate().ComputeBytesIn(scaleDuration(responseTime+p.queueLimit, p.window.gain))
 	}
 	// Missing envelopes go first. They may be invented, so they cannot keep an idle downlink from bulk data.
 	if p.now-p.config.Endpoint.GetDownlinkIdleAt() > p.queueLimit || p.window.awaitedBytes > p.headers.awaitedBytes {

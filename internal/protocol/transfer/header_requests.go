@@ -10,6 +10,10 @@ import (
 const (
 	// headerDeadline is the age by which a live envelope should have arrived. It leaves room for a short body.
 	headerDeadline = 16 * time.Second
+	// Unless the downlink is slow, it should arrive within repairAttemptCount attempts after it was first heard of.
+	repairAttemptCount = 2
+	// On a slow one, each attempt after the first fails with at most retryMissTarget, unless it is metered and idle.
+	retryMissTarget = 0.05
 	// The requests for all missing envelopes may bring what the available downlink carries in hedgeAttemptCount attempts.
 	// More copies would delay each other past their timeouts, which causes yet more copies.
 	hedgeAttemptCount = 2.5
@@ -112,7 +116,7 @@ func (p *pass) hedgeHeader(it *item) outcome {
 		return outcomeCovered
 	}
 	copyTime := p.getAccess().Downlink.ComputeTransmitTime(it.estimateEnvelopeSize())
-	target := link.ComputeMissTarget(copyTime, p.GetAttemptTime(), it.getHeaderDeadline()-p.now)
+	target := p.computeHeaderMissTarget(it, copyTime)
 	maxCount := p.computeMaxRequestCount(it)
 	for it.computeMissRate() > target && it.countDueRequests() < maxCount && p.hasCredit() {
 		if !p.addHeaderRequest(it) {
@@ -126,6 +130,22 @@ func (p *pass) hedgeHeader(it *item) outcome {
 		}
 	}
 	return outcomeCovered
+}
+
+// computeHeaderMissTarget counts the deadline of an envelope in attempts, so that the few which need a request get
+// the idle downlink. A slow one is not idle: there, most late responses are in its queue, which copies would lengthen.
+func (p *pass) computeHeaderMissTarget(it *item, copyTime time.Duration) float64 {
+	deadline, attemptTime := it.getHeaderDeadline(), p.GetAttemptTime()
+	if !p.getAccess().IsSlow() {
+		deadline = min(deadline, it.addedAt+repairAttemptCount*attemptTime)
+		return link.ComputeMissTarget(copyTime, attemptTime, deadline-p.now)
+	}
+	target := link.ComputeMissTarget(copyTime, attemptTime, deadline-p.now)
+	hasFailed := it.failureCount > 0 || len(it.requests) > it.countDueRequests()
+	if hasFailed && (!p.getAccess().IsMetered || p.isInBurst()) {
+		return min(target, retryMissTarget)
+	}
+	return target
 }
 
 func (p *pass) getHedgeBurst() time.Duration {

@@ -104,3 +104,23 @@ func TestSilentSourceWastesOnlyADownlinkWithABacklog(t *testing.T) {
 		}
 	}
 }
+
+// An envelope that failed once had the whole deadline left, and so got one source after the other on an idle link.
+func TestFailedEnvelopeIsRequestedFromSeveralSources(t *testing.T) {
+	for _, test := range []struct {
+		class       record.LinkClass
+		sourceCount int
+	}{{meteredClass, 5}, {uhfClass, 2}} {
+		f := newFixture(t, test.class, slices.Repeat([]record.LinkClass{wiredClass}, 8)...)
+		for index := range f.links {
+			f.receiveOffer(index, 7, 0)
+		}
+		it := f.missing.byPrefix[7]
+		for step := 0; step < 1000 && it.failureCount == 0; step++ {
+			f.advanceTime(10 * time.Millisecond)
+		}
+		if count := it.countDueRequests(); count < test.sourceCount {
+			t.Errorf("%v kbit/s: %d requests after a failure, expected at least %d", test.class.DownlinkKbit, count, test.sourceCount)
+		}
+	}
+}

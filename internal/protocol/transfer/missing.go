@@ -58,6 +58,7 @@ type item struct {
 	wasDeferred          bool // its envelope has once waited for a successor
 	isStalled            bool // no neighbor serves its body
 	isOtherOffer         bool // it counts against the otherOfferAllowance of its creator
+	isFirstOther         bool // no other such offer was open, so no backlog extends its deadline
 	evidence             evidence
 	addedAt, publishedAt time.Duration
 	// neededSince is the publication time of the oldest live order that waits for its header, or wire.Never.

@@ -217,8 +217,9 @@ func (t *Transfer) addOfferedItem(now time.Duration, n *neighbor, offer Offer) *
 			t.handleDroppedOffer(now, n)
 			return nil
 		}
+		isFirst := !slices.ContainsFunc(t.neighbors, func(other *neighbor) bool { return other.otherOfferCount > 0 })
 		n.otherOfferCount++
-		return t.addItem(now, &item{prefix: offer.Prefix, creator: n, isOtherOffer: true, readyAt: readyAt})
+		return t.addItem(now, &item{prefix: offer.Prefix, creator: n, isOtherOffer: true, isFirstOther: isFirst, readyAt: readyAt})
 	}
 	if !t.hasOfferAllowance(now, n) {
 		isQueued := slices.ContainsFunc(n.queuedOffers, func(queued queuedOffer) bool { return queued.Prefix == offer.Prefix })

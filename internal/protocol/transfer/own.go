@@ -122,8 +122,11 @@ func (h *otherHistory) add(isOther bool) {
 	}
 }
 
-// isMostlyOther reports whether an order without a mark is unlikely to be an own one.
-func (h otherHistory) isMostlyOther() bool { return bits.OnesCount32(uint32(h)) > otherHistoryLength/2 }
+// isMostlyOther reports whether an order without a mark is unlikely to be an own one. During a backlog, the history
+// consists mostly of own orders, since those are fetched first.
+func (t *Transfer) isMostlyOther() bool {
+	return bits.OnesCount32(uint32(t.otherHistory)) > otherHistoryLength/2 || t.otherHistory != 0 && t.hasOtherBacklog()
+}
 
 func (t *Transfer) isOwnTarget(targets orderset.TargetSet) bool {
 	return t.config.ListTargets == nil || targets.Matches(t.config.ListTargets())
@@ -150,8 +153,10 @@ func (t *Transfer) computeIsOther(it *item) bool {
 		return false
 	case it.order != nil:
 		return !t.isOwnTarget(it.targets)
+	case it.isFirstOther && it.isLive && it.isOtherOffer:
+		return false
 	}
-	isMostlyOther := t.otherHistory.isMostlyOther()
+	isMostlyOther := t.isMostlyOther()
 	return len(it.holders) > 0 && !slices.ContainsFunc(it.holders, func(h holder) bool {
 		return h.claim != claimNone && (h.mark == MarkOwn || h.mark == MarkNone && !isMostlyOther)
 	})
@@ -217,9 +222,14 @@ func (t *Transfer) hasOtherBacklog() bool {
 	return 2*t.getAccess().Downlink.ComputeTransmitTime(count*typicalEnvelopeSize) > minOtherBacklog
 }
 
+// HasOwnBodyBacklog reports whether own bodies need the downlink that a listing would take for other orders.
+func (t *Transfer) HasOwnBodyBacklog() bool {
+	return t.hasBodyBacklog() && t.isMostlyOther()
+}
+
 // chooseSparePushers returns the relays of ranked that push only own orders, in addition to chosen.
 func (t *Transfer) chooseSparePushers(ranked, chosen []*neighbor) (spares []*neighbor) {
-	if !t.otherHistory.isMostlyOther() || t.hasBodyBacklog() {
+	if !t.isMostlyOther() || t.hasBodyBacklog() {
 		return nil
 	}
 	for _, n := range ranked {

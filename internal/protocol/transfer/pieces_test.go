@@ -20,15 +20,15 @@ func TestDueBodyGoesBeforeALateOne(t *testing.T) {
 	}
 }
 
-func TestOnlyADueBodyExceedsTheWindowOfAnIdleDownlink(t *testing.T) {
-	for payloadSize, isDue := range map[int]bool{4096: true, record.MaxPayloadSize: false} {
+func TestOnlyAnUrgentBodyExceedsTheWindowOfAnIdleDownlink(t *testing.T) {
+	for payloadSize, isUrgent := range map[int]bool{16 << 10: true, 4096: false, record.MaxPayloadSize: false} {
 		f, order := newFixture(t, uhfClass, wiredClass), newOrder(0, payloadSize)
 		f.receivePush(0, order, 10*time.Second)
-		duration := scaleDuration(f.ranking.getResponseTime()+f.getQueueTarget(), windowFactor)
+		duration := scaleDuration(f.ranking.getResponseTime()+f.getQueueTarget(), bodyWindowFactor)
 		f.window.awaitedBytes = f.getAvailableRate().ComputeBytesIn(duration)
 		f.schedule(f.network.Now())
-		if byteCount := f.countRequestedBytes(order); byteCount > 0 != isDue {
-			t.Errorf("%d bytes of a body of %d were requested, expected a request: %t", byteCount, payloadSize, isDue)
+		if byteCount := f.countRequestedBytes(order); byteCount > 0 != isUrgent {
+			t.Errorf("%d bytes of a body of %d were requested, expected a request: %t", byteCount, payloadSize, isUrgent)
 		}
 	}
 }

@@ -46,8 +46,6 @@ type pass struct {
 	isUrgent bool
 	// isSpare is set once every live body is covered, so that further margins delay none of them.
 	isSpare bool
-	// isDue selects the larger window of the bodies that are about to be due.
-	isDue bool
 	// isOther selects the orders that do not target this peer.
 	isOther bool
 	headers headerLoad
@@ -78,21 +76,12 @@ func (t *Transfer) schedule(now time.Duration) {
 	if !p.hasCredit() {
 		p.wakeForCredit(p.queueLimit - 1)
 	}
-	p.queueLimit, p.isUrgent, p.isDue = target, false, true
-	p.window.isBodyAtRisk = p.isBodyAtRisk()
-	if p.hasBulkCredit() {
-		p.serveQueue(stageLiveBody, p.requestDueBody)
-	}
-	p.isDue = false
+	p.queueLimit, p.isUrgent = target, false
+	p.applyUrgency(0)
+	p.serveUrgentBodies()
 	hasBulkCredit := p.hasBulkCredit()
 	if hasBulkCredit {
-		p.serveRecentHeaders()
-		p.serveRecentBodies()
-		p.serveQueue(stageLiveBody, p.requestBody)
-		p.isSpare = true
-		p.serveQueue(stageLiveBody, p.hedgeBody)
-		p.serveQueue(stageLiveHeader, p.requestHeader)
-		p.serveCatchUp()
+		p.serveBulkData()
 		p.serveOtherOrders()
 		p.serveStalledBody()
 	}
@@ -117,11 +106,17 @@ func (p *pass) serveOtherOrders() {
 	p.serveQueue(stageLiveHeader, p.requestPlausibleHeader)
 	if !hasBacklog {
 		p.serveQueue(stageLiveHeader, p.hedgeHeader)
+		p.applyUrgency(0)
+		p.serveUrgentBodies()
 	}
-	p.isDue = true
+	p.serveBulkData()
+}
+
+// serveBulkData requests all but the live envelopes.
+func (p *pass) serveBulkData() {
 	p.serveQueue(stageLiveBody, p.requestDueBody)
-	p.isDue = false
 	p.serveRecentHeaders()
+	p.serveRecentBodies()
 	p.serveQueue(stageLiveBody, p.requestBody)
 	p.isSpare = true
 	p.serveQueue(stageLiveBody, p.hedgeBody)
@@ -130,11 +125,8 @@ func (p *pass) serveOtherOrders() {
 }
 
 // hasBulkCredit reports whether half of the credit is free, so that one request asks for many packets.
-// While an envelope is missing and no body is at risk, it also requires a short queue, which lengthens each attempt.
 func (p *pass) hasBulkCredit() bool {
-	halfTarget := p.getQueueTarget() / 2
-	return p.getCreditBytes() >= p.getCreditRate().ComputeBytesIn(halfTarget) &&
-		(p.headers.missingBytes == 0 || p.isDue && p.window.isBodyAtRisk || p.estimateQueueDelay(p.now, 0) < halfTarget)
+	return p.getCreditBytes() >= p.getCreditRate().ComputeBytesIn(p.getQueueTarget()/2)
 }
 
 // outcome is the result of scheduling one item.
@@ -182,7 +174,7 @@ func (p *pass) serveRecentHeaders() {
 
 // serveRecentBodies keeps a backlog of large live bodies from starving a smaller one whose header has come late.
 func (p *pass) serveRecentBodies() {
-	live, old := p.missing.getQueue(stageLiveBody, false), p.missing.getQueue(stageOldBody, false)
+	live, old := p.missing.getQueue(stageLiveBody, p.isOther), p.missing.getQueue(stageOldBody, p.isOther)
 	if len(live) == 0 || len(old) > maxRecentHeaderCount {
 		return
 	}

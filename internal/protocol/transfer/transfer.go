@@ -128,7 +128,7 @@ func New(now time.Duration, config Config) *Transfer {
 		config.DecodeCompactShards = DecodeCompactShards
 	}
 	t := &Transfer{
-		config: config, ranking: newRanking(), window: window{updatedAt: now}, server: newServer(config.PublicKeyCost),
+		config: config, ranking: newRanking(), window: window{updatedAt: now, gain: probeGain}, server: newServer(config.PublicKeyCost),
 		missing: missingSet{reviewedAt: now}, offersDueAt: wire.Never,
 		startedAt: now, disputedUntil: now, heardAt: now, resumedAt: now, scheduleAt: wire.Never, expireAt: wire.Never,
 	}

@@ -14,13 +14,6 @@ const (
 	queueTargetBytes = 1200
 	// The window is windowFactor times a response time and the queue target, since lost packets hold credit longer.
 	windowFactor = 1.5
-	// Lost requests and stalling sources can fill the window while the downlink idles. A body that is about to be due
-	// may then use dueWindowFactor times the window. If every body did, small orders would wait a second longer.
-	dueWindowFactor = 1.5
-	// While a body is at risk, the window and the pacing are atRiskFactor times larger, up to a queue of atRiskQueueFactor
-	// times the target.
-	atRiskFactor      = 1.33
-	atRiskQueueFactor = 2
 	// Background traffic is averaged over backgroundAttemptCount attempts, and leaves at least minAvailableShare.
 	backgroundAttemptCount = 2
 	minAvailableShare      = 0.5
@@ -54,8 +47,8 @@ type window struct {
 	drainedUntil time.Duration
 	// backlogUntil is two attempts after live envelopes have last waited for a full downlink.
 	backlogUntil time.Duration
-	// isBodyAtRisk is pass.isBodyAtRisk as of the last pass.
-	isBodyAtRisk bool
+	// factor and gain are set by applyUrgency.
+	factor, gain float64
 	// hedges limits the requests for live envelopes that are already being requested.
 	hedges timeBudget
 	// uplink limits the requests themselves, which would otherwise time out in this peer's own queue.
@@ -71,10 +64,7 @@ func (t *Transfer) getQueueTarget() time.Duration {
 // getCreditRate returns the rate at which bulk data is requested.
 func (t *Transfer) getCreditRate() link.Rate {
 	hasLiveOrders := len(t.missing.queues[stageLiveHeader])+len(t.missing.queues[stageLiveBody]) > 0
-	gain := probeGain
-	if t.window.isBodyAtRisk {
-		gain *= atRiskFactor
-	}
+	gain := t.window.gain
 	if queueDelay := t.config.Endpoint.GetDownlinkQueueDelay(); !hasLiveOrders && queueDelay > t.getQueueTarget() {
 		gain = max(t.getQueueTarget().Seconds()/queueDelay.Seconds(), minGain)
 	}
@@ -150,13 +140,7 @@ func (p *pass) getCreditBytes() int {
 		duration := scaleDuration(responseTime+p.getQueueTarget(), windowFactor)
 		return p.getAccess().Downlink.ComputeBytesIn(duration) - p.headers.awaitedBytes
 	}
-	byteLimit := p.getAvailableRate().ComputeBytesIn(scaleDuration(responseTime+p.queueLimit, windowFactor))
-	if p.isDue && p.estimateQueueDelay(p.now, 0) < p.getQueueTarget() {
-		byteLimit = int(dueWindowFactor * float64(byteLimit))
-	}
-	if p.window.isBodyAtRisk {
-		byteLimit = int(atRiskFactor * float64(byteLimit))
-	}
+	byteLimit := p.getAvailableRate().ComputeBytesIn(scaleDuration(responseTime+p.queueLimit, p.window.factor))
 	// Missing envelopes go first. They may be invented, so they cannot keep an idle downlink from bulk data.
 	if p.now-p.config.Endpoint.GetDownlinkIdleAt() > p.queueLimit || p.window.awaitedBytes > p.headers.awaitedBytes {
 		byteLimit -= p.headers.missingBytes

@@ -72,12 +72,25 @@ func TestRequestsAreNotRepeatedIntoAStalledUplink(t *testing.T) {
 	}
 }
 
-func TestOnlyABodyThatNeedsMostOfItsTimeIsAtRisk(t *testing.T) {
+func TestOnlyABodyThatNeedsMostOfItsTimeIsUrgent(t *testing.T) {
 	for payloadSize, expected := range map[int]bool{2 << 10: false, 16 << 10: true} {
 		f := newFixture(t, uhfClass, wiredClass)
 		f.receivePush(0, newOrder(0, payloadSize), 5*time.Second)
-		if f.waitForRequests(1); f.window.isBodyAtRisk != expected {
-			t.Errorf("a body of %d bytes is at risk: %t, expected %t", payloadSize, !expected, expected)
+		f.waitForRequests(1)
+		if urgency, _ := (&pass{Transfer: f.Transfer, now: f.network.Now()}).computeUrgency(); urgency > 0 != expected {
+			t.Errorf("a body of %d bytes is urgent: %t, expected %t", payloadSize, !expected, expected)
 		}
+	}
+}
+
+func TestUrgencyOfOneBodyDoesNotExtendToALaterOne(t *testing.T) {
+	f := newFixture(t, uhfClass, wiredClass)
+	urgent := newOrder(0, 8<<10)
+	f.receivePush(0, urgent, 18*time.Second)
+	f.receivePush(0, newOrder(1, 2<<10), 0)
+	f.waitForRequests(1)
+	_, last := (&pass{Transfer: f.Transfer, now: f.network.Now()}).computeUrgency()
+	if last == nil || last.prefix != urgent.ID.Prefix() {
+		t.Errorf("the last urgent body is not the one of 8 KiB (none is urgent: %t)", last == nil)
 	}
 }

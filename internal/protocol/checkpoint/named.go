@@ -25,6 +25,7 @@ type namedOrder struct {
 	earliestAt, latestAt time.Duration
 	// isOverdue means that the neighbors have had their time for the header.
 	isOverdue bool
+	mark      transfer.Mark
 }
 
 func (s *Service) isSettled(prefix uint64) bool {
@@ -61,6 +62,7 @@ func (s *Service) GetNamedUntil() time.Duration {
 func (s *Service) addNamedOrder(now time.Duration, w *stream, order namedOrder) {
 	if known := w.findNamedOrder(order.prefix); known != nil {
 		known.earliestAt, known.latestAt = max(known.earliestAt, order.earliestAt), min(known.latestAt, order.latestAt)
+		known.mark = max(known.mark, order.mark)
 		s.wakeAt(now)
 	} else if !s.isSettled(order.prefix) {
 		w.named = append(w.named[max(0, len(w.named)+1-maxNamedCount):], order)
@@ -92,7 +94,9 @@ func (s *Service) applyNotice(now time.Duration, w *stream, offer transfer.Offer
 	arrivedAt := now - offer.Age - s.estimateRoundTrip()/2
 	w.standby.attemptCount = 0
 	s.config.Transfer.HandleHolder(w.standby.link, offer.Prefix)
-	s.addNamedOrder(now, w, namedOrder{prefix: offer.Prefix, earliestAt: arrivedAt, latestAt: arrivedAt})
+	s.addNamedOrder(now, w, namedOrder{
+		prefix: offer.Prefix, earliestAt: arrivedAt, latestAt: arrivedAt, mark: offer.Mark.Resolve(w.standby.link),
+	})
 }
 
 // seekNamedOrders makes w a source of the orders that it has named, once the neighbors have had their time.
@@ -131,7 +135,7 @@ func (s *Service) seekHeader(now time.Duration, w *stream, order *namedOrder) {
 		age = max(age, MaxCurrentAge+SlotDuration)
 	}
 	if w.Link != nil {
-		s.config.Transfer.AddWitnessOffer(now, w.Link, transfer.Offer{Prefix: order.prefix, Age: age})
+		s.config.Transfer.AddWitnessOffer(now, w.Link, transfer.Offer{Prefix: order.prefix, Age: age, Mark: order.mark})
 	} else if isFirst && w == s.feed.source && s.feed.link != nil && s.countStandbyLinks() == 0 {
 		s.config.Transfer.AddOffer(now, s.feed.link, transfer.Offer{Prefix: order.prefix, Age: age}) // It has claimed every header.
 	}

@@ -39,7 +39,7 @@ func (s *Service) handleStandby(now time.Duration, l *link.Link, n *neighbor) {
 	n.standbyClient = standbyClient{true, now}
 	for _, a := range s.holdings.arrivals {
 		if a.isNew && a.acceptedAt > now-MaxCurrentAge {
-			l.Send(buildNotice(now, a))
+			s.sendNotice(now, l, a, link.Message{})
 		}
 	}
 }
@@ -47,28 +47,33 @@ func (s *Service) handleStandby(now time.Duration, l *link.Link, n *neighbor) {
 // sendNotices names a new order on all standby links. No later packet reveals the loss of the notice of a lone
 // order, so that one has a copy.
 func (s *Service) sendNotices(now time.Duration, a arrival) {
-	var message link.Message
 	for l, n := range s.neighbors.All() {
 		if !n.isStandbyClient {
 			continue
-		} else if message.Body == nil {
-			message = buildNotice(now, a)
 		}
+		var message link.Message
 		period := computeNoticePeriod(l.GetRemoteAccess().Downlink)
-		if message.Copies = 0; now > n.noticeAt+2*maxNoticePeriod {
+		if now > n.noticeAt+2*maxNoticePeriod {
 			message.Copies = 1
 		}
 		if now >= n.noticeAt { // The random part lets the pushes to the neighbors go first.
 			n.noticeAt = max(n.noticeAt+period, now+wire.AddJitter(s.config.Random, minNoticePeriod/2))
 		}
 		message.Delay = n.noticeAt - now
-		l.Send(message)
+		s.sendNotice(now, l, a, message)
 	}
 }
 
-func buildNotice(now time.Duration, a arrival) link.Message {
-	encodeBody := func(now time.Duration) []byte {
-		return transfer.Offer{Prefix: a.key.Prefix, Age: now - a.acceptedAt}.Encode()
+// sendNotice completes message, and sends it unless the client has no room for orders that do not target it.
+func (s *Service) sendNotice(now time.Duration, l *link.Link, a arrival, message link.Message) {
+	offer, hasRoom := s.config.Transfer.MarkOffer(now, l, transfer.Offer{Prefix: a.key.Prefix})
+	if !hasRoom {
+		return
 	}
-	return link.Message{Kind: KindNotice, Priority: link.PriorityOrder, Body: encodeBody(now), RebuildBody: encodeBody}
+	message.RebuildBody = func(now time.Duration) []byte {
+		offer.Age = now - a.acceptedAt
+		return offer.Encode()
+	}
+	message.Kind, message.Priority, message.Body = KindNotice, link.PriorityOrder, message.RebuildBody(now)
+	l.Send(message)
 }

@@ -15,8 +15,9 @@ const (
 	claimHub
 	claimPublic
 	claimMetered
-	// claimRanks describes the program rather than the access link.
+	// claimRanks and claimMarks describe the program rather than the access link.
 	claimRanks
+	claimMarks
 )
 
 const (
@@ -37,7 +38,7 @@ const (
 type claim [claimSize]byte
 
 func encodeClaim(access AccessEstimate) claim {
-	flags := byte(claimRanks)
+	flags := byte(claimRanks | claimMarks)
 	for index, isSet := range [...]bool{access.IsRelay, access.IsHub, access.IsPublic, access.IsMetered} {
 		if isSet {
 			flags |= 1 << index
@@ -88,13 +89,17 @@ type claimExchange struct {
 	// remoteNumber is the number of the packet that carried remote. Claims in earlier packets are outdated.
 	remoteNumber uint64
 	// localNumber is the number of the first packet that can carry the current claim of this peer.
-	localNumber   uint64
-	isPending     bool // the remote peer has not acknowledged that claim
-	supportsRanks bool
+	localNumber uint64
+	isPending   bool // the remote peer has not acknowledged that claim
+	// helloFlags are those of the claim in the handshake.
+	helloFlags byte
 }
 
 // SupportsRanks reports whether the remote peer accepts tombstones and the names of lower orders, registers, and compares heads.
-func (l *Link) SupportsRanks() bool { return l.claims.supportsRanks }
+func (l *Link) SupportsRanks() bool { return l.claims.helloFlags&claimRanks != 0 }
+
+// SupportsMarks reports whether the remote peer marks the orders that do not target their receiver, and accepts such marks.
+func (l *Link) SupportsMarks() bool { return l.claims.helloFlags&claimMarks != 0 }
 
 // announceClaim adds the local claim to the next packets. If isUrgent is set, it does not wait for one.
 func (l *Link) announceClaim(isUrgent bool) {

@@ -227,7 +227,7 @@ func (e *Endpoint) openLink(now time.Duration, s *session.Session) {
 	}
 	l.claims.budget = wire.NewBudget(claimsPerSecond, claimBurst)
 	remoteClaim := readClaim(wire.NewReader(s.RemoteHello()))
-	l.claims.remote, l.claims.supportsRanks = remoteClaim.decode(certificate.Link), remoteClaim[0]&claimRanks != 0
+	l.claims.remote, l.claims.helloFlags = remoteClaim.decode(certificate.Link), remoteClaim[0]
 	l.sender.delayedUntil, l.sender.unansweredSince, l.receiver.acknowledgeAt = wire.Never, wire.Never, wire.Never
 	l.startLiveness(now)
 	if l.slot < 0 {

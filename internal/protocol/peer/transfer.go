@@ -16,7 +16,7 @@ import (
 
 func (p *Peer) newTransfer(now time.Duration, random *rand.Rand) *transfer.Transfer {
 	return transfer.New(now, transfer.Config{
-		Serial:   p.config.Certificate.Serial,
+		Serial: p.config.Certificate.Serial, ListTargets: p.config.Certificate.ListTargets,
 		Endpoint: p.endpoint, OrderSet: p.orderSet, Random: random, PublicKeyCost: p.config.PublicKeyCost,
 		Observer: (*transferObserver)(p), Witnesses: (*transferObserver)(p),
 		Chain: p.chain, IsBlocked: p.chain.IsBlocked, IsSealPendingAt: p.chain.IsSealPendingAt,

@@ -232,7 +232,7 @@ func (r *Reconciler) isListingPaused(now time.Duration, p *partner) bool {
 
 func (r *Reconciler) hasEnoughListed() bool {
 	lookahead := r.getAccess().Downlink.ComputeBytesIn(lookaheadTime) / headerBytes
-	return r.transfer.CountOldHeaders()-r.transfer.CountDemoted() > max(lookahead, 2*minEntryLimit)
+	return r.transfer.CountOwnOldHeaders() > max(lookahead, 2*minEntryLimit)
 }
 
 // computeEntryLimit returns the length of the next answer of p, which must list more than the downlink can fetch
@@ -480,7 +480,7 @@ func (r *Reconciler) addListed(now time.Duration, p *partner, entries []ListedEn
 	recentFrom := r.orderSet.NewestIssuedAt() - maxRecentAge.Milliseconds()
 	for _, entry := range entries {
 		isRecent := r.progress.wasSynchronized && isFew && entry.IssuedAt > recentFrom
-		if entry.IsPruned {
+		if entry.Mark = entry.Mark.Resolve(p.link); entry.IsPruned {
 			r.addUnavailable(p, entry)
 			p.comparison.prunedCount++
 		} else if r.transfer.AddListing(now, p.link, entry.Listing, isRecent) {

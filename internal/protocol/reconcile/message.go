@@ -219,6 +219,9 @@ type ListedEntry struct {
 // listedEntrySize is the typical encoded size of a ListedEntry.
 const listedEntrySize = 38
 
+// otherSizeOffset is added to the encoded size of an entry with transfer.MarkOther.
+const otherSizeOffset = 2 * (record.MaxPayloadSize + 1)
+
 // Outcome is the result of comparing one range.
 type Outcome uint8
 
@@ -257,6 +260,9 @@ func (a *Answer) Encode() []byte {
 			if entry.IsPruned {
 				sizeField |= 1
 			}
+			if entry.Mark == transfer.MarkOther {
+				sizeField += otherSizeOffset
+			}
 			encoded, previous = binary.AppendUvarint(encoded, sizeField), entry.IssuedAt
 		}
 	}
@@ -283,7 +289,10 @@ func DecodeAnswer(body []byte) (Answer, error) {
 			copy(entry.ID[:], reader.Bytes(len(entry.ID)))
 			zigzag := reader.Uvarint()
 			previous += int64(zigzag>>1) ^ -int64(zigzag&1)
-			sizeField := reader.Count(2*record.MaxPayloadSize + 1)
+			sizeField := reader.Count(2*otherSizeOffset - 1)
+			if sizeField >= otherSizeOffset {
+				sizeField, entry.Mark = sizeField-otherSizeOffset, transfer.MarkOther
+			}
 			entry.IssuedAt, entry.PayloadSize, entry.IsPruned = previous, sizeField>>1, sizeField&1 == 1
 			r.Entries = append(r.Entries, entry)
 		}

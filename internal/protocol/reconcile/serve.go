@@ -70,6 +70,7 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 	isRefused := func(entry *orderset.Entry) bool { return r.isRefusedBy(p, entry) }
 	answer := answerSource{r.orderSet.HeldIndex(), isRefused}.answerQuery(&q)
 	r.noteEvictedOrders(now, p, answer)
+	r.markEntries(p, answer)
 	message := link.Message{Kind: KindAnswer, Priority: link.PriorityCatchUp, Body: answer.Encode()}
 	if len(message.Body) <= p.link.MaxUnfragmentedSize() { // It may repair a lost live order.
 		message.Priority, message.Copies = link.PriorityBody, p.link.ComputeCopies(len(message.Body))
@@ -78,6 +79,15 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 	p.servedUntil = now + servedIdleTimeout + 4*p.link.RetransmitTimeout()
 	p.link.Send(message)
 	return nil
+}
+
+func (r *Reconciler) markEntries(p *partner, answer *Answer) {
+	for _, result := range answer.Ranges {
+		for index := range result.Entries {
+			entry, _ := r.orderSet.HeldIndex().Find(result.Entries[index].ID)
+			result.Entries[index].Mark = transfer.ComputeMark(p.link, entry.Targets)
+		}
+	}
 }
 
 func (r *Reconciler) computeAnswerBurst() float64 {

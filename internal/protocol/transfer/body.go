@@ -244,17 +244,18 @@ func (t *Transfer) completeBody(now time.Duration, it *item) {
 
 // extendBacklog accounts for a live order of payloadSize bytes. The promise for a body is liveDeadline, or the end
 // of the backlog that it belongs to, at half the rate of the downlink.
-func (t *Transfer) extendBacklog(publishedAt time.Duration, payloadSize int) {
+func (t *Transfer) extendBacklog(b *backlog, publishedAt time.Duration, payloadSize int) {
 	s := &t.missing
-	if publishedAt > s.backlogEndsAt {
+	if publishedAt > b.endsAt {
 		for _, it := range s.queues[stageLiveBody] {
-			it.deadline = t.getBodyDeadline(it)
+			if s.getBacklog(it) == b {
+				it.deadline = t.getBodyDeadline(it)
+			}
 		}
-		s.largestPayloadSize = 0
+		b.largestPayloadSize = 0
 	}
-	s.largestPayloadSize = max(s.largestPayloadSize, payloadSize)
-	duration := 2 * t.getAccess().Downlink.ComputeTransmitTime(payloadSize+envelopeOverhead)
-	s.backlogEndsAt = max(s.backlogEndsAt, publishedAt) + duration
+	b.largestPayloadSize = max(b.largestPayloadSize, payloadSize)
+	b.endsAt = max(b.endsAt, publishedAt) + 2*t.getAccess().Downlink.ComputeTransmitTime(payloadSize+envelopeOverhead)
 	for _, it := range s.queues[stageLiveBody] {
 		it.rank = t.computeRank(it)
 	}
@@ -265,5 +266,5 @@ func (t *Transfer) getBodyDeadline(it *item) time.Duration {
 	if it.deadline != 0 {
 		return it.deadline
 	}
-	return max(it.publishedAt+liveDeadline, t.missing.backlogEndsAt)
+	return max(it.publishedAt+liveDeadline, t.missing.getBacklog(it).endsAt)
 }

@@ -41,6 +41,7 @@ type Listing struct {
 	ID          record.OrderID
 	IssuedAt    int64
 	PayloadSize int
+	Mark        Mark
 }
 
 // Key returns the position that the order would have in an orderset.Index.
@@ -71,7 +72,9 @@ func (t *Transfer) AddListing(now time.Duration, l *link.Link, listing Listing, 
 	if it == nil {
 		it = t.addItem(now, &item{prefix: prefix, readyAt: now, isNew: isRecent, isAmbiguous: t.isHeld(prefix)})
 	}
-	it.addHolder(n, claimListing).isPartial = false
+	h := it.addHolder(n, claimListing)
+	h.isPartial = false
+	t.recordMark(now, it, h, listing.Mark)
 	if isUnknown || it.order == nil && listing.IssuedAt > it.listing.IssuedAt {
 		t.setListing(it, listing)
 	} else if it.rank > 0 && it.stage == stageOldHeader { // It may no longer be demoted.

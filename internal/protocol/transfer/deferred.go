@@ -99,7 +99,7 @@ func (t *Transfer) verifyEarly(now time.Duration, it *item, n *neighbor, part En
 // promoteItem fetches the envelope of it before that of waiting.
 func (t *Transfer) promoteItem(now time.Duration, it, waiting *item) {
 	it.isAwaited = true
-	if !waiting.isLive {
+	if t.requeueItem(it); !waiting.isLive {
 		return
 	}
 	neededSince := min(waiting.publishedAt, waiting.neededSince) - 1

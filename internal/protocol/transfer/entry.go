@@ -32,6 +32,7 @@ func (t *Transfer) spreadPublication(now time.Duration, write orderset.Write) {
 		prefix: offer.Prefix, publishedAt: now, verifiedAt: now, isForwarded: true, isOwn: true,
 		isBodyUnshared: write.Order.Header().Body != nil,
 	})
+	t.extendOtherBacklogs(now, offer.Prefix, len(write.Order.Encode()))
 	t.server.addLiveOrder(write.Order)
 	t.server.cache.addWrite(now, write)
 	e := entry{offer.Prefix, write.Order}
@@ -54,7 +55,7 @@ func (t *Transfer) spreadPublication(now time.Duration, write orderset.Write) {
 		if copyCount > 0 || !isRelay || t.getAccess().IsRelay {
 			t.pushEnvelope(now, n, offer, e.order.Encode(), copyCount)
 		} else if index < minEntryOfferCount { // If a push has arrived by then, the offer draws no request.
-			message := offer.buildMessage(now)
+			message := t.buildOfferMessage(now, n, offer)
 			message.Delay = t.pushBudget.getDebt(now) + t.ranking.getResponseTime()
 			n.link.Send(message)
 		}
@@ -155,7 +156,7 @@ func (t *Transfer) Offer(now time.Duration, l *link.Link, id record.OrderID) {
 	n.wasOfferedDirectly = true
 	prefix := id.Prefix()
 	t.addRecentOrder(recentOrder{prefix: prefix, publishedAt: now - liveDeadline, verifiedAt: now, isForwarded: true})
-	message := t.buildOffer(now, prefix).buildMessage(now)
+	message := t.buildOfferMessage(now, n, t.buildOffer(now, prefix))
 	message.Copies = l.ComputeCopies(len(message.Body))
 	l.Cancel(KindOffer, prefix)
 	l.Send(message)

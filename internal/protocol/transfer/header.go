@@ -222,7 +222,14 @@ func (t *Transfer) acceptHeader(now time.Duration, it *item, order *record.Verif
 	if d.tag != 0 && it.findHolder(d.sender) != nil {
 		t.recordArrival(now, it, d.sender, d.tag, 0)
 	}
+	it.targets = orderset.NewTargetSet(header.TargetGroups)
 	t.recordHeader(now, it, header)
+	t.checkMarks(now, it)
+	isOwn := t.isOwnTarget(it.targets)
+	// Some neighbors no longer offer such an order, which says nothing against them.
+	isBacklogged := !isOwn && !t.getAccess().IsRelay && t.hasOtherBacklog()
+	it.isLive = it.isLive && !isBacklogged
+	t.otherHistory.add(!isOwn)
 	it.releaseAllowance()
 	t.removeRequests(it)
 	if header.Body != nil {
@@ -232,12 +239,15 @@ func (t *Transfer) acceptHeader(now time.Duration, it *item, order *record.Verif
 		it.isLive = it.isNew && t.getAccess().IsRelay && age < MaxAge || it.isLive && age <= maxLiveBodyAge
 	}
 	if it.isLive {
-		t.extendBacklog(it.publishedAt, header.PayloadSize)
+		t.extendBacklog(&t.missing.totalBacklog, it.publishedAt, header.PayloadSize)
+		if isOwn || t.getAccess().IsRelay {
+			t.extendBacklog(&t.missing.ownBacklog, it.publishedAt, header.PayloadSize)
+		}
 	}
 	it.order, it.parts, it.readyAt, it.failureCount, it.wasDeferred = order, nil, now, 0, false
 	t.recordProgress(now, it)
 	t.setListing(it, Listing{ID: order.ID(), IssuedAt: header.IssuedAt, PayloadSize: header.PayloadSize})
-	if it.isNew {
+	if it.isNew && !isBacklogged {
 		t.recordNewOrder(now, it, d)
 	}
 	if header.Body == nil {

@@ -59,7 +59,7 @@ type headerLoad struct {
 }
 
 func (t *Transfer) measureHeaderLoad(now time.Duration) (load headerLoad) {
-	for _, it := range t.missing.queues[stageLiveHeader] {
+	for _, it := range t.missing.getQueue(stageLiveHeader, false) {
 		size := it.estimateEnvelopeSize()
 		load.awaitedBytes += size * it.countDueRequests()
 		if it.evidence == evidenceSufficient && !it.isSuspect(now) && t.isCredible(now, it) {
@@ -112,7 +112,14 @@ func (p *pass) hedgeHeader(it *item) outcome {
 		return outcomeCovered
 	}
 	copyTime := p.getAccess().Downlink.ComputeTransmitTime(it.estimateEnvelopeSize())
-	target := link.ComputeMissTarget(copyTime, p.GetAttemptTime(), it.getHeaderDeadline()-p.now)
+	deadline, attemptCount := it.getHeaderDeadline(), repairAttemptCount
+	if p.getAccess().IsSlow() {
+		attemptCount = slowAttemptCount
+	}
+	if attemptCount > 0 && !it.isOther || !p.getAccess().IsSlow() && attemptCount > 0 {
+		deadline = min(deadline, it.addedAt+scaleDuration(p.GetAttemptTime(), attemptCount))
+	}
+	target := link.ComputeMissTarget(copyTime, p.GetAttemptTime(), deadline-p.now)
 	maxCount := p.computeMaxRequestCount(it)
 	for it.computeMissRate() > target && it.countDueRequests() < maxCount && p.hasCredit() {
 		if !p.addHeaderRequest(it) {
@@ -128,14 +135,20 @@ func (p *pass) hedgeHeader(it *item) outcome {
 	return outcomeCovered
 }
 
+var repairAttemptCount, slowAttemptCount = k("ATT", 0), k("SATT", 0)
+
 func (p *pass) getHedgeBurst() time.Duration {
 	return scaleDuration(p.GetAttemptTime(), hedgeAttemptCount)
 }
 
 // computeMaxRequestCount returns the number of requests for the envelope of it that may be due at once.
 func (p *pass) computeMaxRequestCount(it *item) int {
+	missingBytes := p.headers.missingBytes
+	if it.isOther {
+		missingBytes += len(p.missing.getQueue(stageLiveHeader, true)) * typicalEnvelopeSize
+	}
 	countCopiesIn := func(duration time.Duration) int {
-		return p.getAvailableRate().ComputeBytesIn(duration) / max(p.headers.missingBytes, typicalEnvelopeSize)
+		return p.getAvailableRate().ComputeBytesIn(duration) / max(missingBytes, typicalEnvelopeSize)
 	}
 	budgetCount := max(countCopiesIn(p.getHedgeBurst()-p.window.hedges.getDebt(p.now)), minHedgedCount*(1+it.failureCount))
 	return max(min(countCopiesIn(p.getHedgeBurst()), budgetCount), min(it.failureCount, maxFailureHedgeCount))

@@ -31,7 +31,7 @@ func (t *Transfer) CheckInvariants() error {
 	for _, n := range t.neighbors {
 		problems = append(problems, t.checkSource(n, holderCounts[n]))
 		delete(holderCounts, n)
-		if count := n.unverifiedCount; count != createdCounts[n] || count > maxOfferAllowance {
+		if count := n.unverifiedCount + n.otherOfferCount; count != createdCounts[n] || n.unverifiedCount > maxOfferAllowance {
 			problems = append(problems, fmt.Errorf("unverifiedCount is %d, expected %d within the allowance", count, createdCounts[n]))
 		}
 	}

@@ -53,18 +53,36 @@ const (
 type Subscription struct {
 	Version   uint64
 	CopyCount int
+	// IsSpare asks for one transmission of the orders that target the subscriber. It needs link.Link.SupportsMarks.
+	IsSpare bool
 }
 
 // Encode returns the body of a KindSubscription message.
 func (s Subscription) Encode() []byte {
-	return append(binary.AppendUvarint(nil, s.Version), byte(s.CopyCount))
+	return appendExtension(append(binary.AppendUvarint(nil, s.Version), byte(s.CopyCount)), s.IsSpare)
 }
 
 // DecodeSubscription decodes the body of a KindSubscription message.
 func DecodeSubscription(body []byte) (Subscription, error) {
 	reader := wire.NewReader(body)
-	s := Subscription{Version: reader.Uvarint(), CopyCount: reader.Count(MaxPushCopies)}
+	s := Subscription{Version: reader.Uvarint(), CopyCount: reader.Count(MaxPushCopies), IsSpare: readExtension(reader)}
 	return s, reader.Finish()
+}
+
+// appendExtension ends a message with a flag that takes no space unless it is set.
+func appendExtension(encoded []byte, isSet bool) []byte {
+	if isSet {
+		return append(encoded, 1)
+	}
+	return encoded
+}
+
+func readExtension(reader *wire.Reader) bool {
+	isSet := reader.Len() > 0
+	if isSet && reader.Byte() != 1 {
+		reader.Fail()
+	}
+	return isSet
 }
 
 // Offer claims that its sender has verified the envelope of an order.
@@ -74,10 +92,14 @@ type Offer struct {
 	Age time.Duration
 	// IsPartial says that the sender is still receiving the body.
 	IsPartial bool
+	// Mark is MarkNone in an EnvelopePart.
+	Mark Mark
 }
 
 // Encode returns the body of a KindOffer message.
-func (o Offer) Encode() []byte {
+func (o Offer) Encode() []byte { return appendExtension(o.encodeUnmarked(), o.Mark == MarkOther) }
+
+func (o Offer) encodeUnmarked() []byte {
 	state := byte(min(max(o.Age, 0), MaxAge) / ageUnit)
 	if o.IsPartial {
 		state |= partialFlag
@@ -94,6 +116,9 @@ func readOffer(reader *wire.Reader) Offer {
 func DecodeOffer(body []byte) (Offer, error) {
 	reader := wire.NewReader(body)
 	offer := readOffer(reader)
+	if readExtension(reader) {
+		offer.Mark = MarkOther
+	}
 	return offer, reader.Finish()
 }
 
@@ -217,7 +242,7 @@ type EnvelopePart struct {
 
 // BuildMessage returns the KindEnvelope message, which retains p.Data.
 func (p EnvelopePart) BuildMessage() link.Message {
-	header := append(binary.BigEndian.AppendUint16(p.Encode(), p.Tag), byte(p.Index<<4|p.LastIndex))
+	header := append(binary.BigEndian.AppendUint16(p.encodeUnmarked(), p.Tag), byte(p.Index<<4|p.LastIndex))
 	return link.Message{Kind: KindEnvelope, Body: header, Tail: p.Data, Key: p.Prefix, OrderPrefix: p.Prefix}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -42,7 +43,9 @@ const (
 type item struct {
 	prefix uint64
 	stage  stage
-	rank   int64 // position in its queue
+	// isOther and then rank give its position in its queue.
+	isOther bool
+	rank    int64
 
 	isLive               bool // it can still meet liveDeadline
 	isNew                bool // other neighbors probably lack it too, so it is offered to them
@@ -54,6 +57,7 @@ type item struct {
 	isVerifiedEarly      bool // a deferred copy of its envelope has been verified
 	wasDeferred          bool // its envelope has once waited for a successor
 	isStalled            bool // no neighbor serves its body
+	isOtherOffer         bool // it counts against the otherOfferAllowance of its creator
 	evidence             evidence
 	addedAt, publishedAt time.Duration
 	// neededSince is the publication time of the oldest live order that waits for its header, or wire.Never.
@@ -77,7 +81,8 @@ type item struct {
 	parts     *envelopeParts
 	postponed *postponedData
 	order     *record.VerifiedOrder
-	body      *partialBody // nil until the first piece is requested
+	targets   orderset.TargetSet // of order
+	body      *partialBody       // nil until the first piece is requested
 	// deadline is when a live body is due, or 0 while the backlog that it belongs to grows.
 	deadline time.Duration
 	// jobs are the requests of neighbors for pieces that this peer has yet to receive.
@@ -92,6 +97,7 @@ type holder struct {
 	// retryAt is when it may be asked again.
 	retryAt      time.Duration
 	claim        claim
+	mark         Mark
 	isPartial    bool
 	isWitness    bool // see AddWitnessOffer
 	wasRequested bool // it has been sent a request for the item
@@ -193,7 +199,7 @@ func (t *Transfer) computeRank(it *item) int64 {
 		seconds := t.getAccess().Downlink.ComputeTransmitTime(size).Seconds()
 		rank := it.publishedAt + time.Duration((seconds+seconds*seconds/rankSeconds)*float64(time.Second))
 		if it.deadline == 0 {
-			sizeShare := float64(size) / float64(max(t.missing.largestPayloadSize, size))
+			sizeShare := float64(size) / float64(max(t.missing.getBacklog(it).largestPayloadSize, size))
 			rank += scaleDuration(t.getBodyDeadline(it)-it.publishedAt-liveDeadline, yieldShare*sizeShare)
 		}
 		// The bodies of one backlog share maxRank, and keep their order above it.
@@ -231,16 +237,34 @@ type missingSet struct {
 	listed   []*item             // those with a listing, newest first
 	// partialBytes is the size of the bodies that have a partialBody.
 	partialBytes int
-	// backlogEndsAt is when half of the downlink would have carried every live order so far.
-	backlogEndsAt time.Duration
-	// largestPayloadSize is that of the orders which make up backlogEndsAt.
-	largestPayloadSize int
+	// ownBacklog sets the deadlines of own bodies, and totalBacklog those of the others.
+	ownBacklog, totalBacklog backlog
 	// reviewedAt is the time of the last reviewBodies.
 	reviewedAt time.Duration
 }
 
+// backlog is the queue by which the promise extends deadlines on a slow link.
+type backlog struct {
+	// endsAt is when half of the downlink would have carried its live orders.
+	endsAt time.Duration
+	// largestPayloadSize is that of the orders which make up endsAt.
+	largestPayloadSize int
+}
+
+func (s *missingSet) getBacklog(it *item) *backlog {
+	if it.isOther {
+		return &s.totalBacklog
+	}
+	return &s.ownBacklog
+}
+
 func compareRanks(x, y *item) int {
-	if x.rank != y.rank {
+	switch {
+	case x.isOther && !y.isOther:
+		return 1
+	case y.isOther && !x.isOther:
+		return -1
+	case x.rank != y.rank:
 		return cmp.Compare(x.rank, y.rank)
 	}
 	return cmp.Compare(x.prefix, y.prefix)
@@ -274,7 +298,7 @@ func (t *Transfer) addItem(now time.Duration, it *item) *item {
 }
 
 func (t *Transfer) enqueueItem(it *item) {
-	it.stage = it.computeStage()
+	it.stage, it.isOther = it.computeStage(), t.computeIsOther(it)
 	it.rank = t.computeRank(it)
 	t.missing.queues[it.stage] = insertSorted(t.missing.queues[it.stage], it, compareRanks)
 }

@@ -49,6 +49,16 @@ func (t *Transfer) hasOfferAllowance(now time.Duration, n *neighbor) bool {
 	return n.unverifiedCount < min(max(allowance, minOfferAllowance), maxOfferAllowance)
 }
 
+func (n *neighbor) getOtherOfferAllowance(now time.Duration) int {
+	switch {
+	case n.hasFalseOffers(now):
+		return 1
+	case !n.hasDelivered:
+		return minOfferAllowance
+	}
+	return otherOfferAllowance
+}
+
 // isOnlySource reports whether n answers requests, and no other neighbor that has lately been heard does.
 func (t *Transfer) isOnlySource(now time.Duration, n *neighbor) bool {
 	heardSince := now - 2*t.GetAttemptTime()
@@ -89,10 +99,12 @@ func (it *item) isSuspect(now time.Duration) bool {
 
 // releaseAllowance follows the verification or the removal of it.
 func (it *item) releaseAllowance() {
-	if it.creator != nil {
+	if it.isOtherOffer {
+		it.creator.otherOfferCount--
+	} else if it.creator != nil {
 		it.creator.unverifiedCount--
-		it.creator = nil
 	}
+	it.creator, it.isOtherOffer = nil, false
 }
 
 // chargeFalseOffer follows the failure of r. It does not count while the link, or this peer's own, may be down.
@@ -115,6 +127,7 @@ func (t *Transfer) AddOffer(now time.Duration, l *link.Link, offer Offer) {
 	}
 	if it := t.missing.byPrefix[offer.Prefix]; it != nil {
 		if h := it.findHolder(n); h != nil && h.claim == claimOffer {
+			t.recordMark(now, it, h, offer.Mark)
 			return
 		}
 	}
@@ -129,6 +142,7 @@ func (t *Transfer) handleOffer(now time.Duration, n *neighbor, body []byte) erro
 		return err
 	}
 	t.meterOffer(now, n)
+	offer.Mark = offer.Mark.Resolve(n.link)
 	if it := t.addOffer(now, n, offer); it != nil && !offer.IsPartial {
 		// A listing or a checkpoint does not say that the body was still missing, so earlier failures may not be its fault.
 		if h := it.findHolder(n); !h.hasOfferedWhole {
@@ -189,12 +203,23 @@ func (t *Transfer) addOffer(now time.Duration, n *neighbor, offer Offer) *item {
 		h.isPartial, h.failureCount, h.retryAt = false, 0, now
 		t.restartRequests(now, it, n)
 	}
+	t.recordMark(now, it, h, offer.Mark)
 	t.wakeAt(it.readyAt)
 	return it
 }
 
 // addOfferedItem returns nil if offer exceeds the allowance of n.
 func (t *Transfer) addOfferedItem(now time.Duration, n *neighbor, offer Offer) *item {
+	readyAt := now + max(t.computePushWait()-offer.Age, 0)
+	if offer.Mark == MarkOther && !t.getAccess().IsRelay && now >= n.marksIgnoredUntil {
+		if n.otherOfferCount >= n.getOtherOfferAllowance(now) {
+			n.chargeExcessOffer(now)
+			t.handleDroppedOffer(now, n)
+			return nil
+		}
+		n.otherOfferCount++
+		return t.addItem(now, &item{prefix: offer.Prefix, creator: n, isOtherOffer: true, readyAt: readyAt})
+	}
 	if !t.hasOfferAllowance(now, n) {
 		isQueued := slices.ContainsFunc(n.queuedOffers, func(queued queuedOffer) bool { return queued.Prefix == offer.Prefix })
 		if len(n.queuedOffers) == maxQueuedOfferCount {
@@ -207,7 +232,6 @@ func (t *Transfer) addOfferedItem(now time.Duration, n *neighbor, offer Offer) *
 		return nil
 	}
 	n.unverifiedCount++
-	readyAt := now + max(t.computePushWait()-offer.Age, 0)
 	return t.addItem(now, &item{prefix: offer.Prefix, creator: n, readyAt: readyAt})
 }
 

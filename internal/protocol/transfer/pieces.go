@@ -83,7 +83,7 @@ func (p *pass) requestBody(it *item) outcome {
 			return result
 		}
 	}
-	if p.getBodyDeadline(it) != p.missing.backlogEndsAt && p.isInLastAttempts(it) {
+	if p.getBodyDeadline(it) != p.missing.getBacklog(it).endsAt && p.isInLastAttempts(it) {
 		return p.hedgeBody(it)
 	}
 	return p.requestPieces(it, 0)
@@ -105,7 +105,7 @@ func (p *pass) isBodyDue(it *item) bool {
 func (p *pass) isBodyAtRisk() bool {
 	isPressing := func(it *item) bool { return !it.isSuspect(p.now) && p.now > it.getHeaderDeadline()-p.GetAttemptTime() }
 	if p.config.Endpoint.GetDownlinkQueueDelay() > atRiskQueueFactor*p.getQueueTarget() || p.HasLiveBacklog(p.now) ||
-		slices.ContainsFunc(p.missing.queues[stageLiveHeader], isPressing) {
+		slices.ContainsFunc(p.missing.getQueue(stageLiveHeader, false), isPressing) {
 		return false
 	}
 	byteCount := 0

@@ -191,7 +191,7 @@ func (t *Transfer) rankNeighbors(now time.Duration) []*neighbor {
 		if n.link.GetRemoteAccess().IsHub && t.ranking.roundTrip < maxHubRoundTrip {
 			n.pushCost /= hubAdvantage
 		}
-		if n.subscribedCopies > 0 {
+		if n.subscribedCopies > 0 || n.isSparePusher {
 			n.pushCost /= incumbentAdvantage
 		}
 		ranked = append(ranked, n)
@@ -234,8 +234,8 @@ func (p *pass) updatePushSuspension() {
 
 // hasBodyBacklog reports whether live bodies need so much of a slow downlink that they may exceed liveDeadline.
 func (t *Transfer) hasBodyBacklog() bool {
-	bodies := t.missing.queues[stageLiveBody]
-	return t.getAccess().IsSlow() && len(bodies) > 0 && t.missing.backlogEndsAt > bodies[0].publishedAt+liveDeadline/2
+	bodies := t.missing.getQueue(stageLiveBody, false)
+	return t.getAccess().IsSlow() && len(bodies) > 0 && t.missing.ownBacklog.endsAt > bodies[0].publishedAt+liveDeadline/2
 }
 
 func (t *Transfer) updateSubscriptions(now time.Duration, ranked []*neighbor) {
@@ -244,23 +244,24 @@ func (t *Transfer) updateSubscriptions(now time.Duration, ranked []*neighbor) {
 		linkCount, copyCount = min(linkCount, maxBacklogPushCount), min(copyCount, maxBacklogPushCount)
 	}
 	chosen := t.choosePushers(now, ranked, linkCount)
+	spares := t.chooseSparePushers(ranked, chosen)
 	for _, n := range ranked {
-		copies := 0
+		copies, isSpare := 0, slices.Contains(spares, n) && !t.ranking.isPushSuspended
 		if index := slices.Index(chosen, n); index >= 0 && !t.ranking.isPushSuspended {
 			// The leaves come in addition to linkCount relays, which may use up copyCount.
 			copies = min(max(divideRoundingUp(copyCount-index, len(chosen)), 1), MaxPushCopies)
 		}
-		if n.subscribedCopies == copies {
+		if n.subscribedCopies == copies && n.isSparePusher == isSpare {
 			continue
 		}
 		if n.subscribedCopies == 0 {
 			n.subscribedAt = now
 		}
-		if n.subscribedCopies = copies; copies == 0 {
+		if n.subscribedCopies, n.isSparePusher = copies, isSpare; copies == 0 {
 			n.pushesEndAt = now + 2*t.GetAttemptTime()
 		}
 		t.ranking.subscriptionVersion++
-		body := Subscription{Version: t.ranking.subscriptionVersion, CopyCount: copies}.Encode()
+		body := Subscription{Version: t.ranking.subscriptionVersion, CopyCount: copies, IsSpare: isSpare}.Encode()
 		n.link.Cancel(KindSubscription, 0)
 		n.link.Send(link.Message{Kind: KindSubscription, Body: body, Copies: n.link.ComputeCopies(len(body))})
 	}

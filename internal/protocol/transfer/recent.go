@@ -136,12 +136,15 @@ func (t *Transfer) recordNewOrder(now time.Duration, it *item, d delivery) {
 		prefix: it.prefix, publishedAt: it.publishedAt, verifiedAt: now, isForwarded: isForwarded,
 		isNamed: t.config.Witnesses.IsNamed(it.prefix),
 	})
+	t.extendOtherBacklogs(now, it.prefix, len(d.envelope))
+	isOwn := t.isOwnTarget(it.targets)
 	for _, n := range t.neighbors {
-		if n.subscribedCopies > 0 {
+		if n.subscribedCopies > 0 || n.isSparePusher && isOwn {
 			n.addDuplicateCredit(now)
 		}
 		// The subscription must have had time to arrive.
-		if n.subscribedCopies > 0 && it.isLive && it.publishedAt > n.subscribedAt+t.ranking.roundTrip {
+		if n.subscribedCopies > 0 && it.isLive && (isOwn || !t.getAccess().IsSlow()) &&
+			it.publishedAt > n.subscribedAt+t.ranking.roundTrip {
 			n.pushDebts |= 1
 		}
 	}

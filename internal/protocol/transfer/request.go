@@ -87,7 +87,7 @@ func (t *Transfer) addRequest(now time.Duration, r *request) {
 	n.lastTag, n.awaitedSince = max(n.lastTag+1, 1), min(n.awaitedSince, now)
 	h := it.addHolder(n, claimNone)
 	h.wasRequested = true
-	r.tag, r.isLive, r.isPresumed = n.lastTag, it.isLive, h.claim == claimNone
+	r.tag, r.isLive, r.isPresumed = n.lastTag, it.isLive && !(it.isOther && t.hasOtherBacklog()), h.claim == claimNone
 	if r.form.IsBody() {
 		h.pieceCredit += int32(r.count)
 		n.explainedPieceCount += 2 * int64(r.count) // A deferred piece is handled twice.

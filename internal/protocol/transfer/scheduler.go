@@ -47,7 +47,9 @@ type pass struct {
 	// isSpare is set once every live body is covered, so that further margins delay none of them.
 	isSpare bool
 	// isDue selects the larger window of the bodies that are about to be due.
-	isDue   bool
+	isDue bool
+	// isOther selects the orders that do not target this peer.
+	isOther bool
 	headers headerLoad
 }
 
@@ -91,13 +93,46 @@ func (t *Transfer) schedule(now time.Duration) {
 		p.serveQueue(stageLiveBody, p.hedgeBody)
 		p.serveQueue(stageLiveHeader, p.requestHeader)
 		p.serveCatchUp()
+		p.serveOtherOrders()
 		p.serveStalledBody()
 	}
 	if (!hasBulkCredit || !p.hasCredit()) && len(t.missing.byPrefix) > 0 {
-		p.wakeForCredit(target / 2)
+		p.wakeForCredit(p.queueLimit / 2)
 	}
 	t.sendRequests(now)
 }
+
+// serveOtherOrders spends the credit that the own orders have left.
+func (p *pass) serveOtherOrders() {
+	p.isOther, p.isSpare = true, false
+	if p.hasOtherBacklog() {
+		p.queueLimit = scaleDuration(p.queueLimit, otherQueueFactor)
+		if pauseOthers > 0 && len(p.missing.getQueue(stageLiveHeader, false))+len(p.missing.getQueue(stageLiveBody, false)) > 0 && p.window.awaitedBytes > 0 {
+			return
+		}
+		if pauseOthers > 1 && p.estimateQueueDelay(p.now, p.queueLimit) > 2*p.queueLimit {
+			p.wakeAt(p.now + p.queueLimit/2)
+			return
+		}
+	}
+	p.serveQueue(stageLiveHeader, p.requestPlausibleHeader)
+	if !p.hasOtherBacklog() {
+		p.serveQueue(stageLiveHeader, p.hedgeHeader)
+	}
+	p.isDue = true
+	p.serveQueue(stageLiveBody, p.requestDueBody)
+	p.isDue = false
+	p.serveRecentHeaders()
+	p.serveQueue(stageLiveBody, p.requestBody)
+	p.isSpare = true
+	p.serveQueue(stageLiveBody, p.hedgeBody)
+	p.serveQueue(stageLiveHeader, p.requestHeader)
+	p.serveCatchUp()
+}
+
+var otherQueueFactor = k("OQ", 0.3)
+var pauseOthers = k("PAUSE", 2)
+var spareBody = k("SB", 1)
 
 // hasBulkCredit reports whether half of the credit is free, so that one request asks for many packets.
 // While an envelope is missing and no body is at risk, it also requires a short queue, which lengthens each attempt.
@@ -117,7 +152,7 @@ const (
 )
 
 func (p *pass) serveQueue(s stage, serve func(*item) outcome) {
-	blockedCount, queue := 0, p.missing.queues[s]
+	blockedCount, queue := 0, p.missing.getQueue(s, p.isOther)
 	// After an outage, only the newest orders are due, and the others may wait for them as successors.
 	isNewestFirst := s == stageLiveHeader && len(queue) > maxOldestFirstCount && p.now < p.resumedAt+liveDeadline
 	for index, it := range queue {
@@ -141,7 +176,7 @@ func (p *pass) serveQueue(s stage, serve func(*item) outcome) {
 // serveRecentHeaders keeps a long backlog of live bodies from starving orders that were discovered late.
 // A larger number results from a long outage, and is due only as catch-up.
 func (p *pass) serveRecentHeaders() {
-	queue, recentRank := p.missing.queues[stageOldHeader], maxLiveSpan.Milliseconds()-p.config.OrderSet.NewestIssuedAt()
+	queue, recentRank := p.missing.getQueue(stageOldHeader, p.isOther), maxLiveSpan.Milliseconds()-p.config.OrderSet.NewestIssuedAt()
 	count := sort.Search(len(queue), func(index int) bool { return queue[index].rank > recentRank })
 	for _, it := range queue[:count] {
 		if count > maxRecentHeaderCount || !p.hasCredit() || p.requestOldHeader(it) == outcomeStop {
@@ -152,7 +187,7 @@ func (p *pass) serveRecentHeaders() {
 
 // serveRecentBodies keeps a backlog of large live bodies from starving a smaller one whose header has come late.
 func (p *pass) serveRecentBodies() {
-	live, old := p.missing.queues[stageLiveBody], p.missing.queues[stageOldBody]
+	live, old := p.missing.getQueue(stageLiveBody, false), p.missing.getQueue(stageOldBody, false)
 	if len(live) == 0 || len(old) > maxRecentHeaderCount {
 		return
 	}
@@ -188,7 +223,7 @@ func (p *pass) requestOldHeader(it *item) outcome {
 		return outcomeStop
 	case it.computeMissRate() < 1:
 		return outcomeCovered
-	case it.listing != nil && it.listing.hasBody() && len(p.missing.queues[stageOldBody]) >= maxOldHeaderCount:
+	case it.listing != nil && it.listing.hasBody() && len(p.missing.getQueue(stageOldBody, p.isOther)) >= maxOldHeaderCount:
 		return outcomeStop
 	case it.listing != nil && p.config.IsSealPendingAt(it.listing.IssuedAt):
 		return outcomeBlocked

@@ -60,8 +60,11 @@ type source struct {
 	provenCount, refusedCount int
 	// unverifiedCount counts the items whose creator it is.
 	unverifiedCount int
-	falseOffers     timeBudget
-	queuedOffers    []queuedOffer
+	// otherOfferCount counts those with item.isOtherOffer instead.
+	otherOfferCount   int
+	marksIgnoredUntil time.Duration
+	falseOffers       timeBudget
+	queuedOffers      []queuedOffer
 	// hasDelivered is set once requested or subscribed data has arrived from it.
 	hasDelivered bool
 	// hasRequestedRenewal is set once KindQuotaRenewal has been queued for it.
@@ -92,6 +95,7 @@ type source struct {
 
 	// subscribedCopies is what this peer has asked it to push.
 	subscribedCopies int
+	isSparePusher    bool
 	subscribedAt     time.Duration
 	// pushesEndAt is when the pushes of an ended subscription have arrived.
 	pushesEndAt time.Duration
@@ -104,11 +108,13 @@ type source struct {
 }
 
 func newSource(now time.Duration) source {
-	return source{score: initialScore, scoredAt: now, pushesEndAt: now, penalizedSentAt: now - 1, awaitedSince: wire.Never}
+	return source{
+		score: initialScore, scoredAt: now, pushesEndAt: now, marksIgnoredUntil: now, penalizedSentAt: now - 1, awaitedSince: wire.Never,
+	}
 }
 
 func (s *source) mayPush(now time.Duration) bool {
-	return s.subscribedCopies > 0 || now < s.pushesEndAt
+	return s.subscribedCopies > 0 || s.isSparePusher || now < s.pushesEndAt
 }
 
 func (s *source) getScore(now time.Duration) float64 {

@@ -38,6 +38,9 @@ type subscriber struct {
 	// and in lateOffers for each that sendLateOffer has offered.
 	immediateOffers, lateOffers uint64
 	pushCost                    float64 // as of the last review
+	// otherBacklog is the time that half its downlink needs for the new envelopes that do not target it.
+	otherBacklog timeBudget
+	sparePushes  timeBudget
 }
 
 func (t *Transfer) handleSubscription(now time.Duration, n *neighbor, body []byte) error {
@@ -47,7 +50,7 @@ func (t *Transfer) handleSubscription(now time.Duration, n *neighbor, body []byt
 			t.offerRecentOrders(now, n)
 		}
 		if !n.isSubscribable && n.subscription.CopyCount == 0 && !t.hasRoomForVisitor() {
-			subscription.CopyCount = 0
+			subscription.CopyCount, subscription.IsSpare = 0, false
 		}
 		if n.subscription.Version == 0 && subscription.CopyCount > 0 {
 			t.pushOfferedOrders(now, n)
@@ -160,6 +163,7 @@ func (t *Transfer) pushEnvelope(now time.Duration, n *neighbor, offer Offer, env
 	if t.isUnsupported(n, offer.Prefix) {
 		return
 	}
+	copyCount = t.adaptPushCount(now, n, offer.Prefix, len(envelope), copyCount)
 	// The relays that subscribe to a slow leaf usually pass the order to each other.
 	hasOneCopy := t.getAccess().IsSlow() && n.link.GetRemoteAccess().IsRelay && !t.recent.isForwarded(offer.Prefix)
 	if t.config.Endpoint.IsUplinkOverloaded() || hasOneCopy {
@@ -184,7 +188,8 @@ func ComputeOfferPeriod(downlink link.Rate) time.Duration {
 }
 
 func (t *Transfer) sendOffer(now time.Duration, n *neighbor, offer Offer) {
-	if t.isUnsupported(n, offer.Prefix) {
+	offer, hasRoom := t.MarkOffer(now, n.link, offer)
+	if !hasRoom || t.isUnsupported(n, offer.Prefix) {
 		return
 	}
 	period := ComputeOfferPeriod(n.link.GetRemoteAccess().Downlink)
@@ -209,8 +214,16 @@ func (t *Transfer) sendOffer(now time.Duration, n *neighbor, offer Offer) {
 // buildMessage returns a reliable message that states the true age in each transmission, since the receiver
 // derives a deadline from it.
 func (o Offer) buildMessage(now time.Duration) link.Message {
-	rebuildBody := func(sentAt time.Duration) []byte { return Offer{o.Prefix, o.Age + sentAt - now, o.IsPartial}.Encode() }
+	rebuildBody := func(sentAt time.Duration) []byte {
+		return Offer{o.Prefix, o.Age + sentAt - now, o.IsPartial, o.Mark}.Encode()
+	}
 	return link.Message{Kind: KindOffer, Priority: link.PriorityOrder, Body: o.Encode(), RebuildBody: rebuildBody, Key: o.Prefix}
+}
+
+// buildOfferMessage is for an offer that n gets whatever its backlog.
+func (t *Transfer) buildOfferMessage(now time.Duration, n *neighbor, offer Offer) link.Message {
+	offer, _ = t.MarkOffer(now, n.link, offer)
+	return offer.buildMessage(now)
 }
 
 func (t *Transfer) buildOffer(now time.Duration, prefix uint64) Offer {
@@ -230,7 +243,9 @@ func (t *Transfer) offerRecentOrders(now time.Duration, n *neighbor) {
 	for _, order := range t.recent.orders {
 		isReceiver := order.isForwarded || !n.link.GetRemoteAccess().IsRelay
 		if isReceiver && now-order.publishedAt < liveDeadline && t.HasHeader(order.prefix) && !t.isUnsupported(n, order.prefix) {
-			n.link.Send(t.buildOffer(now, order.prefix).buildMessage(now))
+			if offer, hasRoom := t.MarkOffer(now, n.link, t.buildOffer(now, order.prefix)); hasRoom {
+				n.link.Send(offer.buildMessage(now))
+			}
 		}
 	}
 }

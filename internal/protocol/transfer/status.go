@@ -76,6 +76,9 @@ func (t *Transfer) CountListed() int { return len(t.missing.listed) }
 // CountOldHeaders returns the number of headers that catch-up has yet to fetch.
 func (t *Transfer) CountOldHeaders() int { return len(t.missing.queues[stageOldHeader]) }
 
+// CountOwnOldHeaders returns the number of those that may target this peer, and are not demoted.
+func (t *Transfer) CountOwnOldHeaders() int { return len(t.missing.getQueue(stageOldHeader, false)) }
+
 // CountDemoted returns the number of those that only neighbors with useless listings claim.
 func (t *Transfer) CountDemoted() int {
 	queue := t.missing.queues[stageOldHeader]

@@ -38,7 +38,8 @@ type Observer interface {
 type Config struct {
 	Endpoint      *link.Endpoint
 	OrderSet      *orderset.OrderSet
-	Serial        uint32 // of this peer
+	Serial        uint32          // of this peer
+	ListTargets   func() []string // of this peer
 	Random        *rand.Rand
 	PublicKeyCost time.Duration
 	Observer      Observer
@@ -94,6 +95,8 @@ type Transfer struct {
 	window  window
 	server  server
 
+	otherHistory otherHistory
+
 	// unsentSources have requests that the current pass of the scheduler has yet to send.
 	unsentSources []*neighbor
 	pushBudget    timeBudget
@@ -128,6 +131,7 @@ func New(now time.Duration, config Config) *Transfer {
 		missing: missingSet{reviewedAt: now}, offersDueAt: wire.Never,
 		startedAt: now, disputedUntil: now, heardAt: now, resumedAt: now, scheduleAt: wire.Never, expireAt: wire.Never,
 	}
+	t.loadOtherHistory()
 	config.OrderSet.Subscribe(t.handleAccepted)
 	config.Endpoint.ReserveUplink(t.hasEntries)
 	return t
@@ -160,6 +164,7 @@ func (t *Transfer) AddNeighbor(now time.Duration, l *link.Link) {
 func (t *Transfer) RemoveNeighbor(now time.Duration, l *link.Link) {
 	if n := t.byLink.Get(l); n != nil {
 		n.isSubscribable, n.subscribedCopies, n.subscription.CopyCount = false, 0, 0
+		n.isSparePusher, n.subscription.IsSpare = false, false
 		n.pushesEndAt, t.ranking.reviewAt = now+2*t.GetAttemptTime(), now
 	}
 }

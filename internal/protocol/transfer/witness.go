@@ -44,7 +44,7 @@ const (
 
 // weighEvidence updates item.evidence for all live envelopes.
 func (t *Transfer) weighEvidence() {
-	queue := t.missing.queues[stageLiveHeader]
+	queue := t.missing.getQueue(stageLiveHeader, false)
 	if len(queue) == 0 {
 		return
 	}

@@ -83,11 +83,12 @@ type Endpoint struct {
 
 	misstatement Misstatement
 
-	links    []*Link            // by slot; nil where free
-	bySerial map[uint32][]*Link // oldest first; devices with different keys can share a serial number
-	timers   timerHeap
-	dirty    []*Link
-	closing  []*Link
+	links     []*Link // by slot; nil where free
+	byAddress map[netip.AddrPort][]*Link
+	bySerial  map[uint32][]*Link // oldest first; devices with different keys can share a serial number
+	timers    timerHeap
+	dirty     []*Link
+	closing   []*Link
 
 	abandonedDials []abandonedDial // oldest first
 
@@ -116,7 +117,7 @@ type Endpoint struct {
 func NewEndpoint(config Config, handler Handler) *Endpoint {
 	class := config.Session.Link
 	e := &Endpoint{
-		config: config, handler: handler, bySerial: make(map[uint32][]*Link), sendAt: wire.Never,
+		config: config, handler: handler, byAddress: map[netip.AddrPort][]*Link{}, bySerial: make(map[uint32][]*Link), sendAt: wire.Never,
 		refreshedAt:           distantPast,
 		stall:                 stallDetector{acknowledgedSentAt: distantPast},
 		probeAllBudget:        wire.NewBudget(1/probeAllInterval.Seconds(), 2),
@@ -234,6 +235,7 @@ func (e *Endpoint) openLink(now time.Duration, s *session.Session) {
 		l.slot, e.links = len(e.links), append(e.links, nil)
 	}
 	e.links[l.slot], e.bySerial[certificate.Serial], s.Owner = l, append(e.bySerial[certificate.Serial], l), l
+	l.indexAddress(l.Address())
 	e.timers.add(l)
 	l.applyEstimates(now)
 	if now-e.access.announcedAt < maxHelloAge {
@@ -293,6 +295,7 @@ func (e *Endpoint) finishClose(now time.Duration, l *Link) {
 	l.sender = sender{delayedUntil: wire.Never, unansweredSince: wire.Never, pausedUntil: wire.Past}
 	e.timers.remove(l.heapIndex)
 	serial := l.Certificate().Serial
+	l.indexAddress(netip.AddrPort{})
 	e.bySerial[serial] = slices.DeleteFunc(e.bySerial[serial], func(other *Link) bool { return other == l })
 	if len(e.bySerial[serial]) == 0 {
 		delete(e.bySerial, serial)

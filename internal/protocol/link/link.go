@@ -17,9 +17,10 @@ import (
 
 // Link is the connection to one remote identity. Its methods remain safe to call after it has closed.
 type Link struct {
-	endpoint *Endpoint
-	session  *session.Session
-	slot     int // index in Endpoint.links and in every Table; reused after HandleLinkDown
+	indexedAddress netip.AddrPort
+	endpoint       *Endpoint
+	session        *session.Session
+	slot           int // index in Endpoint.links and in every Table; reused after HandleLinkDown
 
 	openedAt, lastHeardAt time.Duration
 	confirmedAt           time.Duration // arrival of the first authenticated packet

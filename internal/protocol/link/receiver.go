@@ -94,6 +94,9 @@ func (l *Link) handleAcknowledgementSent() {
 
 // handlePacket processes the plaintext of an authenticated packet.
 func (l *Link) handlePacket(now time.Duration, packetNumber uint64, plaintext []byte) {
+	if !l.closed {
+		l.indexAddress(l.Address())
+	}
 	r := &l.receiver
 	l.lastHeardAt, l.confirmedAt = now, min(l.confirmedAt, now)
 	if now-l.path.minRoundTrip-l.path.packetTime >= l.sender.unansweredSince {

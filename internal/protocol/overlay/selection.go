@@ -308,12 +308,9 @@ func (o *Overlay) connectPinned(now time.Duration) {
 
 // findConfiguredLink returns the state of the link to a configured address, or nil.
 func (o *Overlay) findConfiguredLink(c *candidate) *linkState {
-	for l, state := range o.links.All() {
-		if l.IsOpen() && c.matchesLink(l) {
-			return state
-		}
-	}
-	return nil
+	return o.links.Get(o.config.Endpoint.FindFirstLink(c.address, c.serial, func(l *link.Link) bool {
+		return l.IsOpen() && c.matchesLink(l) && o.links.Get(l) != nil
+	}))
 }
 
 func (c *candidate) matchesLink(l *link.Link) bool {

@@ -294,6 +294,13 @@ func (s *Synchronizer) HandleLinkUp(now time.Duration, l *link.Link) {
 	}
 	s.dropExpiredSets()
 	s.resetPageSource(state)
+	if s.links.Len() > link.CrowdedLinkCount && l.IsOpen() && state.head.isIn(s.chain) {
+		s.updateBlocking(l, state)
+		s.updatePageWait(l, state)
+		s.requestAmendments(l, state)
+		s.scheduleAt(now + 250*time.Millisecond)
+		return
+	}
 	s.update(now)
 }
 
@@ -314,7 +321,10 @@ func (s *Synchronizer) HandleLinkDown(now time.Duration, l *link.Link, _ link.Cl
 	if !l.IsResponsive() && !s.IsChainOnly(l) {
 		s.failedLinkTimes = append(s.failedLinkTimes[max(0, len(s.failedLinkTimes)-outageLinkCount+1):], now)
 	}
-	s.links.Delete(l)
+	if s.links.Delete(l); s.links.Len() > link.CrowdedLinkCount {
+		s.scheduleAt(now + 250*time.Millisecond)
+		return
+	}
 	s.update(now)
 }
 

@@ -30,3 +30,6 @@ func (e *Endpoint) FindFirstLink(address netip.AddrPort, serial uint32, isMatch 
 	}
 	return first
 }
+
+// CrowdedLinkCount is the number of links above which passes over all links are coalesced. Only witnesses reach it.
+const CrowdedLinkCount = 1024

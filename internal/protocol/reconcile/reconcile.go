@@ -52,11 +52,12 @@ type Config struct {
 
 // Reconciler runs the protocol on every link of a peer.
 type Reconciler struct {
-	config   Config
-	orderSet *orderset.OrderSet
-	transfer *transfer.Transfer
-	partners link.Table[partner]
-	progress progress
+	timerRanAt time.Duration
+	config     Config
+	orderSet   *orderset.OrderSet
+	transfer   *transfer.Transfer
+	partners   link.Table[partner]
+	progress   progress
 
 	probeAt     time.Duration // next periodic digest
 	notifyAt    time.Duration // next digest to partners that may lack what catch-up has added
@@ -231,7 +232,7 @@ func (r *Reconciler) wakeAfter(now, deadline time.Duration) {
 // HandleTimer takes every step that is due. Message handlers only record facts and set the deadline,
 // so a batch of messages leads to one round of decisions.
 func (r *Reconciler) HandleTimer(now time.Duration) {
-	r.deadline = wire.Never
+	r.deadline, r.timerRanAt = wire.Never, now
 	r.retractDigests(now)
 	for _, p := range r.partners.All() {
 		r.applyAnswer(now, p)

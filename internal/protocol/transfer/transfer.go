@@ -143,7 +143,7 @@ func (t *Transfer) HandleLinkUp(now time.Duration, l *link.Link) {
 	n.offerPhase = t.config.Random.Float64()
 	t.neighbors = append(t.neighbors, n)
 	t.pushEntries(now, n)
-	t.ranking.reviewAt = now
+	t.reviewAfterLinkChange(now)
 }
 
 // AddNeighbor makes l carry new orders too.
@@ -182,7 +182,13 @@ func (t *Transfer) HandleLinkDown(now time.Duration, l *link.Link, reason link.C
 	t.withdrawClaims(now, n)
 	t.server.dismissClient(now, n, t.computeQuota())
 	t.byLink.Delete(l)
-	t.ranking.reviewAt = now
+	t.reviewAfterLinkChange(now)
+}
+
+func (t *Transfer) reviewAfterLinkChange(now time.Duration) {
+	if t.scheduleReview(now); len(t.neighbors) <= link.CrowdedLinkCount {
+		t.ranking.reviewAt = now
+	}
 }
 
 // HandleMessage processes one message. It ignores unknown kinds.

@@ -55,3 +55,5 @@ if the limit is reached; `packaging/build.sh` fails when it is.
 
 **Reverted.** The limit became 16 MB. A plain stripped build had 11,927,714 bytes, so the flags, the build tag and the
 hand-written HTTP request were removed. With `http.Transport`, a large request waits for "100 Continue", so that a failed write cannot hide a refusal.
+
+**The console and tunnels** took the plain stripped build to 18,546,850 bytes. The limit is now 20 MB, which is the budget set for this release, Modbus included.

@@ -8,7 +8,7 @@ set -euf
 umask 022
 
 # Flash is scarce on the smallest ARM devices.
-max_armv7_size=16000000
+max_armv7_size=20000000
 
 repository=$(cd "$(dirname "$0")/.." && pwd)
 output_directory=${1:-$repository/dist}

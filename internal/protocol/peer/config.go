@@ -8,6 +8,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"marrowbasin.example/quorumcast/internal/protocol/cell"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -31,6 +32,8 @@ type Config struct {
 	ContactEntries witness.Entries
 	// WitnessPins, unless it is empty, lists the only devices that count as witnesses.
 	WitnessPins []record.DeviceFingerprint
+	// Cell makes the peer the base or a station of a radio cell.
+	Cell cell.Settings
 
 	// Index lists the orders on disk. The Peer takes ownership of Index.
 	Index *orderset.Index

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/cell"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -50,6 +51,7 @@ type Status struct {
 	CatchUp    reconcile.Status
 	Witnesses  witness.Status
 	Checkpoint checkpoint.Status
+	Cell       cell.Status
 	Sessions   session.Counters
 	Surveys    survey.Counters
 	Counters   Counters

@@ -11,13 +11,11 @@ import (
 // obligation is one order that one disk of one peer is owed.
 type obligation struct {
 	orderIndex int
-	// isOwn means that the order targets the peer.
-	isLive, isOwn bool
+	// isOwn means that the order targets the peer, and isOwnOnLink that it targets the peer or another station of its cell.
+	isLive, isOwn, isOwnOnLink bool
 	progress
 	// windows are the periods that start before the arrival, in time order.
 	windows []window
-	// queueDoneAt is when the ideal queue finishes the latest copy of the order.
-	queueDoneAt time.Duration
 }
 
 // window is an uninterrupted period in which a peer could obtain an order. Each has its own deadline.
@@ -43,7 +41,7 @@ func (h *holders) appendWindows(windows []window, o *obligation, groupIndex int,
 		}
 		next := window{Interval: period, promise: period.Start + CatchUpTimeout, isExtensible: true}
 		if o.isLive && index == 0 {
-			next.promise, next.isExtensible = period.Start+LiveTimeout, !o.isOwn || order.PayloadSize > MaxSmallPayloadSize
+			next.promise, next.isExtensible = period.Start+LiveTimeout, !o.isOwnOnLink || order.PayloadSize > MaxSmallPayloadSize
 		}
 		next.deadline = next.promise
 		windows = append(windows, next)
@@ -51,48 +49,52 @@ func (h *holders) appendWindows(windows []window, o *obligation, groupIndex int,
 	return windows
 }
 
-// extendDeadlines gives a peer's own orders an ideal queue to themselves, and the others one that holds all orders.
-func extendDeadlines(plan *scenario.Plan, obligations []obligation, peerIndex int) {
-	if slices.ContainsFunc(obligations, func(o obligation) bool { return !o.isOwn }) {
-		drainIdealQueue(plan, obligations, peerIndex, false)
-	}
-	drainIdealQueue(plan, obligations, peerIndex, true)
+// queueArrival is an order that falls due on a link. window is nil if it falls due at another station of the cell.
+type queueArrival struct {
+	orderIndex int
+	at         time.Duration
+	isOwn      bool
+	window     *window
 }
 
-// drainIdealQueue feeds each order, at the start of each of its windows, into an ideal queue that drains
-// at half of the peer's downlink rate, and extends the window's deadline to the end of the busy period that contains it.
-// An order that falls due again replaces what the queue still holds of it. With isOwnQueue, it feeds and extends only own
-// orders. Otherwise it feeds all orders, and extends only those that are not own.
-func drainIdealQueue(plan *scenario.Plan, obligations []obligation, peerIndex int, isOwnQueue bool) {
-	clock := drainClock{plan.GetGroup(peerIndex).Link.DownKbit, plan.Peers[peerIndex].LinkChanges}
-	type arrival struct {
-		obligation *obligation
-		window     *window
-	}
-	arrivals := make([]arrival, 0, len(obligations))
-	for index := range obligations {
-		if obligations[index].queueDoneAt = 0; isOwnQueue && !obligations[index].isOwn {
-			continue
-		}
-		for windowIndex := range obligations[index].windows {
-			arrivals = append(arrivals, arrival{&obligations[index], &obligations[index].windows[windowIndex]})
+// extendDeadlines gives the own orders of a peer's link an ideal queue to themselves, and the others one that holds all orders.
+func (e *evaluator) extendDeadlines(peerIndex int, cellArrivals []queueArrival) {
+	arrivals := slices.Clone(cellArrivals)
+	for _, o := range e.obligations {
+		for index := range o.windows {
+			arrivals = append(arrivals, queueArrival{o.orderIndex, o.windows[index].Start, o.isOwnOnLink, &o.windows[index]})
 		}
 	}
-	slices.SortStableFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.window.Start, b.window.Start) })
+	slices.SortStableFunc(arrivals, func(a, b queueArrival) int { return cmp.Compare(a.at, b.at) })
+	if isOther := func(arrival queueArrival) bool { return !arrival.isOwn }; slices.ContainsFunc(arrivals, isOther) {
+		e.drainIdealQueue(arrivals, peerIndex, false)
+		arrivals = slices.DeleteFunc(arrivals, isOther)
+	}
+	e.drainIdealQueue(arrivals, peerIndex, true)
+}
+
+// drainIdealQueue feeds arrivals into an ideal queue that drains at half of the peer's downlink rate, and extends the
+// deadline of each one whose isOwn equals isOwnQueue to the end of the busy period that contains it.
+// An order that falls due again replaces what the queue still holds of it.
+func (e *evaluator) drainIdealQueue(arrivals []queueArrival, peerIndex int, isOwnQueue bool) {
+	clock := drainClock{e.plan.GetGroup(peerIndex).Link.DownKbit, e.plan.Peers[peerIndex].LinkChanges}
+	for _, arrival := range arrivals {
+		e.queueDoneTimes[arrival.orderIndex] = 0
+	}
 	var emptyAt time.Duration
 	busyStart := 0
 	for index, current := range arrivals {
-		now := clock.convertToDrainTime(current.window.Start)
-		size := plan.Orders[current.obligation.orderIndex].PayloadSize + OrderOverhead
+		now := clock.convertToDrainTime(current.at)
+		size := e.plan.Orders[current.orderIndex].PayloadSize + OrderOverhead
 		serviceTime := scenario.ConvertMilliseconds(float64(size) * 8 / (clock.initialKbit / 2))
-		remaining := min(max(current.obligation.queueDoneAt-now, 0), serviceTime)
+		remaining := min(max(e.queueDoneTimes[current.orderIndex]-now, 0), serviceTime)
 		emptyAt = max(emptyAt, now) - remaining + serviceTime
-		current.obligation.queueDoneAt = emptyAt
-		if index+1 < len(arrivals) && clock.convertToDrainTime(arrivals[index+1].window.Start) < emptyAt {
+		e.queueDoneTimes[current.orderIndex] = emptyAt
+		if index+1 < len(arrivals) && clock.convertToDrainTime(arrivals[index+1].at) < emptyAt {
 			continue
 		}
 		for _, finished := range arrivals[busyStart : index+1] {
-			if finished.window.isExtensible && finished.obligation.isOwn == isOwnQueue {
+			if finished.window != nil && finished.window.isExtensible && finished.isOwn == isOwnQueue {
 				finished.window.deadline = max(finished.window.deadline, clock.convertToScenarioTime(emptyAt))
 			}
 		}

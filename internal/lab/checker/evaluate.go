@@ -88,6 +88,11 @@ type evaluator struct {
 	progress      []progress // by order, on the current disk
 	obligations   []obligation
 	windows       []window
+	// queueDoneTimes holds, by order, when the ideal queue finishes its latest copy.
+	queueDoneTimes []time.Duration
+	// cellArrivals caches the result of listCellArrivals for cell.
+	cell         *scenario.CellPeers
+	cellArrivals []queueArrival
 	// access and knownTimes cache the results for one disk.
 	access        *witnessAccess
 	knownTimes    map[int32][]scenario.Interval
@@ -117,7 +122,7 @@ func (c *Checker) evaluatePeers(now time.Duration, isPendingOnly bool) *evaluato
 	e := &evaluator{
 		holders: newHolders(c), now: now, result: Result{Elapsed: now, Groups: make([]GroupResult, len(c.plan.ReportGroups))},
 		isLiveInGroup: make([]bool, len(c.orders)), unsealedOrders: map[int]bool{}, progress: make([]progress, len(c.orders)),
-		succession: newSuccession(c.plan.Orders), isPendingOnly: isPendingOnly,
+		succession: newSuccession(c.plan.Orders), isPendingOnly: isPendingOnly, queueDoneTimes: make([]time.Duration, len(c.orders)),
 	}
 	e.findRecoveringTimes()
 	for resultIndex, group := range c.plan.ReportGroups {
@@ -139,7 +144,7 @@ func (c *Checker) evaluatePeers(now time.Duration, isPendingOnly bool) *evaluato
 }
 
 func (e *evaluator) evaluatePeer(peerIndex int, group *GroupResult) {
-	peer := &e.peers[peerIndex]
+	peer, cellArrivals := &e.peers[peerIndex], e.listCellArrivals(peerIndex)
 	e.found = findings{}
 	returnTimes := e.plan.ListReturnTimes(peerIndex)
 	var catchUpPeriods []scenario.Interval
@@ -148,7 +153,7 @@ func (e *evaluator) evaluatePeer(peerIndex int, group *GroupResult) {
 			continue
 		}
 		e.collectObligations(peerIndex, disk)
-		extendDeadlines(e.plan, e.obligations, peerIndex)
+		e.extendDeadlines(peerIndex, cellArrivals)
 		for index := range e.obligations {
 			o := &e.obligations[index]
 			isRefused := e.isRightlyRefused(o)
@@ -195,6 +200,7 @@ func (e *evaluator) collectObligations(peerIndex int, disk diskPeriod) {
 	e.obligations, e.windows = e.obligations[:0], e.windows[:0]
 	for orderIndex := disk.historyCount; orderIndex < len(e.progress); orderIndex++ {
 		o := obligation{orderIndex: orderIndex, isOwn: e.plan.IsOwn(orderIndex, peerIndex), progress: e.progress[orderIndex]}
+		o.isOwnOnLink = o.isOwn || e.plan.IsOwnInCell(orderIndex, peerIndex)
 		o.isLive = e.isLiveInGroup[orderIndex] && available.Covers(e.getLivePeriod(orderIndex))
 		first := len(e.windows)
 		e.windows = e.appendWindows(e.windows, &o, e.plan.Peers[peerIndex].GroupIndex, available)

@@ -24,8 +24,8 @@ import (
 )
 
 func (r *runner) prepare() error {
-	if r.plan.Scenario.HasUDPBlockedGroup() {
-		return fmt.Errorf("scenario %s has udp_blocked; run it with 'simulate'", r.plan.Scenario.Name)
+	if err := r.plan.Scenario.CheckRealProcesses(); err != nil {
+		return err
 	}
 	if err := r.buildLayout(); err != nil {
 		return err

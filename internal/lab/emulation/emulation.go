@@ -75,8 +75,8 @@ type benchmark struct {
 
 // checkScenario refuses what an emulator without events, or an unmodified peer, cannot do.
 func checkScenario(description *scenario.Scenario) error {
-	if description.HasUDPBlockedGroup() {
-		return fmt.Errorf("scenario %s has udp_blocked; run it with 'simulate'", description.Name)
+	if err := description.CheckRealProcesses(); err != nil {
+		return err
 	}
 	isUnsupportedGroup := func(group scenario.Group) bool {
 		return !group.IsHonest() || group.NATSymmetric || group.ClockOffsetSeconds != 0

@@ -32,6 +32,8 @@ type Packet struct {
 	From, To netip.AddrPort
 	// Size is the length of the UDP payload.
 	Size int
+	// isLost marks a packet that takes its air time in the receiver's cell, and is then dropped.
+	isLost bool
 }
 
 // Access is the access link and NAT of one peer. Its methods take scenario time, which must not decrease
@@ -42,7 +44,7 @@ type Access struct {
 	peer             *scenario.Peer
 	group            *scenario.Group
 	random           *rand.Rand
-	uplink, downlink queue
+	uplink, downlink *queue
 	paths            map[int32]pathState
 	mappings         map[uint64]natMapping
 	nextPrune        time.Duration
@@ -62,7 +64,11 @@ type natMapping struct {
 }
 
 // queue is a drop-tail queue in front of one direction of a link. A change of the link applies to the packets added after it.
-type queue struct{ emptyAt time.Duration }
+type queue struct {
+	emptyAt time.Duration
+	// overhead is the air time of each packet in addition to its bytes.
+	overhead time.Duration
+}
 
 // ComputeTransmissionTime returns the time that a UDP payload of size bytes takes on a link of the given rate.
 func ComputeTransmissionTime(size int, kbit float64) time.Duration {
@@ -70,12 +76,15 @@ func ComputeTransmissionTime(size int, kbit float64) time.Duration {
 }
 
 // add returns when the link has transmitted a packet, or false if the packet would wait longer than
-// the limit for its transmission to start.
-func (q *queue) add(now time.Duration, size int, kbit, limitMilliseconds float64) (time.Duration, bool) {
+// the limit for its transmission to start. It counts the transmission time in busyTime or droppedTime.
+func (q *queue) add(now time.Duration, size int, kbit, limitMilliseconds float64, busyTime, droppedTime *time.Duration) (time.Duration, bool) {
+	duration := q.overhead + ComputeTransmissionTime(size, kbit)
 	if q.emptyAt > now+scenario.ConvertMilliseconds(limitMilliseconds) {
+		countTime(droppedTime, now, duration)
 		return 0, false
 	}
-	q.emptyAt = max(now, q.emptyAt) + ComputeTransmissionTime(size, kbit)
+	countTime(busyTime, now, duration)
+	q.emptyAt = max(now, q.emptyAt) + duration
 	return q.emptyAt, true
 }
 
@@ -85,8 +94,8 @@ func NewAccess(plan *scenario.Plan, peerIndex int) *Access {
 	return &Access{
 		plan: plan, peerIndex: peerIndex, peer: &plan.Peers[peerIndex], group: group,
 		random:    rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))),
-		uplink:    queue{-scenario.Forever},
-		downlink:  queue{-scenario.Forever},
+		uplink:    &queue{emptyAt: -scenario.Forever},
+		downlink:  &queue{emptyAt: -scenario.Forever},
 		paths:     map[int32]pathState{},
 		mappings:  map[uint64]natMapping{},
 		nextPrune: plan.Start,
@@ -118,11 +127,9 @@ func (a *Access) Send(now time.Duration, to netip.AddrPort, size int) (packet Pa
 	if a.peer.Outages.Contains(now) {
 		return Packet{}, 0, false
 	}
-	a.meter.countSent(now, size+HeaderSize)
-	a.pruneState(now)
 	receiverIndex, isRouted := FindPeer(a.plan, to)
 	near := a.plan.GetLink(a.peerIndex, now)
-	departure, ok := a.uplink.add(now, size, near.UpKbit, near.QueueMilliseconds)
+	departure, ok := a.enqueueUplink(now, size, near)
 	if !isRouted {
 		return Packet{}, 0, false
 	}
@@ -131,26 +138,18 @@ func (a *Access) Send(now time.Duration, to netip.AddrPort, size int) (packet Pa
 		a.refreshMapping(now, packet)
 	}
 	if !ok {
-		countEvent(&a.meter.UplinkDropCount, now)
 		return Packet{}, 0, false
 	}
 	receiverGroup := a.plan.Peers[receiverIndex].GroupIndex
 	far := a.plan.GetLink(receiverIndex, now)
-	if size+HeaderSize > min(near.MTU, far.MTU) {
-		countEvent(&a.meter.OversizeDropCount, now)
+	if !a.checkSize(now, size, near, far) {
 		return Packet{}, 0, false
 	}
-	path, isKnown := a.paths[int32(receiverIndex)]
-	arrival = departure + max(a.drawDelay(near)+a.drawDelay(far), minPathDelay)
-	if isKnown {
-		arrival = max(arrival, path.lastArrival)
-	}
-	isLost := a.drawLoss(a.plan.GetLoss(departure), isKnown, path.wasLost)
-	a.paths[int32(receiverIndex)] = pathState{arrival, isLost}
-	if isLost || a.peer.Outages.Contains(departure) {
+	arrival, packet.isLost = a.advancePath(receiverIndex, departure, departure+max(a.drawDelay(near)+a.drawDelay(far), minPathDelay))
+	if packet.isLost && a.plan.Scenario.Groups[receiverGroup].Cell == nil || a.peer.Outages.Contains(departure) {
 		return Packet{}, 0, false
 	}
-	if a.group.LossBeforeNAT {
+	if a.group.LossBeforeNAT && !packet.isLost {
 		a.refreshMapping(now, packet)
 	}
 	if a.plan.IsPartitioned(a.peer.GroupIndex, receiverGroup, arrival) {
@@ -159,29 +158,70 @@ func (a *Access) Send(now time.Duration, to netip.AddrPort, size int) (packet Pa
 	return packet, arrival, true
 }
 
+func (a *Access) enqueueUplink(now time.Duration, size int, link *scenario.Link) (time.Duration, bool) {
+	a.meter.countSent(now, size+HeaderSize)
+	a.pruneState(now)
+	departure, ok := a.uplink.add(now, size, link.UpKbit, link.QueueMilliseconds, &a.meter.UplinkTime, &a.meter.DroppedTime)
+	if !ok {
+		countEvent(&a.meter.UplinkDropCount, now)
+	}
+	return departure, ok
+}
+
+// checkSize reports whether a packet fits the MTU of both ends.
+func (a *Access) checkSize(now time.Duration, size int, near, far *scenario.Link) bool {
+	if size+HeaderSize > min(near.MTU, far.MTU) {
+		countEvent(&a.meter.OversizeDropCount, now)
+		return false
+	}
+	return true
+}
+
+// advancePath returns the arrival time of a packet, which does not overtake the previous one, and whether it is lost.
+func (a *Access) advancePath(receiverIndex int, departure, arrival time.Duration) (time.Duration, bool) {
+	path, isKnown := a.paths[int32(receiverIndex)]
+	if isKnown {
+		arrival = max(arrival, path.lastArrival)
+	}
+	isLost := a.drawLoss(a.plan.GetLoss(departure), isKnown, path.wasLost)
+	a.paths[int32(receiverIndex)] = pathState{arrival, isLost}
+	return arrival, isLost
+}
+
 // Enqueue adds an arriving packet to the downlink queue. It returns when the packet reaches the NAT,
 // or false if it is dropped.
 func (a *Access) Enqueue(now time.Duration, packet Packet) (time.Duration, bool) {
-	if a.peer.Outages.Contains(now) || packet.To.Addr().Unmap() != GetAddress(a.plan, a.peerIndex, now).Addr() {
+	isReachable := !a.peer.Outages.Contains(now) && packet.To.Addr().Unmap() == GetAddress(a.plan, a.peerIndex, now).Addr()
+	if !isReachable && a.group.Cell == nil { // A base station transmits whether or not the receiver hears it.
 		return 0, false
 	}
+	done, ok := a.enqueueDownlink(now, packet.Size)
+	return done, ok && isReachable && !packet.isLost && !a.peer.Outages.Contains(done)
+}
+
+func (a *Access) enqueueDownlink(now time.Duration, size int) (time.Duration, bool) {
 	link := a.plan.GetLink(a.peerIndex, now)
-	done, ok := a.downlink.add(now, packet.Size, link.DownKbit, link.QueueMilliseconds)
+	done, ok := a.downlink.add(now, size, link.DownKbit, link.QueueMilliseconds, &a.meter.DownlinkTime, &a.meter.DroppedTime)
 	if !ok {
 		countEvent(&a.meter.DownlinkDropCount, now)
 	}
-	return done, ok && !a.peer.Outages.Contains(done)
+	return done, ok
 }
 
 // Admit reports whether a packet that leaves the downlink queue reaches the peer's socket.
 func (a *Access) Admit(now time.Duration, packet Packet) bool {
-	if a.group.NAT {
+	switch {
+	case packet.To == BroadcastAddress:
+		if a.peer.Outages.Contains(now) {
+			return false
+		}
+	case a.group.NAT:
 		mapping, found := a.mappings[packAddress(packet.From)]
 		if !found || now > mapping.expiresAt || mapping.publicAddress != packAddress(packet.To) {
 			countEvent(&a.meter.NATDropCount, now)
 			return false
 		}
-	} else if packet.To.Port() != GetAddress(a.plan, a.peerIndex, now).Port() {
+	case packet.To.Port() != GetAddress(a.plan, a.peerIndex, now).Port():
 		return false
 	}
 	a.meter.countReceived(now, packet.Size+HeaderSize)

@@ -18,6 +18,9 @@ type Traffic struct {
 	SentPacketCount, ReceivedPacketCount int64
 	UplinkDropCount, DownlinkDropCount   int64
 	NATDropCount, OversizeDropCount      int64
+	// UplinkTime and DownlinkTime are the transmission times of the packets, lost ones included, and DroppedTime is that
+	// of the packets that a full queue dropped. The first station of a cell counts its broadcasts.
+	UplinkTime, DownlinkTime, DroppedTime time.Duration
 	// Samples is ReceivedBytes over time, from the peer's first return.
 	Samples []Sample
 }
@@ -70,6 +73,12 @@ func (m *meter) countReceived(now time.Duration, wireSize int) {
 	}
 	m.ReceivedBytes += int64(wireSize)
 	m.ReceivedPacketCount++
+}
+
+func countTime(total *time.Duration, now, duration time.Duration) {
+	if now >= 0 {
+		*total += duration
+	}
 }
 
 func countEvent(counter *int64, now time.Duration) {

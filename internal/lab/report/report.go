@@ -143,6 +143,9 @@ type Group struct {
 	ForgedMessageCount     int64   `json:"forged_message_count"`
 	MaxResidentBytes       int64   `json:"resident_bytes_max,omitempty"`
 	WorstPairs             []Pair  `json:"worst_pairs"` // the three slowest of each class
+
+	// Channel is nil for a group without cells.
+	Channel *Channel `json:"channel,omitempty"`
 }
 
 // Latencies summarizes the (order, peer) pairs of one class, in milliseconds.

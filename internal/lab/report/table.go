@@ -95,7 +95,7 @@ func (r *Report) buildTables() []table {
 	if isDistinct {
 		tables = slices.Insert(tables, 1, subsets)
 	}
-	tables = append(tables, r.buildStartTables()...)
+	tables = slices.Concat(tables, r.buildStartTables(), r.buildCellTables())
 	if r.Timeline != nil {
 		tables = append(tables, buildTimelineTables(r.Timeline)...)
 	}

@@ -27,6 +27,7 @@ func Expand(s *Scenario) (*Plan, error) {
 		losses: []lossChange{{-Forever, s.Loss}},
 	}}
 	e.addFleet()
+	e.addCells()
 	e.addHistory()
 	eventIndexes := make([]int, len(s.Events))
 	for index := range eventIndexes {

@@ -19,6 +19,8 @@ type Plan struct {
 	ReportGroups []ReportGroup
 	// BootstrapPeers holds the indexes of the peers whose addresses every peer is configured with.
 	BootstrapPeers []int
+	// Cells holds the radio cells of all groups.
+	Cells []*CellPeers
 	// Operators holds the indexes of the peers that may start surveys. Expand leaves it empty.
 	Operators []int
 	// Orders holds the history and then the published orders, each in time order.
@@ -41,6 +43,8 @@ type Plan struct {
 // Peer is one peer of the fleet.
 type Peer struct {
 	GroupIndex int
+	// Cell is nil unless the peer is a station or a base of a radio cell.
+	Cell *CellPeers
 	// Running is when the peer's process runs and is not paused.
 	Running Intervals
 	// Exits lists the times at which its process is killed or loses power.

@@ -54,6 +54,7 @@ type Group struct {
 	MissedHours        float64  `json:"missed_hours,omitempty"`
 	ClockOffsetSeconds float64  `json:"clock_offset_s,omitempty"`
 	ZoneCount          int      `json:"zones,omitempty"`
+	Cell               *Cell    `json:"cell,omitempty"`
 	// ClockSynchronized is nil for the default, which IsClockSynchronized applies.
 	ClockSynchronized *bool `json:"clock_synchronized,omitempty"`
 }
@@ -245,7 +246,7 @@ func (s *Scenario) HasUDPBlockedGroup() bool {
 }
 
 // Scale returns a copy whose group sizes, zone counts and forged rates are multiplied by factor.
-// Every group keeps at least one peer, and all of its bootstrap peers.
+// Every group keeps at least one peer, and all of its bootstrap peers. A group of bases follows its cells.
 func (s *Scenario) Scale(factor float64) *Scenario {
 	scaled := *s
 	scaled.Groups = slices.Clone(s.Groups)
@@ -258,6 +259,7 @@ func (s *Scenario) Scale(factor float64) *Scenario {
 			group.ZoneCount = max(int(min(math.Round(float64(group.ZoneCount)*factor), maxPeerCount+1)), 1)
 		}
 	}
+	scaled.scaleBaseGroups()
 	return &scaled
 }
 

@@ -51,6 +51,7 @@ func (s *Scenario) Validate() error {
 		peerCount += float64(s.Groups[index].Count)
 		seedCount += float64(s.Groups[index].SeedCount)
 	}
+	v.checkCells()
 	v.require(peerCount <= maxPeerCount, "groups", "the sum of count is %.0f, above the limit of %d", peerCount, maxPeerCount)
 	v.require(seedCount > 0, "groups", "no group has a seed_count, so no peer can join")
 	if s.History != nil {

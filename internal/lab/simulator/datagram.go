@@ -24,6 +24,9 @@ type datagram struct {
 	next          *datagram
 	// segment is nil for UDP.
 	segment *segment
+	// receivers lists the stations that do not lose a broadcast. isTransmitted marks the copy for one of them.
+	receivers     []int
+	isTransmitted bool
 	// passage is valid between peers that have a probe.
 	passage passage
 }
@@ -40,7 +43,7 @@ func newDatagram(data []byte) *datagram {
 	if !isPooled {
 		d = &datagram{data: make([]byte, 0, minBufferSize<<poolIndex)}
 	}
-	d.data = append(d.data[:0], data...)
+	d.data, d.segment, d.receivers, d.isTransmitted = append(d.data[:0], data...), nil, nil, false
 	return d
 }
 

@@ -26,6 +26,8 @@ type node struct {
 	now        time.Duration
 	// extraLookahead is by how much the least delay to this node exceeds the length of a window.
 	extraLookahead time.Duration
+	// shardKey is equal among the nodes that share a channel.
+	shardKey int
 
 	actions   []scenario.Action // those of the current window
 	arrivals  arrivalHeap
@@ -83,7 +85,7 @@ func (n *node) runUntil(end time.Duration, w *worker) time.Duration {
 			n.applyAction(action, w)
 			w.stepCount++
 		case arrivalAt:
-			n.enqueueArrival(n.arrivals.pop())
+			n.enqueueArrival(n.arrivals.pop(), w)
 		case downlinkAt:
 			n.admitDatagram(n.downlink.pop())
 		case scanAt:
@@ -95,7 +97,11 @@ func (n *node) runUntil(end time.Duration, w *worker) time.Duration {
 	}
 }
 
-func (n *node) enqueueArrival(d *datagram) {
+func (n *node) enqueueArrival(d *datagram, w *worker) {
+	if d.To == netmodel.BroadcastAddress {
+		n.handleBroadcast(d, w)
+		return
+	}
 	var isQueued bool
 	if d.at, isQueued = n.access.Enqueue(n.now, d.Packet); isQueued {
 		n.probe.recordArrival(d)
@@ -131,6 +137,10 @@ func (n *node) dropDatagram(d *datagram, cause string) {
 // sendPacket sends a packet as soon as the CPU has produced it.
 func (n *node) sendPacket(packet peer.Packet, tcpSegment *segment, w *worker) {
 	n.cpu.chargePacket(len(packet.Data))
+	if packet.To == netmodel.BroadcastAddress {
+		n.sendBroadcast(packet.Data, w)
+		return
+	}
 	n.witnessLoad.countPacket(n.now, packet.To, len(packet.Data)+netmodel.HeaderSize)
 	route, arrival, isCarried := n.access.Send(n.cpu.idleAt, packet.To, len(packet.Data))
 	if n.isTraced {
@@ -140,13 +150,19 @@ func (n *node) sendPacket(packet peer.Packet, tcpSegment *segment, w *worker) {
 		n.probe.recordSend(len(packet.Data), nil)
 		return
 	}
-	d := newDatagram(packet.Data)
-	n.sentCount++
+	receiverIndex, _ := netmodel.FindPeer(n.simulation.plan, packet.To)
+	d := n.addressDatagram(packet.Data, route, arrival, receiverIndex)
 	d.segment = tcpSegment
-	d.Packet, d.at, d.rank = route, arrival, uint64(n.index)<<sequenceBits|n.sentCount
-	d.receiverIndex, _ = netmodel.FindPeer(n.simulation.plan, packet.To)
 	n.probe.recordSend(len(packet.Data), d)
 	w.transmit(d)
+}
+
+// addressDatagram returns the node's next datagram, with a copy of data.
+func (n *node) addressDatagram(data []byte, route netmodel.Packet, arrival time.Duration, receiverIndex int) *datagram {
+	d := newDatagram(data)
+	n.sentCount++
+	d.Packet, d.at, d.rank, d.receiverIndex = route, arrival, uint64(n.index)<<sequenceBits|n.sentCount, receiverIndex
+	return d
 }
 
 func (n *node) applyAction(action scenario.Action, w *worker) {

@@ -29,6 +29,8 @@ const (
 type scheduler struct {
 	shards  []shard
 	workers []worker
+	// locations is indexed like the nodes.
+	locations []location
 	// nextEventAt is the time of the earliest event of any node.
 	nextEventAt time.Duration
 
@@ -41,7 +43,10 @@ type scheduler struct {
 // window is a period of virtual time. Every event before end runs, and none from horizon on.
 type window struct{ end, horizon time.Duration }
 
-// shard is the unit of work of a window: the nodes whose index has one remainder.
+// location holds the index of a node's shard, and the node's position in it.
+type location struct{ shardIndex, position int32 }
+
+// shard is the unit of work of a window: the nodes whose shardKey has one remainder.
 type shard struct {
 	// incoming is a stack of the datagrams that were sent to the shard's nodes.
 	incoming atomic.Pointer[datagram]
@@ -71,8 +76,9 @@ func newScheduler(nodes []*node, workerCount int) *scheduler {
 	s := &scheduler{
 		shards: make([]shard, 1+(workerCount-1)*shardsPerWorker), workers: make([]worker, workerCount), nextEventAt: scenario.Forever,
 	}
-	for index, node := range nodes {
-		shard := &s.shards[index%len(s.shards)]
+	for _, node := range nodes {
+		shard := &s.shards[node.shardKey%len(s.shards)]
+		s.locations = append(s.locations, location{int32(node.shardKey % len(s.shards)), int32(len(shard.nodes))})
 		shard.nodes, shard.wakeTimes = append(shard.nodes, node), append(shard.wakeTimes, scenario.Forever)
 	}
 	for index := range s.workers {
@@ -104,7 +110,7 @@ func (s *scheduler) startWorkers() (stop func()) {
 
 // wakeNode makes sure that a node runs at a time. It is called between windows.
 func (s *scheduler) wakeNode(nodeIndex int, at time.Duration) {
-	s.shards[nodeIndex%len(s.shards)].lowerWakeTime(nodeIndex/len(s.shards), at)
+	s.shards[s.locations[nodeIndex].shardIndex].lowerWakeTime(int(s.locations[nodeIndex].position), at)
 	s.nextEventAt = min(s.nextEventAt, at)
 }
 
@@ -152,7 +158,7 @@ func (w *worker) runShard(shard *shard, current window) {
 		for next := shard.incoming.Swap(nil); next != nil; {
 			datagram := next
 			next, datagram.next = datagram.next, nil
-			position := datagram.receiverIndex / len(w.scheduler.shards)
+			position := int(w.scheduler.locations[datagram.receiverIndex].position)
 			shard.nodes[position].arrivals.push(datagram)
 			shard.lowerWakeTime(position, datagram.at)
 		}
@@ -180,7 +186,7 @@ func (s *shard) lowerWakeTime(position int, at time.Duration) {
 // transmit hands a datagram to its receiver's shard, which another worker may be running.
 func (w *worker) transmit(datagram *datagram) {
 	w.nextEventAt = min(w.nextEventAt, datagram.at)
-	incoming := &w.scheduler.shards[datagram.receiverIndex%len(w.scheduler.shards)].incoming
+	incoming := &w.scheduler.shards[w.scheduler.locations[datagram.receiverIndex].shardIndex].incoming
 	for {
 		datagram.next = incoming.Load()
 		if incoming.CompareAndSwap(datagram.next, datagram) {

@@ -135,6 +135,9 @@ func New(plan *scenario.Plan, options Options) *Simulation {
 		bootstrap: netmodel.ListBootstrapAddresses(plan), windowLength: slices.Min(minDelays),
 		now: plan.Start, actions: slices.Clone(plan.Actions), census: hostile.NewCensus(plan), publishedByPrefix: map[uint64]int{},
 	}
+	if len(plan.Cells) > 0 {
+		s.windowLength = min(s.windowLength, maxCellWindowLength)
+	}
 	s.registerOrders()
 	s.buildHistories()
 	var firstEpoch uint64
@@ -144,12 +147,13 @@ func New(plan *scenario.Plan, options Options) *Simulation {
 	for index := range plan.Peers {
 		group := plan.GetGroup(index)
 		s.nodes = append(s.nodes, &node{
-			simulation: s, index: index, group: group, now: plan.Start, access: netmodel.NewAccess(plan, index),
+			simulation: s, index: index, shardKey: index, group: group, now: plan.Start, access: netmodel.NewAccess(plan, index),
 			extraLookahead: minDelays[plan.Peers[index].GroupIndex] - s.windowLength,
 			cpu:            processor{operationCost: scenario.ConvertMilliseconds(group.VerifyMilliseconds), idleAt: plan.Start},
 			disk:           disk{simulation: s, historyCount: plan.HistoryCount, epoch: firstEpoch, state: map[string][]byte{}, journal: map[string][]byte{}},
 		})
 	}
+	s.connectCells()
 	s.attachLoggers()
 	if options.HasTimeline {
 		s.attachProbes()
@@ -272,7 +276,14 @@ func (s *Simulation) Finish(ctx context.Context) (*report.Report, error) {
 	for index, n := range s.nodes {
 		usages[index] = n.measureUsage()
 	}
+	lastStations := report.LastStations{}
+	s.checker.OnPair = func(pair checker.Pair) {
+		if lastStations.AddPair(s.plan, pair); s.collector != nil {
+			s.collector.AddPair(pair)
+		}
+	}
 	result := report.Build("simulate", s.plan, s.checker.Evaluate(s.now), usages)
+	result.AddChannels(s.plan, usages, lastStations)
 	if result.Warnings = s.warnings; s.collector != nil {
 		result.Timeline = s.buildTimeline()
 	}

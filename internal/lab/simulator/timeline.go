@@ -24,7 +24,6 @@ func (s *Simulation) attachProbes() {
 		}
 	}
 	s.collector = timeline.NewCollector(s.plan)
-	s.checker.OnPair = s.collector.AddPair
 }
 
 // buildTimeline follows the checker's evaluation.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/netmodel"
+	"marrowbasin.example/quorumcast/internal/protocol/cell"
 )
 
 // maxCellWindowLength bounds by how much the stations of a cell can use their channel out of time order.
@@ -11,13 +12,30 @@ const maxCellWindowLength = 5 * time.Millisecond
 
 // connectCells gives the stations of each cell their channel. They do not run ahead of a window, and one worker runs them.
 func (s *Simulation) connectCells() {
-	for _, cell := range s.plan.Cells {
+	for _, peers := range s.plan.Cells {
 		var stations []*netmodel.Access
-		for _, n := range s.nodes[cell.FirstStation:cell.EndStation] {
-			stations, n.extraLookahead, n.shardKey = append(stations, n.access), 0, cell.FirstStation
+		for _, n := range s.nodes[peers.FirstStation:peers.EndStation] {
+			stations, n.extraLookahead, n.shardKey = append(stations, n.access), 0, peers.FirstStation
 		}
 		netmodel.ShareChannel(stations)
 	}
+}
+
+// buildCellSettings returns what an operator states: at a station its bases, and at a base the nominal rate of the channel.
+func (n *node) buildCellSettings() (settings cell.Settings) {
+	plan := n.simulation.plan
+	switch peers := plan.Peers[n.index].Cell; {
+	case peers.HasStation(n.index):
+		for _, baseIndex := range peers.Bases {
+			settings.Bases = append(settings.Bases, netmodel.GetAddress(plan, baseIndex, plan.Start))
+		}
+	case peers != nil:
+		settings.Broadcast = netmodel.BroadcastAddress
+		if stations := plan.GetGroup(peers.FirstStation); !stations.Undeclared {
+			settings.Kbit = stations.Link.DownKbit * stations.DeclaredRateFactor
+		}
+	}
+	return settings
 }
 
 // sendBroadcast sends a datagram to the first station of the cell, which stands for its channel.

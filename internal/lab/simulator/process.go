@@ -132,7 +132,7 @@ func (n *node) buildConfig(startedAt time.Duration) peer.Config {
 	}
 	return peer.Config{
 		Chain: s.workload.Generations[0].Chain, Certificate: n.device.Certificate, DeviceKey: n.device.Key,
-		Bootstrap: slices.Clone(s.bootstrap), Index: n.disk.buildIndex(), State: n.disk.copyState(),
+		Bootstrap: slices.Clone(s.bootstrap), Cell: n.buildCellSettings(), Index: n.disk.buildIndex(), State: n.disk.copyState(),
 		LogEpoch: n.disk.epoch, IsNeverRun: n.disk.epoch != 0 && !n.disk.isReplaced, Journal: maps.Clone(n.disk.journal),
 		Clocks: witness.Clocks{
 			WallClock:               func(now time.Duration) int64 { return n.readWallClock(startedAt + now) },

@@ -217,10 +217,10 @@ func (c *Consumer) isOutdated(ctx context.Context, delivery Delivery) bool {
 
 // requestDelivery sends the queued results in a request that does not wait, so that their confirmation does not either.
 func (c *Consumer) requestDelivery(ctx, extended context.Context, used opening, waitTime time.Duration, busySubjects []string) (Delivery, error) {
-	if applied := c.listQueued(used); len(applied) > 0 {
-		delivery, err := c.requestNext(ctx, extended, c.buildNextPath(used, 0, busySubjects), NextRequest{applied})
+	if queued := c.listQueued(used); len(queued) > 0 {
+		delivery, err := c.requestNext(ctx, extended, c.buildNextPath(used, 0, busySubjects), buildNextRequest(queued))
 		if err == nil && !delivery.Unsynced {
-			c.removeQueued(applied...)
+			c.removeQueued(queued...)
 		}
 		if err != nil || delivery.Attempt != 0 || ctx.Err() != nil {
 			return delivery, err
@@ -286,7 +286,7 @@ func (c *Consumer) Acknowledge(ctx context.Context, acknowledgement Acknowledgem
 	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err == nil && acknowledgement.Result != ResultRunning && c.handouts[acknowledgement.ID] == handed {
+	if isFinal := acknowledgement.Result != ResultRunning && acknowledgement.Result != ResultObserved; err == nil && isFinal && c.handouts[acknowledgement.ID] == handed {
 		delete(c.handouts, acknowledgement.ID)
 		c.discardQueued(acknowledgement.ID)
 	}

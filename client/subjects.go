@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"net/url"
+	"time"
 )
 
 // SubjectList tells a bridge which order of each subject its receiver should hold.
@@ -58,6 +60,22 @@ func (c *Consumer) GetSubject(ctx context.Context, subject string) (SubjectStatu
 func (c *Consumer) CheckEpoch(ctx context.Context) error {
 	_, err := c.GetSubject(ctx, "") // No order has this subject.
 	return err
+}
+
+// Supersession is the response of PollSuperseded.
+type Supersession struct {
+	Superseded bool `json:"superseded"`
+}
+
+// PollSuperseded reports whether a higher setpoint or tombstone that this consumer obeys has superseded the order id.
+// It waits for that for up to waitTime, rounded up to seconds, and may be called beside Next.
+func (c *Consumer) PollSuperseded(ctx context.Context, id string, waitTime time.Duration) (bool, error) {
+	var response Supersession
+	err := c.retryRequest(ctx, func(used opening) error {
+		path := fmt.Sprintf("%s&id=%s&wait_s=%.0f", c.buildPath("supersession", used), url.QueryEscape(id), math.Ceil(max(waitTime, 0).Seconds()))
+		return c.client.Call(ctx, http.MethodGet, path, nil, &response)
+	})
+	return response.Superseded, err
 }
 
 func (c *Consumer) querySubjects(ctx context.Context, parameter, value string) (list SubjectList, err error) {

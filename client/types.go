@@ -110,6 +110,8 @@ type ConsumerOptions struct {
 	IncludeExpired    bool `json:"include_expired,omitempty"`
 	// IncludeRecovered admits the commands from before a fence.
 	IncludeRecovered bool `json:"include_recovered,omitempty"`
+	// AllTargets gives an observer the orders of other devices too, and retries those that are superseded. It requires Display.
+	AllTargets bool `json:"all_targets,omitempty"`
 	// StartAtEnd makes a new consumer ignore the orders that the log already holds. It has no effect on an
 	// existing consumer, nor on an actuator of a device that has lost its disk, where the name may have existed.
 	StartAtEnd bool `json:"start_at_end,omitempty"`
@@ -138,6 +140,8 @@ const (
 	MaxRunningCount = 64
 	// MaxWaitingCount is the value at which ConsumerStatus.WaitingCount saturates.
 	MaxWaitingCount = 1000
+	// MaxValueSize is the length in bytes of the longest Acknowledgement.Value.
+	MaxValueSize = 24
 )
 
 // ConsumerStatus describes a named durable consumer.
@@ -233,6 +237,10 @@ const (
 	ResultUnstarted Result = "unstarted"
 	// ResultDismissed resolves an UnresolvedOrder and ends its retries. Its outcome stays in receipts.
 	ResultDismissed Result = "dismissed"
+	// ResultInterrupted ends an attempt with an unknown effect. A setpoint that is superseded then counts as skipped.
+	ResultInterrupted Result = "interrupted"
+	// ResultObserved only replaces the Value and Drifted of an order whose attempt has ended.
+	ResultObserved Result = "observed"
 )
 
 // Acknowledgement completes a Delivery.
@@ -241,6 +249,11 @@ type Acknowledgement struct {
 	Result Result `json:"result,omitempty"`
 	// Attempt, unless it is 0, is Delivery.Attempt. It keeps a repeated request from ending a later attempt.
 	Attempt uint32 `json:"attempt,omitempty"`
+	// Value is the equipment's state, such as "40", for the receipts of state surveys. A result with over MaxValueSize bytes
+	// is recorded with the value "(too long)".
+	Value string `json:"value,omitempty"`
+	// Drifted, with ResultObserved, means that the equipment has left the state of an applied setpoint.
+	Drifted bool `json:"drifted,omitempty"`
 	// Reason explains a failure. The peer keeps its first 200 bytes.
 	Reason string `json:"reason,omitempty"`
 	// Retry, with ResultFailed, asks for the order again after a delay, until it is superseded or

@@ -64,7 +64,7 @@ func (s *server) serveConsumerNext(writer http.ResponseWriter, request *http.Req
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(min(waitSeconds, maxWaitSeconds))*time.Second)
 	defer cancel()
-	delivery, isFound, err := s.consumers.NextAfter(ctx, request.PathValue("name"), epoch, body.Applied, request.URL.Query()["busy_subject"]...)
+	delivery, isFound, err := s.consumers.NextAfter(ctx, request.PathValue("name"), epoch, body.ListAcknowledgements(), request.URL.Query()["busy_subject"]...)
 	if err != nil {
 		return err
 	}
@@ -80,6 +80,21 @@ func (s *server) serveConsumerNext(writer http.ResponseWriter, request *http.Req
 		_ = s.consumers.Withdraw(request.PathValue("name"), delivery) // After a failure, the attempt counts.
 	}
 	return nil
+}
+
+func (s *server) serveSupersession(writer http.ResponseWriter, request *http.Request) error {
+	epoch, epochErr := getIntegerParameter(request, "epoch", 0)
+	waitSeconds, waitErr := getIntegerParameter(request, "wait_s", defaultWaitSeconds)
+	if err := errors.Join(epochErr, waitErr); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(min(waitSeconds, maxWaitSeconds))*time.Second)
+	defer cancel()
+	isSuperseded, err := s.consumers.WaitForSupersession(ctx, request.PathValue("name"), epoch, request.URL.Query().Get("id"))
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, client.Supersession{Superseded: isSuperseded})
 }
 
 func (s *server) serveConsumerSubjects(writer http.ResponseWriter, request *http.Request) error {

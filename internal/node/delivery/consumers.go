@@ -91,6 +91,9 @@ func validateOptions(options *client.ConsumerOptions) error {
 	if options.Display && options.AwaitsResult {
 		return client.NewError(client.CodeInvalidRequest, "display and awaits_result exclude each other")
 	}
+	if options.AllTargets && (!options.IncludeSuperseded || !options.Display || len(options.Groups) > 0) {
+		return client.NewError(client.CodeInvalidRequest, "all_targets requires include_superseded and display, and excludes groups")
+	}
 	return nil
 }
 
@@ -196,7 +199,7 @@ func (c *Consumers) Next(ctx context.Context, name string, epoch uint64, busySub
 }
 
 // NextAfter is Next with the results of client.NextRequest.
-func (c *Consumers) NextAfter(ctx context.Context, name string, epoch uint64, results []client.AppliedOrder, busySubjects ...string) (client.Delivery, bool, error) {
+func (c *Consumers) NextAfter(ctx context.Context, name string, epoch uint64, results []client.Acknowledgement, busySubjects ...string) (client.Delivery, bool, error) {
 	defer c.recordWaitingCall(name)()
 	applied, err := c.prepareResults(name, epoch, results)
 	if err != nil {
@@ -239,7 +242,7 @@ func (c *Consumers) NextAfter(ctx context.Context, name string, epoch uint64, re
 }
 
 // prepareResults returns results as acknowledgements for the core. It records those of an observer itself.
-func (c *Consumers) prepareResults(name string, epoch uint64, results []client.AppliedOrder) (applied []actuator.Acknowledgement, err error) {
+func (c *Consumers) prepareResults(name string, epoch uint64, results []client.Acknowledgement) (applied []actuator.Acknowledgement, err error) {
 	var options actuator.Options
 	c.log.inspectCore(func(_ time.Duration, core Core) { options, _, _ = core.Actuators().GetOptions(name) })
 	for _, result := range results {
@@ -248,12 +251,12 @@ func (c *Consumers) prepareResults(name string, epoch uint64, results []client.A
 			return nil, err
 		}
 		if options.IsObserver {
-			err = c.Acknowledge(name, epoch, client.Acknowledgement{ID: result.ID, Attempt: result.Attempt, Result: client.ResultApplied})
+			err = c.Acknowledge(name, epoch, result)
 			if _, isRefusal := errors.AsType[*client.Error](err); err != nil && !isRefusal { // takeNext repeats a refusal of the epoch.
 				return nil, err
 			}
 		}
-		applied = append(applied, actuator.Acknowledgement{ID: id, Attempt: result.Attempt, Response: actuator.ResponseApplied})
+		applied = append(applied, convertAcknowledgement(id, &result))
 	}
 	return applied, nil
 }
@@ -319,10 +322,7 @@ func (c *Consumers) Acknowledge(name string, epoch uint64, body client.Acknowled
 	if err != nil {
 		return err
 	}
-	acknowledgement := actuator.Acknowledgement{
-		ID: id, Attempt: body.Attempt, Response: actuator.Response(body.Result), Reason: body.Reason,
-		IsRetryRequested: body.Retry, IsUndelivered: body.Undelivered, IsBlocked: body.Blocked,
-	}
+	acknowledgement := convertAcknowledgement(id, &body)
 	err = c.awaitConsumer(name, epoch, func(now time.Duration, core *peer.Peer, finish func(error)) {
 		if epoch != 0 || body.Result == client.ResultRunning { // Others may come from operators and subscribers.
 			c.getActivity(name).lastRequestAt = now
@@ -334,6 +334,37 @@ func (c *Consumers) Acknowledge(name string, epoch uint64, body client.Acknowled
 		}
 	})
 	return c.classifyAcknowledgementError(id, err)
+}
+
+func convertAcknowledgement(id record.OrderID, body *client.Acknowledgement) actuator.Acknowledgement {
+	return actuator.Acknowledgement{
+		ID: id, Attempt: body.Attempt, Response: actuator.Response(body.Result), Reason: body.Reason,
+		Reading:          actuator.Reading{Value: body.Value, IsDrifted: body.Drifted},
+		IsRetryRequested: body.Retry, IsUndelivered: body.Undelivered, IsBlocked: body.Blocked,
+	}
+}
+
+// WaitForSupersession returns true once the order is superseded for the consumer, and false if ctx ends first.
+// An epoch of 0 is not checked.
+func (c *Consumers) WaitForSupersession(ctx context.Context, name string, epoch uint64, orderID string) (isSuperseded bool, err error) {
+	entry, err := c.log.findEntry(orderID)
+	for err == nil {
+		changed := c.log.Changed()
+		err = c.awaitConsumer(name, epoch, func(now time.Duration, core *peer.Peer, finish func(error)) {
+			options, _, _ := core.Actuators().GetOptions(name) // The name exists.
+			order, _ := describeOrder(now, core, &entry, options)
+			isSuperseded = order.Superseded
+			finish(nil)
+		})
+		if isSuperseded || err != nil || ctx.Err() != nil {
+			break
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return isSuperseded, err
 }
 
 // classifyAcknowledgementError gives the refusal of an order that the log lacks the code of a missing order.

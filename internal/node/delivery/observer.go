@@ -207,7 +207,7 @@ func (r *observerRequest) appendNextEntry() bool {
 }
 
 func (r *observerRequest) matchesEntry(entry *store.Entry) bool {
-	return actuator.MatchesSubject(r.options.Subjects, entry.Subject) && isTargeted(r.core, entry, r.stored)
+	return actuator.MatchesSubject(r.options.Subjects, entry.Subject) && (r.options.AllTargets || isTargeted(r.core, entry, r.stored))
 }
 
 func (r *observerRequest) describeEntry(entry *store.Entry) client.Order {
@@ -229,10 +229,10 @@ func (r *observerRequest) awaitsFenceDate(order *client.Order, evidence *decisio
 
 // isFinished reports whether the observer will not get the order, or not again.
 func (r *observerRequest) isFinished(pending *PendingEntry, order *client.Order, evidence *decision.Evidence) bool {
-	isRetry := pending.retryAt != 0
-	return !order.Targeted || order.Unavailable != "" || order.Expired && !r.options.IncludeExpired ||
+	isUnneeded := !order.Targeted || pending.retryAt != 0 && order.Superseded
+	return isUnneeded && !r.options.AllTargets || order.Unavailable != "" || order.Expired && !r.options.IncludeExpired ||
 		r.isBacklog(order) && !r.awaitsFenceDate(order, evidence) ||
-		isRetry && order.Superseded || pending.IsOutstanding && order.OneShot && !r.stored.RetriesCommands
+		pending.IsOutstanding && order.OneShot && !r.stored.RetriesCommands
 }
 
 // finishEntry removes an element of Pending. Without a response, it counts as failed if it has had an attempt, or else as skipped.
@@ -300,6 +300,9 @@ func (r *observerRequest) acknowledge(k *actuator.Acknowledgement, onDone func(e
 func (r *observerRequest) applyResponse(index int, entry *store.Entry, k *actuator.Acknowledgement) {
 	pending := &r.Pending[index]
 	switch {
+	case k.Response == actuator.ResponseObserved:
+	case k.Response == actuator.ResponseInterrupted:
+		pending.IsRunning = false
 	case k.Response == actuator.ResponseRunning:
 		pending.IsRunning = true
 	case k.Response == actuator.ResponseUnstarted:

@@ -194,7 +194,9 @@ func describeHeads(heads *survey.Heads) *client.Heads {
 		if described.Values == nil {
 			described.Values = map[int]string{}
 		}
-		described.Values[value.Index] = value.Text
+		if described.Values[value.Index] = value.Text; value.IsDrifted {
+			described.Drifted = append(described.Drifted, value.Index)
+		}
 	}
 	return described
 }

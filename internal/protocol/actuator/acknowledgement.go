@@ -34,6 +34,10 @@ const (
 	ResponseUnstarted Response = "unstarted"
 	// ResponseDismissed ends the retries and the report of an order.
 	ResponseDismissed Response = "dismissed"
+	// ResponseInterrupted ends an attempt as the end of its process would, so that a superseded setpoint is no failure.
+	ResponseInterrupted Response = "interrupted"
+	// ResponseObserved only replaces the Reading of an order whose attempt has ended.
+	ResponseObserved Response = "observed"
 )
 
 // Acknowledgement is a consumer's report on an order.
@@ -42,6 +46,7 @@ type Acknowledgement struct {
 	// Attempt, unless it is 0, keeps a repeated failure from ending a later attempt.
 	Attempt  uint32
 	Response Response
+	Reading  Reading
 	// The remaining fields describe a failure. IsUndelivered means that the attempt certainly had no effect,
 	// and IsBlocked adds it to Handout.BlockedCount.
 	Reason                                     string
@@ -51,10 +56,11 @@ type Acknowledgement struct {
 // Validate returns the ErrInvalidRequest with which Set.Acknowledge refuses k for any order.
 func (k *Acknowledgement) Validate() error {
 	switch k.Response {
-	case ResponseNone, ResponseApplied, ResponseFailed, ResponseRunning, ResponseUnstarted, ResponseDismissed:
+	case ResponseNone, ResponseApplied, ResponseFailed, ResponseRunning, ResponseUnstarted, ResponseDismissed,
+		ResponseInterrupted, ResponseObserved:
 	default:
-		return newError(ErrInvalidRequest,
-			`result is %.40q, expected "applied", "failed", "running", "unstarted", "dismissed" or none`, k.Response)
+		return newError(ErrInvalidRequest, `result is %.40q, expected "applied", "failed", "running", "unstarted", `+
+			`"interrupted", "observed", "dismissed" or none`, k.Response)
 	}
 	if (k.IsRetryRequested || k.IsUndelivered) && k.Response != ResponseFailed {
 		return newError(ErrInvalidRequest, `retry or undelivered requires the result "failed", not %q`, k.Response)
@@ -62,7 +68,7 @@ func (k *Acknowledgement) Validate() error {
 	if k.IsBlocked && !k.IsUndelivered {
 		return newError(ErrInvalidRequest, "blocked requires undelivered")
 	}
-	return nil
+	return k.validateReading()
 }
 
 // Acknowledge records a report on an order, and may be repeated. With an epoch of 0, it may come from the subscriber of a
@@ -105,12 +111,16 @@ func (s *Set) applyAcknowledgement(a *actuator, k *Acknowledgement, hasEpoch boo
 	case isFound && k.Response == ResponseDismissed:
 		err = s.dismissOrder(a, subject, k.ID)
 	case cursor.isLaterAttempt(k) && k.Response != ResponseApplied,
-		k.Response == ResponseUnstarted && (!isInProgress || cursor.IsRunning):
+		k.Response == ResponseUnstarted && (!isInProgress || cursor.IsRunning), k.Response == ResponseInterrupted && !isInProgress:
 		return nil // The request is a repetition.
 	case !isInProgress && (!isFound || !s.getResult(a, k.ID).WasHandedOut):
 		return newError(ErrInvalidRequest, "order %s has not been handed to this consumer yet", k.ID)
 	case k.Response == ResponseUnstarted:
 		s.withdrawAttempt(a, subject)
+	case k.Response == ResponseInterrupted:
+		s.interruptAttempt(a, subject)
+	case k.Response == ResponseObserved:
+		s.recordObservation(a, subject, k, isInProgress)
 	case k.Response == ResponseRunning:
 		return s.markRunning(a, subject, k.ID)
 	default:
@@ -157,6 +167,7 @@ func (s *Set) recordResponse(a *actuator, subject string, k *Acknowledgement, is
 	if !isFromBridge || previous.Outcome != OutcomeFailed {
 		result.IsFromSubscriber = !hasEpoch && k.Response != ResponseNone
 		s.recordOutcome(a, subject, k)
+		result.recordReading(k.Reading, isInProgress)
 	}
 	if isInProgress {
 		if s.endAttempt(a, subject); k.IsBlocked {

@@ -266,7 +266,7 @@ func (r *Result) encode() []byte {
 	for _, text := range []string{r.Subject, string(r.Skip), string(r.Report), r.Detail} {
 		encoded = wire.AppendLengthPrefixed(encoded, []byte(text))
 	}
-	return encoded
+	return r.Reading.append(encoded)
 }
 
 func readResult(reader *wire.Reader) *Result {
@@ -275,6 +275,7 @@ func readResult(reader *wire.Reader) *Result {
 	r.Outcome, r.BlockedCount = Outcome(reader.Count(int(OutcomeFailed))), uint32(reader.Uvarint())
 	r.ReportedAt, r.Subject = int64(reader.Uvarint()), string(reader.LengthPrefixed())
 	r.Skip, r.Report, r.Detail = Reason(reader.LengthPrefixed()), Reason(reader.LengthPrefixed()), string(reader.LengthPrefixed())
+	r.Reading = readReading(reader)
 	return &r
 }
 

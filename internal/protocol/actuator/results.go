@@ -76,6 +76,8 @@ type Result struct {
 	ReportedAt   int64
 	BlockedCount uint32
 	Outcome      Outcome
+	// Reading is nil unless the consumer has reported one.
+	Reading *Reading
 	// WasHandedOut means that an attempt has ended. IsInterrupted and IsForwarded describe the last one:
 	// it had no acknowledgement, or one without a result.
 	WasHandedOut, IsInterrupted, IsForwarded bool

@@ -35,8 +35,9 @@ type Head struct {
 	Rank   record.Rank
 	State  State
 	Reason string
-	// Value is what the actuator reports for the subject, or "".
-	Value string
+	// Value is what the actuator reports for the subject, or "". IsDrifted means that the equipment has left the order's state.
+	Value     string
+	IsDrifted bool
 }
 
 // Heads is what a receipt of a state survey states. Its sequence of heads is Named, and then the others by ascending ID.
@@ -55,7 +56,9 @@ type Heads struct {
 // Value is the reported value of the head at Index of the sequence.
 type Value struct {
 	Index int
-	Text  string
+	// Text is empty if the receipt had room only for IsDrifted.
+	Text      string
+	IsDrifted bool
 }
 
 // setHeads states as much of heads as the receipt has room for, the results before the values.
@@ -82,13 +85,34 @@ func (r *Receipt) setHeads(heads []Head) {
 	for stated.Results = stated.Results[:min(len(stated.Results), baseReceiptSize)]; !r.fitsLimit(); {
 		stated.Results = stated.Results[:len(stated.Results)*3/4]
 	}
+	r.addValues(heads)
+}
+
+// addValues fills the remaining room with the drift of each head, then the values of those heads, and then the other values.
+func (r *Receipt) addValues(heads []Head) {
+	var drifted, described, others []Value
 	for index, head := range heads {
-		if head.Value == "" || len(head.Value) > MaxValueSize {
-			continue
+		value, isStated := Value{index, head.Value, head.IsDrifted}, head.Value != "" && len(head.Value) <= MaxValueSize
+		if head.IsDrifted {
+			drifted = append(drifted, Value{Index: index, IsDrifted: true})
 		}
-		if stated.Values = append(stated.Values, Value{index, head.Value}); !r.fitsLimit() {
-			stated.Values = stated.Values[:len(stated.Values)-1]
-			break
+		if isStated && head.IsDrifted {
+			described = append(described, value)
+		} else if isStated {
+			others = append(others, value)
+		}
+	}
+	for _, value := range slices.Concat(drifted, described, others) {
+		previous := r.Heads.Values
+		index, isFound := slices.BinarySearchFunc(previous, value, func(a, b Value) int { return a.Index - b.Index })
+		if r.Heads.Values = slices.Clone(previous); isFound {
+			r.Heads.Values[index] = value
+		} else {
+			r.Heads.Values = slices.Insert(r.Heads.Values, index, value)
+		}
+		if !r.fitsLimit() {
+			r.Heads.Values = previous
+			return
 		}
 	}
 }
@@ -104,7 +128,7 @@ func (h *Heads) append(encoded []byte) []byte {
 	}
 	encoded = binary.AppendUvarint(h.Results.append(binary.AppendUvarint(encoded, uint64(resultCount))), uint64(len(h.Values)))
 	for _, value := range h.Values {
-		encoded = wire.AppendLengthPrefixed(binary.AppendUvarint(encoded, uint64(value.Index)), []byte(value.Text))
+		encoded = wire.AppendLengthPrefixed(binary.AppendUvarint(encoded, uint64(value.Index)<<1|uint64(wire.EncodeFlags(value.IsDrifted))), []byte(value.Text))
 	}
 	return encoded
 }
@@ -120,7 +144,8 @@ func readHeads(reader *wire.Reader) *Heads {
 	headCount := len(h.Named) + h.OtherCount
 	h.Results = readResults(reader, reader.Count(headCount))
 	for range reader.Count(min(headCount, baseReceiptSize)) {
-		h.Values = append(h.Values, Value{reader.Count(headCount - 1), string(reader.Bytes(reader.Count(MaxValueSize)))})
+		key := reader.Count(2*headCount - 1)
+		h.Values = append(h.Values, Value{key >> 1, string(reader.Bytes(reader.Count(MaxValueSize))), key&1 != 0})
 	}
 	return h
 }

@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	loadNames         = flag.String("loads", "harsh", "comma-separated loads of TestDeployment: ordinary, harsh")
+	loadNames         = flag.String("loads", "harsh", "comma-separated loads of TestDeployment: staggered, ordinary, harsh")
 	oldExecutablePath = flag.String("old-executable", "", "absolute path of an earlier release, which TestDeployment adds to the fleet")
 	hasPowerLoss      = flag.Bool("power-loss", false, "give the peers of TestDeployment loop devices that lose unsynced writes; needs root")
 )
@@ -32,13 +32,17 @@ const (
 	cappedStride, oldDeviceStride = 5, 4
 	ordinaryFaultIntervalFactor   = 3
 	maxOrdinaryFaultDuration      = 30 * time.Second
+	maxStaggerDelay               = 3 * time.Second
 )
 
 // deployment turns a run into a fleet with bridges, disk caps, named witnesses, two desks, uneven traffic and an aged history.
 type deployment struct {
 	// With isHarsh, every fault can hit the second desk too, drafting clocks are wrong, and keys are rotated.
 	// Otherwise the clocks are right, faults are rarer, shorter and affect one peer, and both desks publish at their own peers.
-	isHarsh     bool
+	isHarsh bool
+	// With isStaggered, the second of two rival orders is drafted up to maxStaggerDelay after the first is handed to its peer.
+	// Otherwise both are signed, and then published at once.
+	isStaggered bool
 	bridgeKinds []bridgeKind
 }
 
@@ -55,14 +59,14 @@ func TestDeploymentKeepsThePromises(t *testing.T) {
 		})
 	})
 	for loadName := range strings.SplitSeq(*loadNames, ",") {
-		if loadName != "ordinary" && loadName != "harsh" {
-			t.Fatalf("-loads has %q, expected ordinary or harsh", loadName)
+		if !slices.Contains([]string{"staggered", "ordinary", "harsh"}, loadName) {
+			t.Fatalf("-loads has %q, expected staggered, ordinary or harsh", loadName)
 		}
 		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 			t.Run(fmt.Sprintf("%s/seed=%d", loadName, seed), func(t *testing.T) {
 				t.Parallel()
 				r := &run{executable: executable, peerCount: *peerCount, duration: *duration, faultInterval: *faultInterval,
-					deployment: &deployment{isHarsh: loadName == "harsh", bridgeKinds: kinds}}
+					deployment: &deployment{isHarsh: loadName == "harsh", isStaggered: loadName == "staggered", bridgeKinds: kinds}}
 				if r.isOrdinary() {
 					r.faultInterval *= ordinaryFaultIntervalFactor
 				}

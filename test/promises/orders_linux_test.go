@@ -129,10 +129,19 @@ func (r *run) createRecord(drafted *order, arguments ...string) (issuedAt time.T
 	return inspected.IssuedAt, true
 }
 
-// publishRivalOrders has both desks draft an order of one subject, and publishes them at the same time.
+// publishRivalOrders has both desks draft an order of one subject, and publishes them at the same time or staggered.
 func (r *run) publishRivalOrders(random *rand.Rand) {
 	subject := r.chooseSubject(random)
 	var rivals []order
+	var publishers sync.WaitGroup
+	defer publishers.Wait()
+	publishRivals := func() {
+		for _, rival := range rivals {
+			publisherRandom := forkRandom(random)
+			publishers.Go(func() { r.publishOrder(publisherRandom, rival) })
+		}
+		rivals = nil
+	}
 	for _, isFirst := range []bool{true, false} {
 		rivals = append(rivals, r.issueOrder(random, func(drafted *entry) {
 			if drafted.Subject = subject; r.deployment == nil {
@@ -141,13 +150,12 @@ func (r *run) publishRivalOrders(random *rand.Rand) {
 				drafted.DeskIndex = secondDeskIndex
 			}
 		}))
+		if isFirst && r.deployment != nil && r.deployment.isStaggered {
+			publishRivals()
+			sleepFor(r.ctx, time.Duration(random.Int64N(int64(maxStaggerDelay))))
+		}
 	}
-	var publishers sync.WaitGroup
-	for _, rival := range rivals {
-		publisherRandom := forkRandom(random)
-		publishers.Go(func() { r.publishOrder(publisherRandom, rival) })
-	}
-	publishers.Wait()
+	publishRivals()
 }
 
 // cancelOrder signs an order and a tombstone for it. It publishes the tombstone first in half of the cases.

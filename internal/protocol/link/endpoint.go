@@ -101,6 +101,8 @@ type Endpoint struct {
 	ready  [priorityCount]readyQueue
 	pacer  wire.Budget
 	sendAt time.Duration
+	// firstEventAt is the earliest argument of SetTime since the last Flush, or wire.Never.
+	firstEventAt time.Duration
 
 	access   access
 	downlink downlinkMeter
@@ -123,7 +125,7 @@ type Endpoint struct {
 func NewEndpoint(config Config, handler Handler) *Endpoint {
 	class := config.Session.Link
 	e := &Endpoint{
-		config: config, handler: handler, bySerial: make(map[uint32][]*Link), sendAt: wire.Never,
+		config: config, handler: handler, bySerial: make(map[uint32][]*Link), sendAt: wire.Never, firstEventAt: wire.Never,
 		orderFrameCounts:      make(map[uint64]int),
 		refreshedAt:           distantPast,
 		stall:                 stallDetector{acknowledgedSentAt: distantPast},
@@ -139,7 +141,7 @@ func NewEndpoint(config Config, handler Handler) *Endpoint {
 }
 
 // SetTime tells the Endpoint the time of an event that does not otherwise pass through it.
-func (e *Endpoint) SetTime(now time.Duration) { e.now = now }
+func (e *Endpoint) SetTime(now time.Duration) { e.now, e.firstEventAt = now, min(e.firstEventAt, now) }
 
 // HandleDatagram processes one received UDP payload, which it may modify.
 func (e *Endpoint) HandleDatagram(now time.Duration, from netip.AddrPort, datagram []byte) {

@@ -56,11 +56,13 @@ func (e *Endpoint) Flush(now time.Duration) {
 		}
 	}
 	clear(e.dirty)
-	e.dirty = e.dirty[:0]
+	e.dirty, e.firstEventAt = e.dirty[:0], wire.Never
 }
 
-// discardExpired applies Message.ExpiresAt to the head of one queue.
+// discardExpired applies Message.ExpiresAt to the head of one queue. The delay between an event and its Flush does not count:
+// on a saturated host it exceeds the lifetime of a response to a near peer, so that none would ever be sent.
 func (l *Link) discardExpired(now time.Duration, priority Priority) {
+	now = min(now, l.endpoint.firstEventAt)
 	queue := &l.sender.queues[priority]
 	var discardedNumber uint64
 	for f := queue.peek(); f != nil && f.expiresAt != 0 && now > f.expiresAt; f = queue.peek() {

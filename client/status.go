@@ -45,7 +45,7 @@ type Status struct {
 	DeviceSerial  uint32   `json:"device_serial"`
 	DeviceGroups  []string `json:"device_groups,omitempty"`
 	ListenAddress string   `json:"listen_address"`
-	// Contacts are the bootstrap and pinned addresses, as configured.
+	// Contacts are the addresses of the bootstrap peers, pinned peers and bases, as configured.
 	Contacts  []string  `json:"contacts,omitempty"`
 	StartedAt Timestamp `json:"started_at"`
 	// Cursor identifies the last entry of the log, and is empty if there is none.
@@ -70,6 +70,7 @@ type Status struct {
 
 	Evidence  EvidenceStatus `json:"evidence"`
 	Link      LinkStatus     `json:"link"`
+	Cell      *CellStatus    `json:"cell,omitempty"` // nil without a radio cell
 	CatchUp   CatchUpStatus  `json:"catch_up"`
 	Storage   StorageStatus  `json:"storage"`
 	Counters  Counters       `json:"counters"`
@@ -118,6 +119,7 @@ const (
 	ProblemWitnessConflict    ProblemCode = "witness_conflict"
 	ProblemUploadExcessive    ProblemCode = "upload_excessive"
 	ProblemListenFailed       ProblemCode = "listen_failed"
+	ProblemCellFault          ProblemCode = "cell_fault"
 	ProblemNoNeighbors        ProblemCode = "no_neighbors"
 	ProblemNotCurrent         ProblemCode = "not_current"
 	ProblemOrdersUnavailable  ProblemCode = "orders_unavailable"

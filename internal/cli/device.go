@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -78,6 +79,9 @@ func newDeviceInstallCommand() *cobra.Command {
 			output := command.OutOrStdout()
 			describeCertificate(bundle.Certificate).print(output)
 			printField(output, "Network", "%s, %s", display.Escape(bundle.Chain.Name()), bundle.Chain.NetworkID())
+			if config, _ := directory.LoadConfig(); len(bundle.CellBases) > 0 && !slices.Equal(config.Cell.Bases, bundle.CellBases) {
+				fmt.Fprintf(output, "WARNING: an existing quorumcast.toml is not changed; set its cell.bases to %s\n", joinEscaped(bundle.CellBases))
+			}
 			fmt.Fprintf(output, "Next: start or restart the daemon: quorumcast run --data %s\n", quoteArguments(dataPath))
 			return nil
 		},

@@ -20,7 +20,7 @@ import (
 type enrollOptions struct {
 	chainPath, keyPath, rosterPath  string
 	dataPath, outputPath, sheetPath string
-	bootstrap, groups               []string
+	bootstrap, cellBases, groups    []string
 	witnesses                       []record.DeviceFingerprint
 	mayReplace                      bool
 }
@@ -74,6 +74,7 @@ Keep the roster: coverage, revocation and retiring the enrollment key need it.`,
 	flags.StringVar(&options.outputPath, "out", "", "`PATH` of the enrollment file, or with --from of the output directory")
 	flags.StringVar(&options.sheetPath, "from", "", "`CSV` sheet of devices, with at least the columns name and serial")
 	flags.StringArrayVar(&options.bootstrap, "bootstrap", nil, "`[NAME@]HOST:PORT` of a witness, which also serves the first join (repeatable)")
+	flags.StringArrayVar(&options.cellBases, "cell-base", nil, "`IP:PORT` of a base of the radio cell that the device, or every row of the sheet, belongs to (repeatable)")
 	flags.Func("witness-fingerprint", "accept only the device with this `FINGERPRINT` as a witness; its status shows it (repeatable)", func(text string) error {
 		var fingerprint record.DeviceFingerprint
 		err := fingerprint.UnmarshalText([]byte(text))
@@ -118,7 +119,7 @@ func runEnroll(command *cobra.Command, options *enrollOptions) error {
 		options.rosterPath = enrollment.GetDefaultRosterPath(options.keyPath, chain.NetworkID())
 	}
 	issuer, err := enrollment.Open(enrollment.Config{
-		Chain: chain, Signer: key, RosterPath: options.rosterPath, Bootstrap: options.bootstrap, Witnesses: options.witnesses,
+		Chain: chain, Signer: key, RosterPath: options.rosterPath, Bootstrap: options.bootstrap, CellBases: options.cellBases, Witnesses: options.witnesses,
 		MayRestoreKey: options.mayReplace && options.sheetPath == "", // An outdated sheet must not undo a replacement.
 	})
 	if err != nil {
@@ -217,7 +218,7 @@ func warnOfOtherSettings(output io.Writer, results []enrollment.Result) {
 		}
 	}
 	if len(names) > 0 {
-		fmt.Fprintf(output, "WARNING: --bootstrap and --witness-fingerprint do not change an edited or used quorumcast.toml; edit it in the data directory of %s: %s\n",
+		fmt.Fprintf(output, "WARNING: --bootstrap, --cell-base and --witness-fingerprint do not change an edited or used quorumcast.toml; edit it in the data directory of %s: %s\n",
 			formatCount(len(names), "device"), joinEscaped(names))
 	}
 }

@@ -13,12 +13,12 @@ import (
 )
 
 func newRunCommand() *cobra.Command {
-	var dataDirectory, listenAddress, tunnelAddress string
-	var bootstrap []string
+	var dataDirectory, listenAddress, tunnelAddress, broadcastAddress string
+	var bootstrap, cellBases []string
 	var lossPercent float64
 	var isCheckOnly bool
 	command := &cobra.Command{
-		Use:   "run --data DIR [--listen HOST:PORT] [--bootstrap HOST:PORT]... [--tunnel-listen HOST:PORT]",
+		Use:   "run --data DIR [--listen HOST:PORT] [--bootstrap HOST:PORT]... [--tunnel-listen HOST:PORT] [--cell-broadcast IP:PORT | --cell-base IP:PORT...]",
 		Short: "Run the peer of a data directory until SIGINT or SIGTERM",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -33,7 +33,10 @@ func newRunCommand() *cobra.Command {
 			if command.Flags().Changed("tunnel-listen") {
 				config.Tunnel.Listen = tunnelAddress
 			}
-			config.Bootstrap = append(config.Bootstrap, bootstrap...)
+			if command.Flags().Changed("cell-broadcast") {
+				config.Cell.Broadcast = broadcastAddress
+			}
+			config.Bootstrap, config.Cell.Bases = append(config.Bootstrap, bootstrap...), append(config.Cell.Bases, cellBases...)
 			if err := errors.Join(config.Validate(), checkLossPercent(lossPercent)); err != nil {
 				return err
 			}
@@ -65,6 +68,8 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&listenAddress, "listen", "", "UDP `HOST:PORT`, instead of the one in quorumcast.toml (default "+datadir.DefaultListenAddress+")")
 	flags.StringArrayVar(&bootstrap, "bootstrap", nil, "`HOST:PORT` of a peer for the first join, besides those in quorumcast.toml; repeatable")
 	flags.StringVar(&tunnelAddress, "tunnel-listen", "", "TCP `HOST:PORT`, usually :443, for peers whose UDP is blocked, instead of tunnel.listen in quorumcast.toml")
+	flags.StringVar(&broadcastAddress, "cell-broadcast", "", "serve a radio cell at this broadcast or multicast `IP:PORT`, instead of cell.broadcast in quorumcast.toml")
+	flags.StringArrayVar(&cellBases, "cell-base", nil, "`IP:PORT` of a base of this station's radio cell, besides cell.bases in quorumcast.toml; repeatable")
 	flags.BoolVar(&isCheckOnly, "check", false, "validate the credentials and print the effective configuration, without running")
 	flags.Float64Var(&lossPercent, "simulated-loss", 0, "drop this `PERCENT` of outgoing packets; only on a loopback address")
 	return command

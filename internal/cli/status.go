@@ -57,6 +57,9 @@ func writeStatus(output io.Writer, status *client.Status) error {
 	if status.Link.Path != "" {
 		fmt.Fprintf(table, "Path:\t%s\n", display.Escape(status.Link.DescribePath()))
 	}
+	if status.Cell != nil {
+		fmt.Fprintf(table, "Radio cell:\t%s\n", display.Escape(status.Cell.Describe()))
+	}
 	fmt.Fprintf(table, "Deadline:\t%s\n", status.Link.DescribeCapacity())
 	fmt.Fprintf(table, "Witnesses:\t%s\n", describeWitnesses(status))
 	for _, reason := range status.Evidence.Awaited {

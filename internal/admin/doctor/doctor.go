@@ -54,13 +54,14 @@ const (
 	checkDisk          = "disk"
 	checkReachability  = "reachability"
 	checkPath          = "path"
+	checkCell          = "cell"
 	checkLink          = "link"
 	checkBacklog       = "backlog"
 	checkCheckpoint    = "checkpoint"
 	checkConsumers     = "consumers"
 )
 
-var checkOrder = []string{checkConfiguration, checkIdentity, checkDaemon, checkChain, checkHeads, checkClock, checkDisk, checkReachability, checkPath, checkLink, checkBacklog, checkCheckpoint, checkConsumers}
+var checkOrder = []string{checkConfiguration, checkIdentity, checkDaemon, checkChain, checkHeads, checkClock, checkDisk, checkReachability, checkPath, checkCell, checkLink, checkBacklog, checkCheckpoint, checkConsumers}
 
 var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemDiskWriteFailed:    checkDisk,
@@ -69,6 +70,7 @@ var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemWitnessConflict:    checkCheckpoint,
 	client.ProblemOrdersUnavailable:  checkBacklog,
 	client.ProblemUploadExcessive:    checkLink,
+	client.ProblemCellFault:          checkCell,
 	client.ProblemListenFailed:       checkDaemon,
 	client.ProblemLogDamaged:         checkDisk,
 	client.ProblemNoNeighbors:        checkReachability,
@@ -143,6 +145,7 @@ func Diagnose(ctx context.Context, directory datadir.Directory, now time.Time) [
 	r.pass(checkConfiguration, "quorumcast.toml gives listen %s, %d bootstrap and %d pinned addresses", config.Listen, len(config.Bootstrap), len(config.Pinned))
 	if isRunning {
 		r.checkPath(status.Link)
+		r.checkCell(status.Cell)
 		r.checkNeighbors(status)
 		r.checkLink(status.Link)
 		r.checkBacklog(status)
@@ -271,8 +274,22 @@ func (r *report) checkPath(link client.LinkStatus) {
 	r.pass(checkPath, "%s", link.DescribePath())
 }
 
+// checkCell adds warnings. The status has reported the faults.
+func (r *report) checkCell(cell *client.CellStatus) {
+	switch {
+	case cell == nil:
+		return
+	case cell.State == client.CellStandby && cell.Source != "":
+		r.add(checkCell, LevelWarning, "%s; unless this is a second base, check that the stations' cell.bases has %s", cell.Describe(), cell.Source)
+	case cell.State == client.CellJoining || cell.State == client.CellUnserved:
+		r.add(checkCell, LevelWarning, "%s; joining can take a minute", cell.Describe())
+	}
+	r.pass(checkCell, "%s", cell.Describe())
+}
+
 func (r *report) checkNeighbors(status client.Status) {
-	if status.NeighborCount > 0 && status.NeighborCount < minNeighborCount {
+	isCellStation := status.Cell != nil && status.Cell.Broadcast == ""
+	if status.NeighborCount > 0 && status.NeighborCount < minNeighborCount && !isCellStation {
 		advice := "check that UDP may reach any address and port"
 		if status.Link.Path == client.PathTCP {
 			advice = "set tunnel.listen at more public peers, since one TCP connection can stall"

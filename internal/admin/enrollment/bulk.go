@@ -195,7 +195,7 @@ func (i *Issuer) updateDirectory(row *bulkRow) error {
 	if err := row.keyDirectory.InstallWitnesses(i.enrolledWitnesses); err != nil {
 		return err
 	}
-	isCurrent, err := row.keyDirectory.UpdateUnusedConfig(i.Bootstrap, i.Witnesses...)
+	isCurrent, err := row.keyDirectory.UpdateUnusedConfig(i.Bootstrap, i.CellBases, i.Witnesses...)
 	row.result.HasOtherSettings = !isCurrent
 	return err
 }

@@ -21,6 +21,7 @@ type Bundle struct {
 	Chain       *record.Chain
 	Certificate *record.Certificate
 	Bootstrap   []string
+	CellBases   []string
 	Witnesses   []record.DeviceFingerprint
 	// EnrolledWitnesses names the devices at some of the Bootstrap addresses.
 	EnrolledWitnesses []witness.Enrolled
@@ -35,7 +36,7 @@ type Bundle struct {
 // BuildIdentity returns what the device with key installs.
 func (b Bundle) BuildIdentity(key ed25519.PrivateKey) datadir.Identity {
 	return datadir.Identity{DeviceKey: key, Certificate: b.Certificate, Chain: b.Chain, IsNeverRun: b.IsFirstEnrollment, IsRestoredKey: b.IsRestoredKey,
-		RestorationID: b.RestorationID, Witnesses: b.EnrolledWitnesses}
+		RestorationID: b.RestorationID, Witnesses: b.EnrolledWitnesses, CellBases: b.CellBases}
 }
 
 type encodedBundle struct {
@@ -47,6 +48,7 @@ type encodedBundle struct {
 	IsRestoredKey     bool                       `json:"restored_key,omitempty"`
 	RestorationID     string                     `json:"restoration_id,omitempty"`
 	EnrolledWitnesses []encodedWitness           `json:"witnesses,omitempty"`
+	CellBases         []string                   `json:"cell_bases,omitempty"`
 }
 
 type encodedWitness struct {
@@ -72,7 +74,7 @@ func (b Bundle) Encode() ([]byte, error) {
 		witnesses = append(witnesses, encodedWitness{w.Address, string(w.Certificate.Armor())})
 	}
 	content, err := json.MarshalIndent(encodedBundle{b.Bootstrap, b.Witnesses, string(b.Certificate.Armor()), string(b.Chain.Armor()),
-		b.IsFirstEnrollment, b.IsRestoredKey, b.RestorationID, witnesses}, "", "  ")
+		b.IsFirstEnrollment, b.IsRestoredKey, b.RestorationID, witnesses, b.CellBases}, "", "  ")
 	return append(content, '\n'), err
 }
 
@@ -88,7 +90,7 @@ func (b *Bundle) inheritFromFile(path string) {
 		return
 	}
 	b.IsFirstEnrollment = b.IsFirstEnrollment || earlier.IsFirstEnrollment
-	if len(b.Bootstrap) > 0 && len(b.Witnesses) >= len(earlier.Witnesses) && len(earlier.EnrolledWitnesses) == 0 {
+	if len(b.Bootstrap) > 0 && len(b.Witnesses) >= len(earlier.Witnesses) && len(earlier.EnrolledWitnesses)+len(earlier.CellBases) == 0 {
 		return
 	}
 	if chain, err := record.ParseChain([]byte(earlier.Chain)); err != nil || chain.NetworkID() != b.Chain.NetworkID() {
@@ -96,6 +98,9 @@ func (b *Bundle) inheritFromFile(path string) {
 	}
 	if len(b.Bootstrap) == 0 {
 		b.Bootstrap = earlier.Bootstrap
+	}
+	if len(b.CellBases) == 0 {
+		b.CellBases = earlier.CellBases
 	}
 	if len(b.Witnesses) == 0 {
 		b.Witnesses = earlier.Witnesses
@@ -117,7 +122,7 @@ func ParseBundle(content []byte) (bundle Bundle, err error) {
 		return Bundle{}, fmt.Errorf("not an enrollment file from 'quorumcast device enroll --out': %w", err)
 	}
 	bundle.Bootstrap, bundle.Witnesses, bundle.IsFirstEnrollment = encoded.Bootstrap, encoded.Witnesses, encoded.IsFirstEnrollment
-	bundle.IsRestoredKey, bundle.RestorationID = encoded.IsRestoredKey, encoded.RestorationID
+	bundle.IsRestoredKey, bundle.RestorationID, bundle.CellBases = encoded.IsRestoredKey, encoded.RestorationID, encoded.CellBases
 	if bundle.EnrolledWitnesses, err = encoded.parseWitnesses(); err != nil {
 		return Bundle{}, err
 	}

@@ -38,6 +38,7 @@ type Config struct {
 	RosterPath string
 	// Bootstrap holds HOST:PORT, or NAME@HOST:PORT for a device of the roster. Open removes the names.
 	Bootstrap []string
+	CellBases []string
 	Witnesses []record.DeviceFingerprint
 	// MayRestoreKey lets a station return to a key that it replaced, which undoes a mistaken replacement.
 	MayRestoreKey bool
@@ -76,7 +77,7 @@ type Result struct {
 	Change Change
 	// InheritedColumns names the fields that the device took from its earlier roster entry.
 	InheritedColumns []string
-	// HasOtherSettings is true for a data directory whose edited or used configuration lacks Config.Bootstrap or Config.Witnesses.
+	// HasOtherSettings is true for a data directory whose edited or used configuration lacks Config.Bootstrap, Config.CellBases or Config.Witnesses.
 	HasOtherSettings bool
 	// isFirstEnrollment is true if the roster had no entry for the station, not even one without a key. Only then
 	// is it certain that no earlier device executed commands there.
@@ -98,7 +99,7 @@ func Open(config Config) (*Issuer, error) {
 	}
 	issuer := &Issuer{Config: config, issuerID: key.IssuerID()}
 	issuer.Bootstrap, issuer.namedAddresses = splitBootstrap(config.Bootstrap)
-	if _, err := datadir.RenderConfig(issuer.Bootstrap); err != nil {
+	if _, err := datadir.RenderConfig(issuer.Bootstrap, issuer.CellBases); err != nil {
 		return nil, err
 	}
 	if issuer.lock, err = safefile.LockDirectory(config.RosterPath); err != nil {
@@ -196,7 +197,7 @@ func (i *Issuer) enrollOne(device roster.Device, prepare func() error, deliver f
 }
 
 func (i *Issuer) buildBundle(result Result) Bundle {
-	return Bundle{Chain: i.Chain, Certificate: result.Entry.Issued, Bootstrap: i.Bootstrap, Witnesses: i.Witnesses, IsFirstEnrollment: result.isFirstEnrollment,
+	return Bundle{Chain: i.Chain, Certificate: result.Entry.Issued, Bootstrap: i.Bootstrap, CellBases: i.CellBases, Witnesses: i.Witnesses, IsFirstEnrollment: result.isFirstEnrollment,
 		IsRestoredKey: result.isRestoredKey, RestorationID: result.Entry.RestorationID, EnrolledWitnesses: i.enrolledWitnesses}
 }
 

@@ -19,7 +19,7 @@ var problemCodes = []client.ProblemCode{
 	client.ProblemDiskCapExceeded, client.ProblemPinDamaged, client.ProblemListenFailed, client.ProblemWitnessConflict,
 	client.ProblemUploadExcessive, client.ProblemDiskWriteFailed, client.ProblemLogDamaged, client.ProblemNoNeighbors, client.ProblemFork,
 	client.ProblemCertificateRefused, client.ProblemUnsealedOrders, client.ProblemPagesMissing,
-	client.ProblemRevocationsOmitted, client.ProblemNotCurrent, client.ProblemOrdersUnavailable,
+	client.ProblemRevocationsOmitted, client.ProblemNotCurrent, client.ProblemOrdersUnavailable, client.ProblemCellFault,
 	client.ProblemConsumerDead, client.ProblemOrderFailed, client.ProblemCommandSkipped,
 	client.ProblemOrderFenced, client.ProblemOrderOvertaken, client.ProblemOrderUnverified, client.ProblemResultMissing,
 	client.ProblemClonedIdentity, client.ProblemSuccessorOverdue, client.ProblemWitnessCapped,
@@ -34,6 +34,7 @@ func NewMetricsHandler(peer Peer, consumers *delivery.Consumers) http.Handler {
 		page.addHealth(&status)
 		page.addEvidence(&status.Evidence)
 		page.addCheckpoint(status.Checkpoint)
+		page.addCell(status.Cell)
 		page.addCounters(&status.Counters)
 		page.addConsumers(consumers.List())
 		writer.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
@@ -83,6 +84,21 @@ func (p *metricsPage) addCheckpoint(checkpoint *client.CheckpointStatus) {
 	}
 	p.addMetric("current", "1 if the peer has every header in a recent checkpoint of a witness.", convertBool(isCurrent))
 	p.addMetric("checkpoint_age_seconds", "Age of the latest such checkpoint, or +Inf if there was none since the start.", ageSeconds)
+}
+
+func (p *metricsPage) addCell(cell *client.CellStatus) {
+	if cell == nil {
+		return
+	}
+	p.startFamily("cell_state", "1 for the state of this base or station of a radio cell.")
+	for _, state := range []client.CellState{client.CellBroadcasting, client.CellStandby, client.CellJoining, client.CellServed, client.CellUnserved} {
+		p.addSample(convertBool(cell.State == state), "state", string(state))
+	}
+	p.addMetric("cell_stations", "Stations that the base has admitted.", float64(cell.StationCount))
+	p.addMetric("cell_backlog", "Orders that a base has yet to broadcast, or blocks that a station has yet to decode.", float64(cell.BacklogCount))
+	p.addMetric("cell_broadcast_bytes_total", "UDP payload that a base has broadcast, or a station has received.", float64(cell.BroadcastBytes))
+	p.addMetric("cell_repair_requests_total", "Requests for lost broadcasts, received by a base or sent by a station.", float64(cell.RepairRequests))
+	p.addMetric("cell_refused_broadcasts_total", "Broadcasts of a station's base that failed a check.", float64(cell.RefusedBroadcasts))
 }
 
 func (p *metricsPage) addCounters(counters *client.Counters) {

@@ -152,6 +152,8 @@ func (d *Daemon) start() (err error) {
 	d.log = delivery.NewLog(d.store, d.loop.inspectCore)
 	d.loop.wakeConsumers, d.consumers = d.log.Wake, delivery.NewConsumers(d.ctx, d.log, d.store.ReadJournal(), d.Call)
 	d.loop.setThreadCount, d.loop.isOperator = d.options.SetThreadCount, d.identity.Certificate.Operator
+	d.loop.cell.settings = config.Cell
+	d.startMulticast()
 	if err := d.startPaths(); err != nil {
 		return err
 	}
@@ -221,7 +223,7 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 		Link:           d.options.Config.Link.Override(d.identity.Certificate.Link),
 		IsUplinkCapped: d.options.Config.Link.UplinkKbit != nil, IsDownlinkCapped: d.options.Config.Link.DownlinkKbit != nil,
 		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
-		ContactEntries: d.listContactEntries(nil), WitnessPins: d.options.Config.WitnessFingerprints,
+		ContactEntries: d.listContactEntries(nil), WitnessPins: d.options.Config.WitnessFingerprints, Cell: d.options.Config.Cell.GetSettings(),
 		Published: listPublishedOrders(d.store), LogEpoch: d.store.GetEpoch(), IsNeverRun: d.store.IsNeverRun(), Clocks: d.getClocks(),
 		Index: buildIndex(d.store), State: states, Journal: d.store.ReadJournal(), Version: version.Get(),
 		HasDiskCap:      d.options.Config.Storage.MaxMiB > 0,

@@ -33,6 +33,10 @@ func (d *Daemon) startInterfaceWatch() {
 	updateCore := func() error {
 		addresses, err := listInterfaceAddresses()
 		addresses, omittedCount := selectAddresses(addresses)
+		radioAddresses := d.loop.cell.listLocalAddresses()
+		for index, address := range addresses { // A search on a shared channel would link every pair of stations.
+			addresses[index].canBroadcast = address.canBroadcast && !slices.Contains(radioAddresses, address.prefix.Addr())
+		}
 		local := describeLocalNetwork(addresses, listen.Port(), d.options.Config.LANDiscovery)
 		local.HasContacts = len(d.options.Config.Bootstrap)+len(d.options.Config.Pinned) > 0
 		if err == nil && !reflect.DeepEqual(local, known) {
@@ -102,11 +106,16 @@ func describeLocalNetwork(addresses []interfaceAddress, port uint16, searchesLAN
 			continue
 		}
 		local.LANs = append(local.LANs, address.prefix)
-		broadcast := host.As4()
-		binary.BigEndian.PutUint32(broadcast[:], binary.BigEndian.Uint32(broadcast[:])|math.MaxUint32>>address.prefix.Bits())
 		for _, port := range slices.Compact([]uint16{port, datadir.DefaultPort}) {
-			local.BroadcastAddresses = append(local.BroadcastAddresses, netip.AddrPortFrom(netip.AddrFrom4(broadcast), port))
+			local.BroadcastAddresses = append(local.BroadcastAddresses, netip.AddrPortFrom(computeBroadcastAddress(address.prefix), port))
 		}
 	}
 	return local
+}
+
+// computeBroadcastAddress returns the last address of an IPv4 subnet.
+func computeBroadcastAddress(subnet netip.Prefix) netip.Addr {
+	broadcast := subnet.Addr().As4()
+	binary.BigEndian.PutUint32(broadcast[:], binary.BigEndian.Uint32(broadcast[:])|math.MaxUint32>>subnet.Bits())
+	return netip.AddrFrom4(broadcast)
 }

@@ -45,6 +45,7 @@ type eventLoop struct {
 	isStopped bool
 	effects   peer.Effects
 	paths     *paths
+	cell      cellDriver
 	outgoing  []datagram
 	// flushedAt is the latest time that the core has been given, and deadline the time to which timer is set.
 	flushedAt, deadline time.Duration
@@ -113,6 +114,7 @@ func (l *eventLoop) handleBatch(batch []datagram, responder *probe.Responder) ti
 		if answer := responder.BuildAnswer(now, received.data); answer != nil {
 			l.outgoing = append(l.outgoing, datagram{address: received.address, data: answer})
 		} else {
+			l.cell.recordArrival(now, received)
 			l.paths.router.HandleUDP(now, received.address, received.data)
 			l.core.HandlePacket(now, received.address, received.data)
 		}

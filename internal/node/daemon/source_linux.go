@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"net"
 	"net/netip"
 	"sync"
 	"time"
@@ -100,14 +99,10 @@ func (t *sourceTable) useDefaultSource(remote netip.AddrPort) {
 	t.routes.set(remote, sourceRoute{})
 }
 
-// findDefaultSource asks the routing table. It sends no packet.
+// findDefaultSource returns the zero address if remote has no route.
 func findDefaultSource(remote netip.AddrPort) netip.Addr {
-	connection, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(remote))
-	if err != nil {
-		return netip.Addr{}
-	}
-	defer func() { _ = connection.Close() }()
-	return connection.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
+	source, _ := findSource(netip.Addr{}, remote)
+	return source
 }
 
 // packetInfo is a control message with a local address: IP_PKTINFO on an IPv4 socket, and otherwise IPV6_PKTINFO.

@@ -33,7 +33,7 @@ func (d *Daemon) GetStatus() client.Status {
 		NetworkName: d.identity.Chain.Name(), NetworkID: d.identity.Chain.NetworkID().String(), ChainHead: core.HeadHash.String(),
 		DeviceName: certificate.Name, DeviceSerial: certificate.Serial, DeviceGroups: certificate.Groups,
 		Version: version.Get(), ListenAddress: d.listenAddress,
-		Contacts: slices.Concat(d.options.Config.Bootstrap, d.options.Config.Pinned), StartedAt: client.Timestamp{Time: d.startedAt},
+		Contacts: slices.Concat(d.options.Config.Bootstrap, d.options.Config.Pinned, d.options.Config.Cell.Bases), StartedAt: client.Timestamp{Time: d.startedAt},
 		NewestIssuedAt: client.NewTimestamp(newestIssuedAt), WindowStart: client.NewTimestamp(core.WindowStart),
 		RevokedDeviceCount: len(core.Chain.RevokedDevices), LossRate: core.LossRate,
 		Link: describeLink(&core), CatchUp: describeCatchUp(core.CatchUp), Counters: describeCounters(&core, traffic),
@@ -56,6 +56,7 @@ func (d *Daemon) GetStatus() client.Status {
 	status.Problems = append(status.Problems, listUploadProblems(core.ExcessiveClients)...)
 	status.Problems = append(status.Problems, d.listStartProblems()...)
 	status.Problems = append(status.Problems, delivery.ListProblems(consumers)...)
+	d.describeCell(&status, &core.Cell, uptime)
 	d.addUnsealedReports(&status, core.Chain.Reports)
 	status.Healthy = len(status.Problems) == 0
 	if entry, isFound := d.store.GetEntry(storage.EntryCount); isFound {

@@ -37,7 +37,7 @@ func (d *Daemon) startPaths() error {
 	listen, _ := netip.ParseAddrPort(d.listenAddress) // It is invalid only for Options.Socket.
 	p.listensOnLoopback = listen.Addr().IsLoopback()
 	_, isUDP := d.options.Socket.(*net.UDPConn)
-	p.dialsTunnels = isUDP && config.Port != 0 && config.Listen == "" // A listener is public.
+	p.dialsTunnels = isUDP && config.Port != 0 && config.Listen == "" && !d.loop.cell.settings.IsStation() // A listener is public, and a channel too slow.
 	p.router, d.loop.paths = route.New(d.loop.core, p, p.canDial), p
 	p.setContacts(d.listContactEntries(nil))
 	if config.Listen == "" {

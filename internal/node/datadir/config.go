@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -33,6 +34,7 @@ type Config struct {
 	LANDiscovery        bool                       `toml:"lan_discovery"`
 	Link                LinkConfig                 `toml:"link"`
 	Tunnel              TunnelConfig               `toml:"tunnel"`
+	Cell                CellConfig                 `toml:"cell"`
 	Storage             StorageConfig              `toml:"storage"`
 	Metrics             MetricsConfig              `toml:"metrics"`
 	Clock               ClockConfig                `toml:"clock"`
@@ -182,7 +184,7 @@ func (c *Config) Validate() error {
 	if c.Logging.Format != "text" && c.Logging.Format != "json" {
 		return fmt.Errorf(`logging.format is %q, expected "text" or "json"`, c.Logging.Format)
 	}
-	return c.Link.validate()
+	return cmp.Or(c.Link.validate(), c.validateCell())
 }
 
 func (l *LinkConfig) validate() error {

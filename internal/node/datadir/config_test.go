@@ -16,7 +16,7 @@ func TestTemplateHasDefaultValues(t *testing.T) {
 
 func TestRenderConfigSetsBootstrapAddresses(t *testing.T) {
 	expected := []string{"seed.example:7450", "[2001:db8::1]:7450"}
-	content, err := RenderConfig(expected)
+	content, err := RenderConfig(expected, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -38,6 +38,8 @@ type Identity struct {
 	RestorationID string
 	// Witnesses replace the saved ones at their addresses. LoadIdentity does not set it.
 	Witnesses []witness.Enrolled
+	// CellBases become cell.bases in a new configuration file. LoadIdentity does not set it.
+	CellBases []string
 }
 
 // Validate checks that the certificate is for the device key, and that the chain verifies it.
@@ -126,7 +128,7 @@ func (d Directory) Install(identity Identity, bootstrap []string, witnesses ...r
 	if err := identity.Validate(); err != nil {
 		return err
 	}
-	config, err := RenderConfig(bootstrap, witnesses...)
+	config, err := RenderConfig(bootstrap, identity.CellBases, witnesses...)
 	if err != nil {
 		return err
 	}
@@ -186,7 +188,7 @@ func (d Directory) isNewRestoration(identity Identity) bool {
 // validation or syncs. It serves callers that create thousands of directories
 // and then sync the file system once.
 func (d Directory) InstallUnsynced(identity Identity, bootstrap []string, witnesses ...record.DeviceFingerprint) error {
-	config, err := RenderConfig(bootstrap, witnesses...)
+	config, err := RenderConfig(bootstrap, identity.CellBases, witnesses...)
 	if err != nil {
 		return err
 	}

@@ -16,15 +16,18 @@ import (
 var configTemplate []byte
 
 // RenderConfig returns the annotated configuration file that enrollment
-// installs: every key at its default, except the given bootstrap addresses and witnesses.
-func RenderConfig(bootstrap []string, witnesses ...record.DeviceFingerprint) ([]byte, error) {
+// installs: every key at its default, except the given bootstrap addresses, bases and witnesses.
+func RenderConfig(bootstrap, cellBases []string, witnesses ...record.DeviceFingerprint) ([]byte, error) {
 	config := DefaultConfig()
-	config.Bootstrap = bootstrap
+	config.Bootstrap, config.Cell.Bases = bootstrap, cellBases
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
 	content, err := setTemplateList(configTemplate, "bootstrap", bootstrap)
 	if err != nil {
+		return nil, err
+	}
+	if content, err = setTemplateList(content, "bases", cellBases); err != nil {
 		return nil, err
 	}
 	return setTemplateList(content, "witness_fingerprints", witnesses)
@@ -43,8 +46,8 @@ func setTemplateList[T any](content []byte, key string, values []T) ([]byte, err
 
 // UpdateUnusedConfig gives the configuration file the lists that are not empty, unless the file has been edited or the
 // device has run. It reports whether the file has them afterwards.
-func (d Directory) UpdateUnusedConfig(bootstrap []string, witnesses ...record.DeviceFingerprint) (isCurrent bool, err error) {
-	if len(bootstrap)+len(witnesses) == 0 {
+func (d Directory) UpdateUnusedConfig(bootstrap, cellBases []string, witnesses ...record.DeviceFingerprint) (isCurrent bool, err error) {
+	if len(bootstrap)+len(cellBases)+len(witnesses) == 0 {
 		return true, nil
 	}
 	config, err := d.LoadConfig()
@@ -54,20 +57,23 @@ func (d Directory) UpdateUnusedConfig(bootstrap []string, witnesses ...record.De
 	if len(bootstrap) == 0 {
 		bootstrap = config.Bootstrap
 	}
+	if len(cellBases) == 0 {
+		cellBases = config.Cell.Bases
+	}
 	if len(witnesses) == 0 {
 		witnesses = config.WitnessFingerprints
 	}
-	if slices.Equal(bootstrap, config.Bootstrap) && slices.Equal(witnesses, config.WitnessFingerprints) {
+	if slices.Equal(bootstrap, config.Bootstrap) && slices.Equal(cellBases, config.Cell.Bases) && slices.Equal(witnesses, config.WitnessFingerprints) {
 		return true, nil
 	}
-	unedited, err := RenderConfig(config.Bootstrap, config.WitnessFingerprints...)
+	unedited, err := RenderConfig(config.Bootstrap, config.Cell.Bases, config.WitnessFingerprints...)
 	if err != nil {
 		return false, err
 	}
 	if content, err := safefile.Read(d.ConfigPath(), maxConfigSize); err != nil || !bytes.Equal(content, unedited) || !isAbsent(d.StorePath()) {
 		return false, err
 	}
-	updated, err := RenderConfig(bootstrap, witnesses...)
+	updated, err := RenderConfig(bootstrap, cellBases, witnesses...)
 	if err != nil {
 		return false, err
 	}

@@ -3,6 +3,7 @@ package record
 import (
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // maxFileSignatureCount lets every administrator of two generations sign a rotation.
@@ -27,6 +28,10 @@ type File struct {
 // Generation and payload fields; the caller sets Nonce and IssuedAt.
 func NewOrderFile(chain *Chain, header Header, payload []byte) (*File, error) {
 	header.Generation = chain.head.Number
+	if !header.System && strings.HasPrefix(FoldName(header.Subject), SystemSubjectPrefix) {
+		return nil, fmt.Errorf("create order: subject %.80q has the prefix of system orders, whose only subjects are %q and %q",
+			header.Subject, WitnessesSubject, CertificateSubject)
+	}
 	if err := header.SetPayload(payload); err != nil {
 		return nil, fmt.Errorf("create order: %w", err)
 	}

@@ -32,7 +32,9 @@ type Header struct {
 	// OneShot marks a command, which runs at most once and supersedes no other order.
 	OneShot bool
 	// Tombstone marks a setpoint without a payload, which no actuator gets.
-	Tombstone   bool
+	Tombstone bool
+	// System marks an order for the peer itself. It requires IsSystemSubject, and excludes OneShot and ExpiresAt.
+	System      bool
 	PayloadSize int
 	// InlinePayload is the payload if Body is nil.
 	InlinePayload []byte

@@ -72,9 +72,9 @@ func (h *Header) GetVersion() int64 { return max(h.IssuedAt, h.Version) }
 // GetRank returns the rank of the order id, whose header is h.
 func (h *Header) GetRank(id OrderID) Rank { return Rank{h.Generation, h.GetVersion(), id} }
 
-// listExtensions returns Extensions and those that encode Version, Tombstone and Predecessor.
+// listExtensions returns Extensions and those that encode Version, Tombstone, Predecessor and System.
 func (h *Header) listExtensions() []Extension {
-	if h.Version <= h.IssuedAt && !h.Tombstone && h.Predecessor == 0 {
+	if h.Version <= h.IssuedAt && !h.Tombstone && h.Predecessor == 0 && !h.System {
 		return h.Extensions
 	}
 	extensions := slices.Clone(h.Extensions)
@@ -87,15 +87,21 @@ func (h *Header) listExtensions() []Extension {
 	if h.Predecessor != 0 {
 		extensions = append(extensions, Extension{Tag: predecessorTag, Value: binary.BigEndian.AppendUint64(nil, h.Predecessor)})
 	}
+	if h.System {
+		extensions = append(extensions, Extension{Tag: systemTag, Critical: true})
+	}
 	slices.SortStableFunc(extensions, compareExtensionTags)
 	return extensions
 }
 
-// decodeExtensions sets Version, Tombstone, Predecessor and Extensions. An ignorable extension with an invalid value stays in
-// Extensions, since a peer that predates its tag accepts and relays it.
+// decodeExtensions sets Version, Tombstone, Predecessor, System and Extensions. An ignorable extension with an invalid value
+// stays in Extensions, since a peer that predates its tag accepts and relays it.
 func (h *Header) decodeExtensions(d *decoder) {
-	h.Extensions = slices.DeleteFunc(d.readExtensions(tombstoneTag), func(extension Extension) bool {
-		if extension.Critical {
+	h.Extensions = slices.DeleteFunc(d.readExtensions(tombstoneTag, systemTag), func(extension Extension) bool {
+		if extension.Critical && extension.Tag == systemTag {
+			h.decodeSystemExtension(d, extension.Value)
+			return true
+		} else if extension.Critical {
 			if h.Tombstone = true; len(extension.Value) > 0 || h.OneShot || h.PayloadSize > 0 {
 				d.fail(ErrMalformed, "a tombstone has an extension value, a payload or the flag one_shot")
 			}

@@ -108,7 +108,7 @@ func (d *Daemon) ListHeads(subjectPatterns []string) (entries []store.Entry) {
 		d.Call(func(_ time.Duration, core *peer.Peer) { heads = core.ListHeads(scope) })
 	}
 	for index := range heads {
-		if head := &heads[index]; actuator.MatchesSubject(subjectPatterns, head.Subject.String()) {
+		if head := &heads[index]; actuator.MatchesPatterns(subjectPatterns, head.Subject.String()) {
 			entries = append(entries, store.Entry{
 				ID: head.ID, Generation: head.Generation, Version: head.Version, IssuedAt: head.IssuedAt, ExpiresAt: head.ExpiresAt,
 				Subject: head.Subject.String(), TargetGroups: head.Targets.List(), OneShot: head.OneShot, Tombstone: head.Tombstone,

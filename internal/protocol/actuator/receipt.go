@@ -54,6 +54,9 @@ var receiptStates = [...]survey.State{
 func (s *Set) GetReceipt(now time.Duration, id record.OrderID) (state survey.State, reason string) {
 	s.refresh(now)
 	order, isKnown := s.config.Device.FindOrder(id)
+	if isKnown && record.IsSystemSubject(order.Subject) && s.config.GetSystemReceipt != nil {
+		return s.config.GetSystemReceipt(now, new(order))
+	}
 	highest, reason := standingNoMatch, string(ReasonNoMatch)
 	if !isKnown {
 		reason = string(ReasonAbandoned)

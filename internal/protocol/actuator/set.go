@@ -11,6 +11,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -71,6 +72,8 @@ type Config struct {
 	OnBodyAwaited func(record.OrderID)
 	// OnWitnessesAwaited is called when Set.AwaitsWitnesses becomes true.
 	OnWitnessesAwaited func(now time.Duration)
+	// GetSystemReceipt, unless it is nil, is GetReceipt for an order with a system subject.
+	GetSystemReceipt func(now time.Duration, order *Order) (survey.State, string)
 	// IsInHistory is nil except in the simulator. It selects orders that every actuator has applied, so that
 	// simulated devices share one history, and store neither cursors nor results for it.
 	IsInHistory func(record.OrderID) bool

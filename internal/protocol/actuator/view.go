@@ -123,8 +123,13 @@ func (s *Set) dateFences(a *actuator) bool {
 	return true
 }
 
-// MatchesSubject reports whether patterns is empty or one of them matches subject.
+// MatchesSubject reports whether a consumer with patterns gets the orders of subject. None gets a system order.
 func MatchesSubject(patterns []string, subject string) bool {
+	return !record.IsSystemSubject(subject) && MatchesPatterns(patterns, subject)
+}
+
+// MatchesPatterns reports whether patterns is empty or one of them matches subject.
+func MatchesPatterns(patterns []string, subject string) bool {
 	for _, pattern := range patterns {
 		if matchesPattern(pattern, subject) {
 			return true

@@ -100,6 +100,9 @@ func CompareRanks(a, b *Entry) int { return a.Rank().Compare(b.Rank()) }
 // Key returns the position of e in an Index.
 func (e *Entry) Key() Key { return Key{e.IssuedAt, e.ID.Prefix()} }
 
+// NeedsRanks reports whether e has a critical extension, which a peer without link.Link.SupportsRanks refuses.
+func (e *Entry) NeedsRanks() bool { return e.Tombstone || record.IsSystemSubject(e.Subject.text) }
+
 // IsReadable reports whether this peer can prove the header of e and serve its payload, as far as it knows.
 func (e *Entry) IsReadable() bool { return !e.Pruned && !e.Damaged }
 

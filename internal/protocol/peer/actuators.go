@@ -18,6 +18,7 @@ func (p *Peer) newActuators(now time.Duration, journal map[string][]byte) (*actu
 		LogEpoch: p.getLostEpoch(), OnChanged: p.wakeConsumers, OnCommandHandedOut: p.handleCommandHandedOut,
 		OnWitnessesAwaited: func(now time.Duration) { p.witnesses.Wake(now) }, OnBodyAwaited: p.fetchPrunedOrder,
 		OnFloorRaised: func(now time.Duration) { p.witnesses.RepeatRegistration(now) }, IsInHistory: p.config.IsInHistory,
+		GetSystemReceipt: p.getSystemReceipt,
 	})
 }
 
@@ -34,11 +35,15 @@ func (p *Peer) wakeConsumers() { p.pending.IsEligibilityChanged = true }
 // handleEvidenceChanged must follow every change of GetEvidence other than the passing of time.
 func (p *Peer) handleEvidenceChanged() {
 	p.actuators.HandleEvidenceChanged()
+	p.wakeSystemOrders()
 	p.wakeConsumers()
 }
 
 // handleSubjectChanged must follow the arrival of an order that targets the device, and every change of it.
 func (p *Peer) handleSubjectChanged(subject string, id record.OrderID) {
+	if record.IsSystemSubject(subject) {
+		p.wakeSystemOrders()
+	}
 	p.actuators.HandleOrderChanged(subject, id)
 	p.wakeConsumers()
 }
@@ -46,6 +51,7 @@ func (p *Peer) handleSubjectChanged(subject string, id record.OrderID) {
 // handleAllSubjectsChanged must follow a change that may affect the validity of any order.
 func (p *Peer) handleAllSubjectsChanged() {
 	p.actuators.HandleAllSubjectsChanged()
+	p.wakeSystemOrders()
 	p.wakeConsumers()
 }
 

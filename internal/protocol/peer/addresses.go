@@ -18,10 +18,8 @@ func (p *Peer) SetLocalNetwork(now time.Duration, local overlay.LocalNetwork) {
 // SetContactEntries replaces the configured addresses, for host names that resolve after the start.
 func (p *Peer) SetContactEntries(now time.Duration, entries witness.Entries) {
 	p.setTime(now)
-	p.overlay.SetBootstrap(now, slices.Concat(entries.Bootstrap...), slices.Concat(entries.Pinned...))
-	p.witnesses.SetEntries(entries)
-	p.witnesses.Wake(now)
-	p.checkpoints.HandleContactsChanged(now)
+	p.config.ContactEntries = entries
+	p.updateContacts(now)
 }
 
 // ListFailingContacts returns the bootstrap and pinned addresses that have stopped answering.

@@ -62,6 +62,8 @@ type Config struct {
 
 	// FindDiskFailure returns why the driver cannot write, whoever made that write, or nil. It must not block, and may be nil.
 	FindDiskFailure func() error
+	// OnWitnessListsChanged, unless it is nil, follows each change of Peer.GetWitnessLists. It must not block.
+	OnWitnessListsChanged func()
 	// Version is that of the program, for receipts.
 	Version string
 

@@ -94,6 +94,7 @@ func (p *linkHandler) handleVerifiedLink(now time.Duration, l *link.Link) {
 		p.reconciler.HandleLinkUp(now, l)
 		p.witnesses.HandleLinkUp(now, l)
 		p.checkpoints.HandleLinkUp(now, l)
+		(*Peer)(p).offerWitnessList(now, l)
 	}
 	if interceptor != nil {
 		interceptor.HandleLinkUp(now, l)

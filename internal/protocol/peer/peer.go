@@ -24,6 +24,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/system"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
@@ -71,6 +72,7 @@ type Peer struct {
 	reconciler  *reconcile.Reconciler
 	surveyor    *survey.Surveyor
 	actuators   *actuator.Set
+	system      *system.Service
 	successors  *successor.Tracker
 	heads       *heads.Comparer
 	witnesses   *witness.Service
@@ -96,6 +98,8 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	if config.Chain == nil || config.Certificate == nil {
 		return nil, errors.New("create peer: Chain and Certificate are required")
 	}
+	// All packages share this copy, which replaceCertificate overwrites.
+	config.Certificate = new(*system.SelectCertificate(config.Certificate, config.State[system.CertificateStateName]))
 	if config.Link == (record.LinkClass{}) {
 		config.Link = config.Certificate.Link
 	}
@@ -169,10 +173,11 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.witnesses = p.newWitnessService(now, &config, random)
 	p.checkpoints = p.newCheckpointService(now, &config)
 	p.surveyor = p.newSurveyor(random)
+	p.startSystemOrders(now, config.State)
 	p.orderSet.UpdateWindow() // A synchronized clock already gives the time.
 	p.requireSeals()
 	p.protocols = []protocol{p.overlay, p.chain, p.transfer, p.reconciler, p.surveyor, p.witnesses, p.successors, p.checkpoints, p.heads}
-	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.heads, p.transfer, p.reconciler, (*publisher)(p), p.witnesses, p.checkpoints, p.surveyor, p.actuators}
+	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.heads, p.transfer, p.reconciler, (*publisher)(p), p.witnesses, p.checkpoints, p.surveyor, p.actuators, p.system}
 	if config.Interceptor != nil {
 		p.timers = append(p.timers, config.Interceptor)
 		config.Interceptor.Attach(now, p)
@@ -248,6 +253,7 @@ func (p *Peer) HandleStateWritten(now time.Duration, name string, err error) {
 		p.config.Logger.Warn("state was not saved", "name", name, "error", err)
 	}
 	p.chain.HandleSaved(now, name, err)
+	p.system.HandleSaved(now, name, err)
 	p.witnesses.Wake(now)
 	p.retryPublications(now)
 }

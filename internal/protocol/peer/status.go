@@ -13,6 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/system"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
@@ -41,6 +42,8 @@ type Status struct {
 	CloneReporters []string
 	// OverdueOrders are in force at this device, but only their headers have arrived.
 	OverdueOrders []record.OrderID
+	// UnappliedSystemOrders are due at this device, and have not taken effect.
+	UnappliedSystemOrders []system.Unapplied
 	// ArePagesOverdue means that no neighbor supplies the missing pages of a rotation.
 	ArePagesOverdue bool
 
@@ -102,6 +105,7 @@ func (p *Peer) Status(now time.Duration) Status {
 		}
 	}
 	status.ExcessiveClients = p.transfer.ListExcessiveClients(now)
+	status.UnappliedSystemOrders = p.system.ListUnapplied()
 	status.ArePagesOverdue = p.chain.ArePagesOverdue(now)
 	status.IsConfinedToLAN = p.overlay.HasOnlyDiscoveredLANNeighbors()
 	status.Checkpoint = p.checkpoints.GetStatus(now)

@@ -39,8 +39,8 @@ func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand
 		LogEpoch: config.LogEpoch, IsNeverRun: config.IsNeverRun, HasDiskCap: config.HasDiskCap, Published: config.Published,
 		State: config.State, SaveState: p.saveState, Journal: config.Journal, WriteJournal: p.WriteJournal,
 		VerifySignature: config.VerifySignature, IsCaughtUp: p.isCaughtUp, IsOrderWaiting: p.isOrderAwaitingWitnesses,
-		OnEvidenceChanged: p.reportEvidence,
-		Heads:             p.heads, PublicKeyCost: config.PublicKeyCost, GetTokenNote: p.actuators.EncodeFloors, OnTokenNote: p.actuators.MergeFloors,
+		OnEvidenceChanged: p.reportEvidence, OnMoveCompleted: p.wakeSystemOrders,
+		Heads: p.heads, PublicKeyCost: config.PublicKeyCost, GetTokenNote: p.actuators.EncodeFloors, OnTokenNote: p.actuators.MergeFloors,
 		NeedsCheckpoint: func(now time.Duration, address netip.AddrPort) bool { return p.checkpoints.NeedsAnswer(now, address) },
 		BuildCheckpoint: func(now time.Duration) []byte { return p.checkpoints.BuildAnswer(now) },
 		OnCheckpoint: func(now time.Duration, address netip.AddrPort, signer *record.Certificate, builtAfter time.Duration, encoded []byte) {
@@ -55,6 +55,7 @@ func (p *Peer) handleCertificatesChanged(now time.Duration) {
 	if p.checkpoints != nil { // The chain loads its revocations before these services exist.
 		p.witnesses.HandleCertificatesChanged(now)
 		p.checkpoints.HandleChainChanged(now)
+		p.wakeSystemOrders()
 	}
 }
 

@@ -137,7 +137,7 @@ type answerSource struct {
 // isRefusedBy reports whether p would fetch entry in vain at every comparison. It remembers no refusal of a tombstone if
 // it predates those, and without the header of a pruned order it cannot find that no seal lists that.
 func (r *Reconciler) isRefusedBy(p *partner, entry *orderset.Entry) bool {
-	return entry.Tombstone && r.config.SupportsRanks != nil && !r.config.SupportsRanks(p.link) ||
+	return entry.NeedsRanks() && r.config.SupportsRanks != nil && !r.config.SupportsRanks(p.link) ||
 		entry.Pruned && r.config.IsAbandoned != nil && r.config.IsAbandoned(entry)
 }
 

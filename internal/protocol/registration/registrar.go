@@ -96,6 +96,7 @@ type Registrar struct {
 	// visitAt is the time from which the round is worth a datagram, and dueAt that of the next round, or wire.Never.
 	visitAt, dueAt time.Duration
 	roundBudget    wire.Budget
+	candidates     candidates
 }
 
 // NewRegistrar returns a Registrar that has begun the round of a start.
@@ -130,6 +131,7 @@ func (r *Registrar) beginRound(now, visitAt time.Duration) {
 	}
 	r.baseValue, r.latestValue = r.token.Value, max(r.latestValue, r.token.Value)
 	r.phase, r.nonce, r.statuses, r.writeAt = phaseReading, r.config.Random.Uint64(), nil, now
+	r.candidates.hasMajority = false
 	r.isStart, r.isStored, r.visitAt, r.dueAt, r.seenValues = false, false, visitAt, wire.Never, map[[32]byte]int64{}
 }
 
@@ -150,7 +152,7 @@ func (r *Registrar) Advance(now time.Duration, majority int, minValue int64) (de
 		slot := time.Duration(r.config.Certificate.Serial%slotCount) * slotTime
 		r.beginRound(now, r.roundBudget.ReadyAt(now, 1)+slot)
 	}
-	if r.phase == phaseReading && len(r.statuses) >= majority {
+	if r.phase == phaseReading && (r.CountAnswers() >= majority || r.candidates.hasMajority) {
 		if now < r.writeAt {
 			return r.writeAt
 		}
@@ -190,8 +192,8 @@ func (r *Registrar) writeToken(value int64) {
 }
 
 func (r *Registrar) countStatus(status Status) (count int) {
-	for _, other := range r.statuses {
-		if other == status {
+	for witness, other := range r.statuses {
+		if other == status && !r.isCandidate(witness) {
 			count++
 		}
 	}
@@ -204,7 +206,7 @@ func (r *Registrar) CountMissing(majority int) (count int, visitAt time.Duration
 	case r.isStored || r.phase == phaseSyncing:
 		return 0, r.visitAt
 	case r.phase == phaseReading:
-		return max(0, majority-len(r.statuses)), r.visitAt
+		return max(0, majority-r.CountAnswers()), r.visitAt
 	}
 	return max(0, majority-r.countStatus(StatusStored)), r.visitAt
 }
@@ -282,7 +284,7 @@ func (r *Registrar) handleLaterToken(now time.Duration, later Token) (err error)
 // RetainAnswers discards the answers of the devices that are no longer witnesses.
 func (r *Registrar) RetainAnswers(isWitness func(witness [32]byte) bool) {
 	for witness := range r.statuses {
-		if !isWitness(witness) {
+		if !isWitness(witness) && !r.isCandidate(witness) {
 			delete(r.statuses, witness)
 		}
 	}
@@ -292,7 +294,9 @@ func (r *Registrar) RetainAnswers(isWitness func(witness [32]byte) bool) {
 func (r *Registrar) HasRead(witness [32]byte) bool { return r.statuses[witness] != StatusUnavailable }
 
 // CountAnswers returns the number of witnesses that have answered in this round.
-func (r *Registrar) CountAnswers() int { return len(r.statuses) }
+func (r *Registrar) CountAnswers() int {
+	return r.countStatus(StatusRead) + r.countStatus(StatusStored)
+}
 
 // IsConfirmed reports whether a majority has stored a token of the latest start.
 func (r *Registrar) IsConfirmed() bool { return r.isConfirmed }

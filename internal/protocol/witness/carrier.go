@@ -325,8 +325,11 @@ func (s *Service) handleEscalation(now time.Duration, e *exchange, sent *sentReq
 
 func (s *Service) handleLinkAnswer(now time.Duration, l *link.Link, body []byte) error {
 	answer, err := starts.DecodeAnswer(body)
+	if err != nil {
+		return err
+	}
 	w := s.contacts.findByLink(l)
-	if err != nil || w == nil {
+	if isHandled, err := s.handleCandidateAnswer(now, l, &answer); isHandled || w == nil {
 		return err
 	}
 	if index := w.exchange.findSent(answer.Tag); index >= 0 {

@@ -140,6 +140,7 @@ func (c *contacts) count() int { return c.deviceCount }
 // listCurrentContacts returns the bootstrap addresses, or else the pinned ones, or else the neighbors.
 func (s *Service) listCurrentContacts() (current []overlay.Contact, entries [][]netip.AddrPort) {
 	configured, pinned := s.config.Overlay.ListContacts()
+	configured = s.omitCandidates(configured)
 	if entries = listRemoteEntries(s.config.Entries.Bootstrap, configured); len(entries) == 0 {
 		configured, entries = pinned, listRemoteEntries(s.config.Entries.Pinned, pinned)
 	}

@@ -14,6 +14,8 @@ type Entries struct {
 	Bootstrap, Pinned [][]netip.AddrPort
 	// HostNames holds the configured HOST:PORT of each address that a lookup has returned.
 	HostNames map[netip.AddrPort]string
+	// Lookups holds the addresses of each HOST:PORT, also for the lists of system orders.
+	Lookups map[string][]netip.AddrPort
 }
 
 // SetEntries follows a lookup of a host name.

@@ -250,12 +250,14 @@ func (s *Service) advanceStart(now time.Duration) {
 	st.clock.SetWitnesses(now, knowntime.Witnesses{
 		Count: s.contacts.count(), AreNeighbors: witnesses.AreNeighbors, AreCostly: s.isLinkCostly(),
 	})
+	s.advanceMove(distinct)
 	st.registrar.RetainAnswers(func(key linkKey) bool {
 		return slices.ContainsFunc(distinct, func(w *contact) bool { return w.key == key })
 	})
 	s.wakeAt(st.registrar.Advance(now, fence.CountMajority(witnesses.Count), st.tracker.GetMinToken(st.clock.GetTime(now))))
 	s.advanceFence(now, witnesses, distinct)
 	s.askWitnesses(now, witnesses, distinct)
+	s.askCandidates(now)
 	s.advanceProbe(now)
 	if st.tracker.GetState() != st.savedState || now >= st.saveAt {
 		s.writeWithFence(nil)

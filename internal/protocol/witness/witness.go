@@ -94,6 +94,8 @@ type Config struct {
 	Compare func(now time.Duration, l *link.Link)
 	// OnStored reports that the remote peer of l has confirmed the record with the given ID prefix.
 	OnStored func(l *link.Link, prefix uint64)
+	// OnMoveCompleted reports that DescribeMove now returns "".
+	OnMoveCompleted func()
 	// OnEvidenceChanged reports a change of GetEvidence other than by the passing of time. isTimeChanged includes its Time.
 	OnEvidenceChanged func(now time.Duration, isTimeChanged bool)
 }
@@ -106,6 +108,7 @@ type Service struct {
 	contacts       contacts
 	directory      directory
 	start          start
+	move           *move // nil unless another list of witnesses is due
 	server         server
 	confirmations  confirmations
 	republications republications
@@ -192,7 +195,7 @@ func (s *Service) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind,
 
 // IsBusy reports whether a visit must stay open for this protocol.
 func (s *Service) IsBusy(now time.Duration, l *link.Link) bool {
-	if c := s.clients.Get(l); c != nil && now < c.askedAt+clientTimeout {
+	if c := s.clients.Get(l); c != nil && now < c.askedAt+clientTimeout || s.isCandidateBusy(now, l) {
 		return true
 	}
 	return slices.ContainsFunc(s.contacts.list, func(w *contact) bool {
@@ -202,7 +205,7 @@ func (s *Service) IsBusy(now time.Duration, l *link.Link) bool {
 
 // Wake makes the Service reconsider unfinished work, after a change of the links, the chain or the log.
 func (s *Service) Wake(now time.Duration) {
-	if s.needsHead() || s.start.isActive || s.config.Heads.IsDue(now) || len(s.confirmations.jobs) > 0 || s.clients.Len() > 0 {
+	if s.needsHead() || s.start.isActive || s.move != nil || s.config.Heads.IsDue(now) || len(s.confirmations.jobs) > 0 || s.clients.Len() > 0 {
 		s.wakeAt(now)
 	}
 }

@@ -1,0 +1,134 @@
+package peer
+
+import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/actuator"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/system"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// GetCertificate returns a copy of the device's certificate, which a system order can replace.
+func (p *Peer) GetCertificate() *record.Certificate { return new(*p.config.Certificate) }
+
+// GetWitnessLists is system.Service.GetWitnessLists.
+func (p *Peer) GetWitnessLists() (current, next system.WitnessList) {
+	return p.system.GetWitnessLists()
+}
+
+func (p *Peer) startSystemOrders(now time.Duration, state map[string][]byte) {
+	p.system = system.New(now, system.Config{
+		Device: actuatorDevice{p}, Network: p.Chain().NetworkID(), Certificate: p.config.Certificate, State: state, Logger: p.config.Logger,
+		SaveState: p.saveState, ReadOrder: p.orderSet.Read, FetchBody: p.fetchPrunedOrder, VerifyCertificate: p.chain.VerifyCertificate,
+		DescribeListWait: p.witnesses.DescribeMove, OnListsChanged: p.handleListsChanged, OnCertificate: p.replaceCertificate,
+	})
+	if current, _ := p.system.GetWitnessLists(); current != nil {
+		p.updateContacts(now)
+	}
+}
+
+func (p *Peer) wakeSystemOrders() {
+	if p.system != nil { // New creates the other packages first.
+		p.system.Wake()
+	}
+}
+
+func (p *Peer) getSystemReceipt(now time.Duration, order *actuator.Order) (survey.State, string) {
+	return p.system.GetReceipt(now, order)
+}
+
+func (p *Peer) handleListsChanged(now time.Duration, isReplaced bool) {
+	if p.updateContacts(now); isReplaced {
+		p.witnesses.HandleWitnessesReplaced(now)
+		p.overlay.HandleBootstrapReplaced(now)
+	}
+	if p.config.OnWitnessListsChanged != nil {
+		p.config.OnWitnessListsChanged()
+	}
+}
+
+// GetContactEntries returns the configured addresses, of which an ordered list replaces the bootstrap ones, and the devices of the next list.
+func (p *Peer) GetContactEntries() (entries witness.Entries, candidates []witness.Candidate) {
+	entries = p.config.ContactEntries
+	if entries.Bootstrap == nil && entries.Pinned == nil {
+		entries.Bootstrap, entries.Pinned = slices.Collect(slices.Chunk(p.config.Bootstrap, 1)), slices.Collect(slices.Chunk(p.config.Pinned, 1))
+	}
+	hostNames := map[netip.AddrPort]string{}
+	resolveAddress := func(text string) []netip.AddrPort {
+		if address, err := netip.ParseAddrPort(text); err == nil {
+			return []netip.AddrPort{address}
+		}
+		for _, address := range entries.Lookups[text] {
+			hostNames[address] = cmp.Or(hostNames[address], text)
+		}
+		return entries.Lookups[text]
+	}
+	current, next := p.system.GetWitnessLists()
+	if current != nil {
+		entries.Bootstrap = nil
+		for _, text := range current.ListAddresses() {
+			entries.Bootstrap = append(entries.Bootstrap, resolveAddress(text))
+		}
+	}
+	for _, w := range next {
+		index := slices.IndexFunc(candidates, func(c witness.Candidate) bool { return c.Fingerprint == w.Fingerprint })
+		if index < 0 {
+			index, candidates = len(candidates), append(candidates, witness.Candidate{Name: w.Name, Fingerprint: w.Fingerprint})
+		}
+		candidates[index].Addresses = append(candidates[index].Addresses, resolveAddress(w.Address)...)
+	}
+	maps.Copy(hostNames, entries.HostNames)
+	entries.HostNames = hostNames
+	return entries, candidates
+}
+
+// updateContacts must follow each change of GetContactEntries.
+func (p *Peer) updateContacts(now time.Duration) {
+	entries, candidates := p.GetContactEntries()
+	bootstrap, own := slices.Concat(entries.Bootstrap...), p.config.Certificate.ComputeFingerprint()
+	for _, c := range candidates {
+		if c.Fingerprint != own {
+			bootstrap = append(bootstrap, c.Addresses...)
+		}
+	}
+	p.overlay.SetBootstrap(now, bootstrap, slices.Concat(entries.Pinned...))
+	p.witnesses.SetEntries(entries)
+	if current, _ := p.system.GetWitnessLists(); current != nil {
+		pins := current.ListFingerprints()
+		if len(pins) == 1 && pins[0] == own { // The only witness asks its pinned peers or its neighbors.
+			pins = nil
+		}
+		p.witnesses.SetPins(pins)
+	}
+	p.witnesses.SetCandidates(now, candidates)
+	p.checkpoints.HandleContactsChanged(now)
+}
+
+// replaceCertificate overwrites the certificate that all packages share. Only a handshake presents one, so it closes the links.
+func (p *Peer) replaceCertificate(now time.Duration, certificate *record.Certificate) {
+	*p.config.Certificate = *certificate
+	p.actuators.SetTargets(now, certificate.ListTargets())
+	p.heads.SetTargets(certificate.ListTargets())
+	p.transfer.ForgetRefusals() // It has refused the old heads of the new groups.
+	p.requireSeals()
+	for _, l := range slices.Collect(p.endpoint.Links()) {
+		l.Close(link.ReasonReplaced)
+	}
+	p.witnesses.HandleOwnCertificateChanged(now)
+}
+
+// offerWitnessList offers a new neighbor its list of witnesses if that has left the retention window. Only a witness would
+// supply it otherwise, and a device that lacks it may know none that still runs.
+func (p *Peer) offerWitnessList(now time.Duration, l *link.Link) {
+	orders := p.ListSubjectOrders(record.WitnessesSubject, l.Certificate().ListTargets(), record.MaxRank)
+	if last := len(orders) - 1; last >= 0 && orders[last].IsComplete && orders[last].IssuedAt < p.orderSet.WindowStart() {
+		p.transfer.Offer(now, l, orders[last].ID)
+	}
+}

@@ -1,0 +1,38 @@
+package registration
+
+import (
+	"slices"
+	"time"
+)
+
+// candidates are the devices of a list of witnesses that has yet to replace the present one. They take part in each round,
+// and so reveal a later token, but their answers confirm nothing.
+type candidates struct {
+	keys [][32]byte
+	// hasMajority means that a majority of that list has answered in this round.
+	hasMajority bool
+}
+
+// SetCandidates takes the devices that only the next list has. hasMajority lets the round choose its token without the
+// present witnesses, which may be gone. Each of those is still read before it gets that token.
+func (r *Registrar) SetCandidates(keys [][32]byte, hasMajority bool) {
+	r.candidates = candidates{keys, hasMajority}
+}
+
+func (r *Registrar) isCandidate(witness [32]byte) bool {
+	return slices.Contains(r.candidates.keys, witness)
+}
+
+// Renew ensures a round that asks the witnesses from visitAt on, whatever the budget of rounds.
+func (r *Registrar) Renew(now, visitAt time.Duration) {
+	if r.isStored {
+		r.beginRound(now, visitAt)
+	}
+	r.visitAt = min(r.visitAt, visitAt)
+}
+
+// HasStored reports whether a witness has stored the token of this round.
+func (r *Registrar) HasStored(witness [32]byte) bool { return r.statuses[witness] == StatusStored }
+
+// IsStored reports whether a majority has stored the token of this round.
+func (r *Registrar) IsStored() bool { return r.isStored }

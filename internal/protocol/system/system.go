@@ -1,0 +1,321 @@
+// Package system is the actuator of system orders, which replace a device's list of witnesses and its certificate.
+//
+// decision.DecideSubject selects the order of each subject, with the applied one as the cursor and without a fence, since
+// applying one twice is harmless. An order takes effect once it is saved, and a list is saved only after a majority of it
+// has stored the device's token. The package does no I/O and is not safe for concurrent use.
+package system
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/actuator"
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// retryDelay follows a failed read or write.
+const retryDelay = 5 * time.Second
+
+// ErrOtherDevice is the result of a certificate that another device's order holds, as at a spare.
+var ErrOtherDevice = errors.New("the certificate is for another device key")
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Device  actuator.Device
+	Network record.NetworkID
+	// Certificate is the one in use. OnCertificate overwrites it.
+	Certificate *record.Certificate
+	State       map[string][]byte
+	Logger      *slog.Logger
+
+	SaveState         func(name string, encoded []byte)
+	ReadOrder         func(now time.Duration, id record.OrderID, callback orderset.ReadCallback)
+	FetchBody         func(record.OrderID)
+	VerifyCertificate func(*record.Certificate) error
+	// DescribeListWait returns what the second result of GetWitnessLists waits for, or "" if it may replace the first.
+	DescribeListWait func() string
+
+	// OnListsChanged reports a change of GetWitnessLists. isReplaced means that the first result has changed.
+	OnListsChanged func(now time.Duration, isReplaced bool)
+	OnCertificate  func(now time.Duration, certificate *record.Certificate)
+}
+
+// Service applies the system orders that target one device.
+type Service struct {
+	config                 Config
+	witnesses, certificate subject
+	// currentList is nil until an order has replaced the configured one. nextList is that of witnesses.due, or nil.
+	currentList, nextList WitnessList
+	deadline              time.Duration
+}
+
+// subject is the state of one subject of system orders.
+type subject struct {
+	name, stateName string
+	applied         saved
+	// written is being saved, unless it is nil. No read or write begins before retryAt.
+	written *saved
+	retryAt time.Duration
+	due     dueOrder
+}
+
+// dueOrder is the order that the decision hands out. Its rank is zero if there is none.
+type dueOrder struct {
+	rank                record.Rank
+	since               time.Duration
+	isReading, isLoaded bool
+	header              *record.Header
+	payload             []byte
+	// err says why the device does not apply it.
+	err error
+}
+
+// New returns a Service whose GetWitnessLists reflects config.State.
+func New(now time.Duration, config Config) *Service {
+	s := &Service{
+		config: config, deadline: now, currentList: ReadWitnessList(config.State[WitnessesStateName]),
+		witnesses:   subject{name: record.WitnessesSubject, stateName: WitnessesStateName, retryAt: now},
+		certificate: subject{name: record.CertificateSubject, stateName: CertificateStateName, retryAt: now},
+	}
+	for _, sub := range s.listSubjects() {
+		var err error
+		if sub.applied, err = decodeSaved(config.State[sub.stateName]); err != nil {
+			config.Logger.Warn("a saved system order is unreadable; the one in force will be applied again", "name", sub.stateName, "error", err)
+		}
+	}
+	s.config.State = nil
+	return s
+}
+
+func (s *Service) listSubjects() [2]*subject { return [2]*subject{&s.certificate, &s.witnesses} }
+
+// GetWitnessLists returns the list that has replaced the configured one, and the one that waits to replace it. Either may be nil.
+func (s *Service) GetWitnessLists() (current, next WitnessList) { return s.currentList, s.nextList }
+
+// Wake must follow each change of a system order, the chain, the evidence or Config.DescribeListWait.
+func (s *Service) Wake() { s.deadline = wire.Past }
+
+// NextDeadline returns the time at which HandleTimer must be called.
+func (s *Service) NextDeadline() time.Duration { return s.deadline }
+
+// HandleTimer derives all work from the state.
+func (s *Service) HandleTimer(now time.Duration) {
+	s.deadline = wire.Never
+	for _, sub := range s.listSubjects() {
+		if sub.written == nil {
+			s.advanceSubject(now, sub)
+		}
+	}
+}
+
+// decideSubject includes the known order extra, unless that is nil.
+func (s *Service) decideSubject(now time.Duration, sub *subject, extra *actuator.Order) ([]decision.Order, decision.Decision) {
+	var orders []decision.Order
+	for _, order := range s.config.Device.ListOrders(sub.name, s.config.Certificate.ListTargets(), record.MaxRank) {
+		orders = append(orders, order.Order)
+	}
+	if extra != nil && !slices.ContainsFunc(orders, func(order decision.Order) bool { return order.Rank == extra.Rank }) {
+		orders = append(orders, extra.Order)
+		slices.SortFunc(orders, func(a, b decision.Order) int { return a.Rank.Compare(b.Rank) })
+	}
+	cursor := decision.Cursor{Rank: sub.applied.rank, Result: decision.ResultFinal}
+	// The start's wait for the chain head keeps an order of removed keys from taking effect.
+	evidence := decision.Evidence{Now: now, IsStartAwaited: len(orders) > 0 && s.config.Device.GetEvidence(now).IsStartAwaited}
+	return orders, decision.DecideSubject(decision.Subject{Cursor: cursor, Orders: orders}, evidence)
+}
+
+func (s *Service) advanceSubject(now time.Duration, sub *subject) {
+	orders, decided := s.decideSubject(now, sub, nil)
+	if index := slices.Index(decided.Statuses, decision.StatusAwaitsBody); index >= 0 {
+		s.config.FetchBody(orders[index].Rank.ID)
+	}
+	var rank record.Rank
+	if decided.HandoutIndex != decision.NoHandout {
+		rank = orders[decided.HandoutIndex].Rank
+	}
+	if rank != sub.due.rank {
+		if sub.due = (dueOrder{rank: rank, since: now}); sub == &s.witnesses && s.nextList != nil {
+			s.nextList = nil
+			s.config.OnListsChanged(now, false)
+		}
+	}
+	switch due := &sub.due; {
+	case now < sub.retryAt:
+		s.deadline = min(s.deadline, sub.retryAt)
+	case sub.applied.rank != record.Rank{} && s.config.Device.IsAbandoned(sub.applied.rank.ID):
+		s.saveOrder(sub, saved{installedHash: sub.applied.installedHash, payload: sub.applied.payload})
+	case rank == record.Rank{} || due.isReading:
+	case !due.isLoaded:
+		due.isReading = true
+		s.config.ReadOrder(now, rank.ID, func(now time.Duration, result orderset.ReadResult) { s.handleRead(now, sub, result) })
+	default:
+		err := s.applyOrder(now, sub)
+		if err != nil && due.err == nil {
+			s.config.Logger.Warn("system order ignored", "order_id", rank.ID.String(), "subject", sub.name, "error", err)
+		}
+		due.err = err
+	}
+}
+
+func (s *Service) handleRead(now time.Duration, sub *subject, result orderset.ReadResult) {
+	due := &sub.due
+	if s.Wake(); due.rank.ID != result.ID {
+		return
+	}
+	envelope, err := record.DecodeEnvelope(s.config.Network, result.Envelope)
+	if due.isReading, due.isLoaded = false, err == nil && result.Err == nil; !due.isLoaded {
+		sub.retryAt = now + retryDelay
+		return
+	}
+	if due.header, due.payload = envelope.Header(), result.Payload; due.header.Body == nil {
+		due.payload = due.header.InlinePayload
+	}
+}
+
+// applyOrder takes the next step for the due order. It runs again after a change of the chain, which may know more issuers.
+func (s *Service) applyOrder(now time.Duration, sub *subject) (err error) {
+	order := saved{rank: sub.due.rank, payload: sub.due.payload}
+	switch {
+	case !sub.due.header.System:
+		return errors.New("the order has a reserved subject, but is no system order")
+	case sub == &s.certificate:
+		if err := s.checkCertificate(order.payload); err != nil {
+			return err
+		}
+		if order.installedHash = sub.applied.installedHash; !s.usesOrderedCertificate() {
+			order.installedHash = hashCertificate(s.config.Certificate)
+		}
+	case s.nextList == nil:
+		if s.nextList, err = DecodeWitnessList(order.payload); err == nil {
+			s.config.OnListsChanged(now, false)
+		}
+		return err
+	case s.config.DescribeListWait() != "":
+		return nil
+	}
+	s.saveOrder(sub, order)
+	return nil
+}
+
+func (s *Service) usesOrderedCertificate() bool {
+	return bytes.Equal(s.certificate.applied.payload, s.config.Certificate.Encode())
+}
+
+// checkCertificate refuses another name or serial number, which identify the device's orders, tokens and log.
+func (s *Service) checkCertificate(payload []byte) error {
+	certificate, err := record.DecodeCertificate(payload)
+	switch own := s.config.Certificate; {
+	case err != nil:
+		return err
+	case certificate.ComputeFingerprint() != own.ComputeFingerprint():
+		return ErrOtherDevice
+	case certificate.Serial != own.Serial || record.FormatDeviceTarget(certificate.Name) != record.FormatDeviceTarget(own.Name):
+		return fmt.Errorf("the certificate has name %q and serial %d, expected the device's own", certificate.Name, certificate.Serial)
+	}
+	return s.config.VerifyCertificate(certificate)
+}
+
+func (s *Service) saveOrder(sub *subject, order saved) {
+	sub.written = &order
+	s.config.SaveState(sub.stateName, order.encode())
+}
+
+// HandleSaved takes the result of Config.SaveState, and puts a saved order into effect.
+func (s *Service) HandleSaved(now time.Duration, name string, err error) {
+	for _, sub := range s.listSubjects() {
+		order := sub.written
+		if sub.stateName != name || order == nil {
+			continue
+		}
+		s.Wake()
+		if sub.written = nil; err != nil {
+			sub.retryAt = now + retryDelay
+			return
+		}
+		if sub.applied = *order; order.rank == (record.Rank{}) {
+			return
+		}
+		sub.due = dueOrder{}
+		s.config.Logger.Info("system order applied", "order_id", order.rank.ID.String(), "subject", sub.name)
+		if sub == &s.witnesses {
+			s.currentList, s.nextList = s.nextList, nil
+			s.config.OnListsChanged(now, true)
+		} else if certificate, err := record.DecodeCertificate(order.payload); err == nil && !s.usesOrderedCertificate() {
+			s.config.OnCertificate(now, certificate)
+		}
+	}
+}
+
+// GetReceipt returns what the device has done, or will do, with an order on disk that has a system subject.
+func (s *Service) GetReceipt(now time.Duration, order *actuator.Order) (state survey.State, reason string) {
+	sub := &s.witnesses
+	if order.Subject == s.certificate.name {
+		sub = &s.certificate
+	}
+	switch isApplied := order.Rank == sub.applied.rank; {
+	case isApplied && sub == &s.certificate && !s.usesOrderedCertificate():
+		return survey.StateSkipped, "'device install' has replaced this certificate"
+	case isApplied:
+		return survey.StateApplied, ""
+	case !order.Targets.Matches(s.config.Certificate.ListTargets()):
+		return survey.StateUntargeted, ""
+	case order.IsInvalid:
+		return survey.StateHeld, string(actuator.ReasonUnsealed)
+	}
+	orders, decided := s.decideSubject(now, sub, order)
+	switch status := decided.Statuses[slices.IndexFunc(orders, func(other decision.Order) bool { return other.Rank == order.Rank })]; {
+	case status == decision.StatusTombstone:
+		return survey.StateSkipped, string(actuator.ReasonCancellation)
+	case status.IsHeld():
+		return survey.StateHeld, status.String()
+	case status != decision.StatusPending:
+		return survey.StateSkipped, status.String()
+	case order.Rank != sub.due.rank:
+		return survey.StateHeld, reasonAwaitsDisk
+	}
+	return s.describeDueOrder(sub)
+}
+
+// reasonAwaitsDisk is that of an order that is being read or saved.
+const reasonAwaitsDisk = "awaits the disk"
+
+func (s *Service) describeDueOrder(sub *subject) (state survey.State, reason string) {
+	switch err := sub.due.err; {
+	case errors.Is(err, ErrOtherDevice):
+		return survey.StateSkipped, err.Error()
+	case err != nil:
+		return survey.StateFailed, err.Error()
+	case sub == &s.witnesses && s.nextList != nil && s.config.DescribeListWait() != "":
+		return survey.StateHeld, s.config.DescribeListWait()
+	}
+	return survey.StateHeld, reasonAwaitsDisk
+}
+
+// Unapplied describes an order that is due and has not taken effect.
+type Unapplied struct {
+	ID      record.OrderID
+	Subject string
+	// State and Reason are those of its receipt, and Since is the time at which it became due.
+	State  survey.State
+	Reason string
+	Since  time.Duration
+}
+
+// ListUnapplied returns at most one order of each subject.
+func (s *Service) ListUnapplied() (orders []Unapplied) {
+	for _, sub := range s.listSubjects() {
+		if due := &sub.due; due.rank != (record.Rank{}) {
+			state, reason := s.describeDueOrder(sub)
+			orders = append(orders, Unapplied{due.rank.ID, sub.name, state, reason, due.since})
+		}
+	}
+	return orders
+}

@@ -1,0 +1,313 @@
+package witness
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/fence"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/registration"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// A confirmed device visits the candidates in the slot of its serial number, so each gets at most 200 handshakes a second.
+	moveSlotTime  = 5 * time.Millisecond
+	moveSlotCount = 60_000
+	// maxMoveRetryDelay limits the backoff of the visits to a candidate, and so the idle cost of a wrong list.
+	maxMoveRetryDelay = 10 * time.Minute
+	// A link to a candidate stays open for a question that is due within candidateLinkRetention.
+	candidateLinkRetention = 10 * time.Second
+)
+
+// Candidate is a device of the list that is to replace this peer's witnesses.
+type Candidate struct {
+	Name        string
+	Fingerprint record.DeviceFingerprint
+	// Addresses is empty while its host names do not resolve.
+	Addresses []netip.AddrPort
+}
+
+// move is the registration at the next list. It uses links, since the handshake proves each candidate's key and address
+// without a change of the directory, and compares the chains.
+type move struct {
+	// candidates omits this peer.
+	candidates []*candidate
+	// The candidates are asked from askAt on. Until oldListDeadline, the present witnesses may still reveal a later token,
+	// and get one that exposes every image of this disk from before the move.
+	askAt, oldListDeadline time.Duration
+	isComplete             bool
+}
+
+type candidate struct {
+	Candidate
+	// key is zero until the device has answered at one of its addresses.
+	key  linkKey
+	link *link.Link
+	// obstacle describes the latest attempt.
+	obstacle string
+	attempts backoff
+	request  request
+	// asked is the latest question, and nonce that of its copies.
+	asked     registration.Request
+	nonce     uint64
+	keptUntil time.Duration
+}
+
+// SetCandidates begins the registration at the next list, or only updates its addresses. An empty list ends it.
+// The overlay must have their addresses among its bootstrap peers.
+func (s *Service) SetCandidates(now time.Duration, list []Candidate) {
+	s.wakeAt(now)
+	if len(list) == 0 {
+		s.move = nil
+		s.start.registrar.SetCandidates(nil, false)
+		return
+	} else if s.move == nil {
+		s.beginMove(now)
+	}
+	for _, update := range list {
+		index := slices.IndexFunc(s.move.candidates, func(c *candidate) bool { return c.Fingerprint == update.Fingerprint })
+		switch {
+		case update.Fingerprint == s.config.Fingerprint:
+			if !s.config.HasDiskCap { // It copies the heads and tokens while it still has the present witnesses.
+				s.start.tracker.HandleNamed(now)
+			}
+		case index < 0:
+			s.move.candidates = append(s.move.candidates, &candidate{Candidate: update, obstacle: "no answer"})
+		case !slices.Equal(s.move.candidates[index].Addresses, update.Addresses):
+			s.move.candidates[index].Candidate, s.move.candidates[index].attempts = update, backoff{}
+		}
+	}
+}
+
+func (s *Service) beginMove(now time.Duration) {
+	st := &s.start
+	s.move = &move{askAt: now, oldListDeadline: now} // The start's wait has had no answer from a majority.
+	if st.registrar.IsConfirmed() {
+		s.move.askAt += time.Duration(s.config.Certificate.Serial%moveSlotCount) * moveSlotTime
+		s.move.oldListDeadline = s.move.askAt + fence.MaxWaitTime
+	}
+	st.registrar.Renew(now, s.move.askAt)
+}
+
+// omitCandidates removes from the overlay's bootstrap peers the addresses that only the next list has.
+func (s *Service) omitCandidates(configured []overlay.Contact) []overlay.Contact {
+	if s.move == nil {
+		return configured
+	}
+	present := slices.Concat(s.config.Entries.Bootstrap...)
+	return slices.DeleteFunc(configured, func(c overlay.Contact) bool { return !slices.Contains(present, c.Address) })
+}
+
+// advanceMove must precede registration.Registrar.Advance.
+func (s *Service) advanceMove(distinct []*contact) {
+	m, registrar := s.move, s.start.registrar
+	if m == nil {
+		return
+	}
+	configured, _ := s.config.Overlay.ListContacts()
+	var keys []linkKey
+	readCount := 0
+	for _, c := range m.candidates {
+		if s.findCandidateLink(c, configured); !slices.ContainsFunc(distinct, func(w *contact) bool { return w.key == c.key }) {
+			keys = append(keys, c.key)
+		}
+		if registrar.HasRead(c.key) {
+			readCount++
+		}
+	}
+	registrar.SetCandidates(keys, readCount >= fence.CountMajority(len(m.candidates)))
+}
+
+// findCandidateLink accepts only a link to the listed device that has answered at one of its listed addresses.
+func (s *Service) findCandidateLink(c *candidate, configured []overlay.Contact) {
+	previous := c.link
+	c.link = nil
+	for _, contact := range configured {
+		switch l := contact.Link; {
+		case l == nil || !slices.Contains(c.Addresses, contact.Address):
+		case l.Certificate().ComputeFingerprint() != c.Fingerprint:
+			c.obstacle = "another device answers"
+		case !l.SupportsRanks():
+			c.obstacle = "needs an upgrade"
+		default:
+			if c.link, c.key = l, l.Certificate().LinkKey; l != previous {
+				c.request, c.attempts.delay = request{}, min(c.attempts.delay, candidateLinkRetention)
+				c.attempts.failedAt -= 2 * c.attempts.delay // The question follows the visit at once.
+			}
+			return
+		}
+	}
+}
+
+// askCandidates must follow registration.Registrar.Advance.
+func (s *Service) askCandidates(now time.Duration) {
+	m, registrar := s.move, s.start.registrar
+	if m == nil || m.isComplete {
+		return
+	} else if now < m.askAt {
+		s.wakeAt(m.askAt)
+		return
+	}
+	for _, c := range m.candidates {
+		if !registrar.HasStored(c.key) {
+			s.askCandidate(now, c)
+		}
+	}
+	// A list of this peer alone leaves it no witness to copy from.
+	hasMajority := s.countStoringCandidates() >= fence.CountMajority(len(m.candidates)) || len(m.candidates) == 0 && s.CanServe()
+	if m.isComplete = hasMajority && (registrar.IsStored() || now >= m.oldListDeadline); m.isComplete {
+		s.config.OnMoveCompleted()
+	} else if hasMajority {
+		s.wakeAt(m.oldListDeadline)
+	}
+}
+
+func (s *Service) countStoringCandidates() (count int) {
+	for _, c := range s.move.candidates {
+		if s.start.registrar.HasStored(c.key) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Service) getMoveRetryDelay() time.Duration {
+	return min(max(s.start.maxRetryDelay, maxUrgentRetryDelay), maxMoveRetryDelay)
+}
+
+func (s *Service) askCandidate(now time.Duration, c *candidate) {
+	question, isNeeded := s.start.registrar.BuildRequest(c.key)
+	retryAt := c.attempts.getRetryTime(s.getMoveRetryDelay())
+	if isNeeded && retryAt < now+candidateLinkRetention {
+		c.keptUntil = now + candidateLinkRetention
+	}
+	switch {
+	case !isNeeded: // The token has yet to be chosen.
+		return
+	case now < retryAt:
+		s.wakeAt(retryAt)
+		return
+	case c.link == nil || c.request.sentCount >= maxSendCount:
+		for _, address := range c.Addresses {
+			if c.link == nil {
+				s.config.Overlay.VisitContact(now, address)
+			}
+		}
+		c.request = request{}
+		c.attempts.addFailure(now, s.config.Random, 2, s.getMoveRetryDelay())
+		s.wakeAt(c.attempts.getRetryTime(s.getMoveRetryDelay()))
+		return
+	case question.Nonce != c.asked.Nonce || question.Seen != c.asked.Seen || c.request.sentCount == 0:
+		c.asked, c.nonce, c.request = question, s.config.Random.Uint64(), request{}
+	}
+	if s.takeTurn(now, c.link, &c.request) {
+		body := (&starts.Request{Nonce: c.nonce, IsNamed: true, Token: &c.asked}).Encode()
+		s.send(c.link, link.Message{Kind: starts.KindRequest, Body: body, Unacknowledged: true})
+	}
+}
+
+// findCandidate returns the candidate on l, or nil.
+func (s *Service) findCandidate(l *link.Link) *candidate {
+	if s.move != nil {
+		if index := slices.IndexFunc(s.move.candidates, func(c *candidate) bool { return c.link == l }); index >= 0 {
+			return s.move.candidates[index]
+		}
+	}
+	return nil
+}
+
+// isCandidateBusy reports whether a visit must stay open for the move.
+func (s *Service) isCandidateBusy(now time.Duration, l *link.Link) bool {
+	return s.move != nil && slices.ContainsFunc(s.move.candidates, func(c *candidate) bool {
+		return now < c.keptUntil && (c.link == l || c.link == nil && slices.Contains(c.Addresses, l.Address()))
+	})
+}
+
+// handleCandidateAnswer reports whether answer belongs to the move. Its error is proof of misbehavior.
+func (s *Service) handleCandidateAnswer(now time.Duration, l *link.Link, answer *starts.Answer) (isHandled bool, err error) {
+	c := s.findCandidate(l)
+	if c == nil || c.request.sentCount == 0 || answer.Tag != (&starts.Request{Nonce: c.nonce}).GetTag() {
+		return false, nil
+	}
+	if s.wakeAt(now); answer.Token == nil {
+		c.request.retryAt = max(c.request.retryAt, now+answer.RetryAfter)
+		return true, nil
+	}
+	isCurrent, err := s.start.registrar.HandleAnswer(now, c.key, &c.asked, answer.Token)
+	if c.request = (request{}); err != nil || answer.Token.Status.IsRefusal() {
+		c.obstacle = cmp.Or(refusalTexts[answer.Token.Status], "cannot store it")
+		c.attempts.addRefusal(now, s.config.Random, s.getMoveRetryDelay())
+	} else if isCurrent {
+		c.obstacle, c.attempts = "has answered", backoff{}
+	}
+	if errors.Is(err, wire.ErrMisbehavior) {
+		return true, err
+	}
+	return true, nil
+}
+
+var refusalTexts = map[registration.Status]string{
+	registration.StatusRecovering: "is copying", registration.StatusCapped: "has a disk cap",
+}
+
+// DescribeMove returns what the list of SetCandidates waits for, or "" once it may replace the present one.
+func (s *Service) DescribeMove() string {
+	m := s.move
+	switch {
+	case m.isComplete:
+		return ""
+	case len(m.candidates) == 0:
+		return "awaits the copy of the heads and tokens"
+	}
+	var obstacles []string
+	for _, c := range m.candidates {
+		if len(c.Addresses) == 0 {
+			obstacles = append(obstacles, c.Name+": name does not resolve")
+		} else if !s.start.registrar.HasStored(c.key) {
+			obstacles = append(obstacles, c.Name+": "+c.obstacle)
+		}
+	}
+	storedCount, majority := s.countStoringCandidates(), fence.CountMajority(len(m.candidates))
+	if storedCount >= majority {
+		return "awaits the old witnesses"
+	}
+	return fmt.Sprintf("awaits new witnesses, %d of %d (%s)", storedCount, majority, strings.Join(obstacles, ", "))
+}
+
+// SetPins replaces Config.Pins, and discards the contacts of other devices.
+func (s *Service) SetPins(pins []record.DeviceFingerprint) {
+	s.config.Pins = pins
+	s.contacts.list = slices.DeleteFunc(s.contacts.list, func(w *contact) bool { return w.certificate != nil && !s.IsPermitted(w.certificate) })
+}
+
+// HandleWitnessesReplaced asks the new witnesses for their clocks, and compares the heads with them.
+func (s *Service) HandleWitnessesReplaced(now time.Duration) {
+	s.start.clock.BeginRound(now)
+	s.repeatComparison(now)
+}
+
+// HandleOwnCertificateChanged derives the keys of datagrams again, and fetches the heads of the new groups.
+func (s *Service) HandleOwnCertificateChanged(now time.Duration) {
+	for _, w := range s.contacts.list {
+		w.exchange.carrier, w.exchange.hasVerdict = carrier{lacksCertificate: true}, false
+	}
+	s.start.registrar.Renew(now, now) // A witness keeps the certificate with the token.
+	s.repeatComparison(now)
+}
+
+func (s *Service) repeatComparison(now time.Duration) {
+	s.contacts.resetBackoff()
+	s.start.headVisits = backoff{}
+	s.start.tracker.RenewScope(now)
+	s.config.Heads.RequestComparison()
+	s.wakeAt(now)
+}

@@ -23,16 +23,25 @@ const namespaceVariable = "QUORUMCAST_TEST_NAMESPACE"
 func enterNamespaces(t *testing.T) bool {
 	t.Parallel()
 	if os.Getenv(namespaceVariable) != "" {
-		runShell(t, "mount -t tmpfs none /run; ip link set lo up; ip link add lan type bridge mcast_snooping 0; ip link set lan up")
+		prepareNamespaces(t)
 		return true
 	}
+	runProgram(t, "unshare", listUnshareArguments(t, "-test.run", "^"+t.Name()+"$")...)
+	return false
+}
+
+func prepareNamespaces(t testing.TB) {
+	runShell(t, "mount -t tmpfs none /run; ip link set lo up; ip link add lan type bridge mcast_snooping 0; ip link set lan up")
+}
+
+// listUnshareArguments returns those that run this test binary in new namespaces, or skips the test.
+func listUnshareArguments(t testing.TB, testFlags ...string) []string {
 	requireProgram(t, "ip")
 	flags := []string{"--user", "--map-root-user", "--mount", "--net"}
 	if output, err := exec.Command("unshare", append(flags, "ip", "link", "add", "type", "veth")...).CombinedOutput(); err != nil {
 		t.Skipf("the system does not allow network namespaces: %v: %s", err, output)
 	}
-	runProgram(t, "unshare", append(flags, "env", programVariable+"=", namespaceVariable+"=1", executable, "-test.run", "^"+t.Name()+"$")...)
-	return false
+	return slices.Concat(flags, []string{"env", programVariable + "=", namespaceVariable + "=1", executable}, testFlags)
 }
 
 func runShell(t testing.TB, format string, values ...any) {

@@ -51,6 +51,7 @@ create'. Without a TLS certificate, it listens only on a loopback address.`,
 	flags.StringVar(&options.KeyPath, "tls-key", "", "PEM `FILE` with its private key")
 	flags.StringArrayVar(&options.URLs, "url", nil, "`URL` that administrators use, behind a proxy or tunnel (repeatable; default: from the certificate or --listen)")
 	flags.StringVar(&options.WebhookURL, "webhook", "", "`URL` that gets a JSON request for each notification (default: $"+webhookVariable+")")
+	flags.StringVar(&options.MapPath, "map", "", mapFlagUsage)
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	command.AddCommand(newTokenCommand())
 	return command

@@ -19,6 +19,7 @@ import (
 
 type orderOptions struct {
 	targetOptions
+	mapFlag
 	knownOrderOptions
 	consoleOptions
 	chainPath, payloadPath, sheetPath, outputPath string
@@ -70,6 +71,7 @@ is one file, which sign, inspect, verify, merge and publish take like a record.`
 	options.addConsoleFlags(create, "learn them from the console at `URL`")
 	options.addTokenFlag(create)
 	options.addFlags(create)
+	options.addMapFlag(create)
 	requireFlags(create, "chain", "out")
 	create.MarkFlagsOneRequired("subject", "from")
 	create.MarkFlagsMutuallyExclusive("subject", "from")
@@ -101,7 +103,7 @@ func runOrderCreate(command *cobra.Command, options *orderOptions) (err error) {
 		return err
 	}
 	isOutput := func(path string) bool { return isSameFile(options.outputPath, path) }
-	if isOutput(options.sheetPath) || isOutput(options.rosterPath) || slices.ContainsFunc(options.knownPaths, isOutput) {
+	if isOutput(options.sheetPath) || isOutput(options.rosterPath) || isOutput(options.mapPath) || slices.ContainsFunc(options.knownPaths, isOutput) {
 		return fmt.Errorf("%s is an input and is not overwritten; choose another --out", options.outputPath)
 	}
 	if err := drafter.parseFlags(); err != nil {
@@ -232,7 +234,7 @@ func (d *orderDrafter) checkOrders(document *record.Document, getLocation func(i
 			return fmt.Errorf("%s: %w", getLocation(index), err)
 		}
 	}
-	return d.checkTargets(d.fleet, document.Files(), getLocation)
+	return cmp.Or(d.checkTargets(d.fleet, document.Files(), getLocation), d.checkPayloads(d.command.OutOrStdout(), d.fleet, document.Files(), getLocation))
 }
 
 func isSameFile(firstPath, secondPath string) bool {

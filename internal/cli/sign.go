@@ -21,6 +21,7 @@ import (
 
 type signOptions struct {
 	targetOptions
+	mapFlag
 	consoleOptions
 	chainPath, keyPath              string
 	signaturePaths                  []string
@@ -68,6 +69,7 @@ whatever it cannot verify with the chain file.`,
 	flags.BoolVar(&options.isFull, "full", false, "show long payloads and lists in full")
 	flags.BoolVar(&options.hasNoOtherRotation, "no-other-rotation", false, "state that no copy of this key has signed another rotation of the generation")
 	options.addFlags(command)
+	options.addMapFlag(command)
 	flags.BoolVar(&options.isExternal, "external", false, "after the review, write RECORD"+statementSuffix+" for ssh-keygen -Y sign instead of signing")
 	flags.StringArrayVar(&options.signaturePaths, "attach", nil, "add the signature in `FILE.sig`, made by ssh-keygen -Y sign (repeatable)")
 	options.addConsoleFlags(command, "answer the proposals of the console at `URL`")
@@ -292,6 +294,8 @@ func reviewDocuments(output io.Writer, chain *record.Chain, documents []document
 	}
 	for _, document := range documents {
 		if err := options.checkTargets(fleet, document.Files(), document.formatLocation); err != nil {
+			return err
+		} else if err := options.checkPayloads(output, fleet, document.Files(), document.formatLocation); err != nil {
 			return err
 		}
 	}

@@ -320,7 +320,7 @@ func (b *inbox) checkDocument(document *record.Document) (*record.Chain, error) 
 	file := documentFile{document.Label(), document}
 	items := listItems(file)
 	return chain, cmp.Or(parallel.ForEach(len(items), func(index int) error { return checkSignable(chain, items[index], b.publicKey) }),
-		b.options.checkTargets(b.fleet, document.Files(), file.formatLocation))
+		b.options.checkTargets(b.fleet, document.Files(), file.formatLocation), b.options.checkPayloads(b.output, b.fleet, document.Files(), file.formatLocation))
 }
 
 // addItem shows a proposal. If that has this key's signature, it passes the signature to the other consoles instead.

@@ -49,6 +49,8 @@ type Options struct {
 	// URLs are those at which administrators reach the console. The default follows from the address or the certificate.
 	URLs       []string
 	WebhookURL string
+	// MapPath, unless it is empty, is the pointmap.Map that payloads must match. It is loaded again whenever it changes.
+	MapPath string
 	// GetRoster returns the current roster, which is never nil.
 	GetRoster func() *roster.Roster
 	Logger    *slog.Logger
@@ -70,6 +72,7 @@ type Server struct {
 	sessions  *sessionTable
 	limiter   limiter
 	proposals proposalTable
+	pointMap  mapFile
 	// descriptions has the running calls of describeProposal.
 	descriptions singleflight.Group
 	// problems has the latest error of each background job that is failing.
@@ -83,7 +86,7 @@ func Open(ctx context.Context, options Options) (_ *Server, err error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{options: options, peer: client.New(options.DataDirectory), mux: http.NewServeMux(), problems: map[string]string{}}
 	s.peer.SkipsConfirmation = true
-	if err := cmp.Or(checkWebhookURL(options.WebhookURL), s.refreshChain(ctx)); err != nil {
+	if err := cmp.Or(checkWebhookURL(options.WebhookURL), s.pointMap.reload(options.MapPath), s.refreshChain(ctx)); err != nil {
 		return nil, err
 	}
 	if s.eventLog, err = openEventLog(options.StateDirectory); err != nil {

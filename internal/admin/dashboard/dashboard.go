@@ -138,6 +138,8 @@ func buildEvents(changes []fleet.Change) (events []console.Event) {
 			event.Type, event.Summary, event.Notify = "station.dark", "No answer from "+names, change.IsWatched
 		case fleet.ChangeReturned:
 			event.Type, event.Summary, event.Notify = "station.returned", "An answer again from "+names, change.IsWatched
+		case fleet.ChangeDrifted:
+			event.Type, event.Summary, event.Notify = "value.drifted", fmt.Sprintf("%s has left the setpoint of order %.12s at %s", change.Subject, change.OrderID, names), true
 		case fleet.ChangeResult:
 			event.Type, event.Summary = "result.reported", fmt.Sprintf("Order %.12s for %s: %s at %s", change.OrderID, change.Subject, change.State, names)
 			if change.Detail != "" {

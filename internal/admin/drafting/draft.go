@@ -77,7 +77,7 @@ func (d *Draft) getSubject() string {
 	if d.isCancellation {
 		return d.Subject
 	}
-	return normalizeSubject(d.Subject)
+	return NormalizeSubject(d.Subject)
 }
 
 // Build returns the unsigned order, with a random nonce. issuedAt is a Unix time in milliseconds.
@@ -105,9 +105,9 @@ func (d *Draft) Build(chain *record.Chain, issuedAt int64) (*record.File, error)
 	return record.NewOrderFile(chain, header, d.Payload)
 }
 
-// normalizeSubject removes the surrounding spaces, no-break spaces and decomposed accents of pasted text. With them,
+// NormalizeSubject removes the surrounding spaces, no-break spaces and decomposed accents of pasted text. With them,
 // an order would not supersede one whose subject looks the same.
-func normalizeSubject(subject string) string {
+func NormalizeSubject(subject string) string {
 	if !utf8.ValidString(subject) { // The record refuses it, whereas strings.Map would replace the bytes.
 		return subject
 	}

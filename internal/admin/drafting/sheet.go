@@ -114,7 +114,7 @@ func (p *SheetParser) parseRow(cells []string, hasTargetColumn bool) (draft Draf
 		}
 	}
 	draft = p.Defaults
-	if draft.Subject = normalizeSubject(cells[subjectColumn]); draft.Subject == "" {
+	if draft.Subject = NormalizeSubject(cells[subjectColumn]); draft.Subject == "" {
 		return draft, errors.New("subject is empty")
 	} else if sheet.IsSummaryLabel(draft.Subject) {
 		return draft, fmt.Errorf("%q looks like a summary row, not an order; delete the row", draft.Subject)

@@ -42,7 +42,14 @@ type station struct {
 
 type result struct {
 	client.OrderResult
-	value string
+	reading reading
+}
+
+// reading is what an actuator reports about its equipment. Only a receipt of a state survey, which arrived at statedAt, has one.
+type reading struct {
+	value     string
+	isDrifted bool
+	statedAt  time.Time
 }
 
 // row is the state of one order at one station.
@@ -55,6 +62,8 @@ type row struct {
 	asOf, appliedAt time.Time
 	// isUnstated means that the station's latest receipt does not tell the state.
 	isUnstated bool
+	// isDrifted means that the equipment has left the state of this applied setpoint, which is in force.
+	isDrifted bool
 }
 
 // isResult reports whether the station has stated what became of the order.
@@ -67,12 +76,12 @@ func (r *row) lacksConsumer() bool {
 	return r.state == coverage.StateStored && r.detail == client.ReasonNoConsumer && len(r.TargetGroups) > 0
 }
 
-// mergeResults is client.MergeResults, with the value of the later result.
+// mergeResults is client.MergeResults, with the later reading.
 func mergeResults(a, b result) result {
-	if a.ReceivedAt.After(b.ReceivedAt.Time) {
-		b.value = a.value
+	if a.reading.statedAt.After(b.reading.statedAt) {
+		b.reading = a.reading
 	}
-	return result{client.MergeResults(a.OrderResult, b.OrderResult), b.value}
+	return result{client.MergeResults(a.OrderResult, b.OrderResult), b.reading}
 }
 
 func (s *station) recordResult(prefix uint64, added result) {
@@ -128,7 +137,7 @@ func (s *station) resolveHeads(log *orderLog) {
 	prefixes = append(prefixes, others...)
 	s.isComplete, s.hasUnexpectedHead = len(others) == heads.OtherCount && statedCount == len(prefixes), isUnexpected
 	if commonRun.Count, commonRun.ReceivedAt = 1, s.state.ReceivedAt; s.isComplete {
-		s.common, s.commonSequence = result{OrderResult: commonRun}, 0
+		s.common, s.commonSequence = result{commonRun, reading{statedAt: s.state.ReceivedAt.Time}}, 0
 		if len(others) > 0 {
 			s.commonSequence = sequence
 		}
@@ -137,8 +146,9 @@ func (s *station) resolveHeads(log *orderLog) {
 	for _, run := range heads.Results {
 		end, isCommon := min(index+run.Count, len(prefixes)), s.isComplete && run.State == commonRun.State && run.Reason == commonRun.Reason
 		for run.Count, run.ReceivedAt = 1, s.state.ReceivedAt; index < end; index++ {
-			if !isCommon || index < len(heads.Named) || heads.Values[index] != "" {
-				s.recordResult(prefixes[index], result{run, heads.Values[index]})
+			stated := reading{heads.Values[index], slices.Contains(heads.Drifted, index), s.state.ReceivedAt.Time}
+			if !isCommon || index < len(heads.Named) || stated.value != "" || stated.isDrifted {
+				s.recordResult(prefixes[index], result{run, stated})
 			}
 		}
 	}
@@ -201,7 +211,7 @@ func (s *station) interpretResult(r *row, known result) {
 	if r.isUnstated && r.isHead && s.isComplete && s.state.ReceivedAt.After(r.DeliveredAt.Time) {
 		known = result{OrderResult: client.OrderResult{State: client.ReceiptMissing, ReceivedAt: s.state.ReceivedAt, AppliedAt: known.GetAppliedAt()}}
 	}
-	r.state, r.asOf, r.appliedAt, r.value = coverage.StateUnconfirmed, known.ReceivedAt.Time, known.AppliedAt.Time, known.value
+	r.state, r.asOf, r.appliedAt, r.value = coverage.StateUnconfirmed, known.ReceivedAt.Time, known.AppliedAt.Time, known.reading.value
 	switch {
 	case s.isRevoked:
 		r.state, r.detail, r.appliedAt = coverage.StateRevoked, "enroll a replacement, or remove its row", known.GetAppliedAt().Time
@@ -211,6 +221,9 @@ func (s *station) interpretResult(r *row, known result) {
 		r.detail = "no receipt"
 	default:
 		r.state, r.detail = coverage.InterpretResult(&known.OrderResult)
+	}
+	if r.isDrifted = known.reading.isDrifted && r.state == coverage.StateApplied && r.isHead && !r.isFollowed; r.isDrifted {
+		r.detail = coverage.ReasonDrifted
 	}
 }
 

@@ -168,6 +168,8 @@ const (
 	// ChangeDark means that they have not answered a survey, and ChangeReturned that they answer again.
 	ChangeDark
 	ChangeReturned
+	// ChangeDrifted means that their equipment has left the state of an applied setpoint.
+	ChangeDrifted
 )
 
 // Change is news about some stations.
@@ -186,7 +188,7 @@ type Change struct {
 
 type changeKey struct {
 	kind ChangeKind
-	// A ChangeResult has either an order, or the profiles whose differences it stands for.
+	// A ChangeDrifted has an order. A ChangeResult has either an order, or the profiles whose differences it stands for.
 	order     *order
 	state     coverage.State
 	detail    string

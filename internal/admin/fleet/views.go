@@ -27,9 +27,15 @@ const (
 	maxRegionCount    = 1000
 	maxVersionCount   = 10
 
-	alarmUnexpectedOrder       = "unexpected_order"
-	unexpectedOrderDescription = "have an order in force that this peer lacks, or that the roster does not give them; compare their certificates with the roster"
+	alarmUnexpectedOrder = "unexpected_order"
+	alarmDrifted         = coverage.ReasonDrifted
 )
+
+// alarmDescriptions extends coverage.DescribeAlarm.
+var alarmDescriptions = map[string]string{
+	alarmUnexpectedOrder: "have an order in force that this peer lacks, or that the roster does not give them; compare their certificates with the roster",
+	alarmDrifted:         "report equipment that has left its setpoint; it is not moved back, so check it",
+}
 
 // Query selects stations or orders. Its zero value selects all.
 type Query struct {
@@ -117,6 +123,7 @@ type Summary struct {
 	StationAlarms []string         `json:"station_alarms"`
 	Counts        Counts           `json:"counts"`
 	SilentCount   int              `json:"silent_count" jsonschema:"in any condition"`
+	DriftedCount  int              `json:"drifted_count" jsonschema:"stations with the alarm 'drifted'"`
 	AskedCount    int              `json:"asked_count" jsonschema:"stations whose answer is awaited"`
 	DueCount      int              `json:"due_count" jsonschema:"stations that wait for a survey"`
 	OldestContact client.Timestamp `json:"oldest_contact,omitzero" jsonschema:"among the stations in the condition 'ok'"`
@@ -466,11 +473,11 @@ func (f *Fleet) Summarize(query Query) (Summary, error) {
 		v.DueCount += countIf(s.askedAt.IsZero() && !s.dueAt.IsZero() && s.dueAt.Before(v.Time.Time) && s.HasDeviceKey())
 		watch.StationCount, watch.SilentCount = watch.StationCount+countIf(s.isWatched), watch.SilentCount+countIf(s.isWatched && s.isSilent)
 	}
-	if f.watch.Interval > 0 {
+	if v.DriftedCount = alarmCounts[alarmDrifted]; f.watch.Interval > 0 {
 		watch.IntervalSeconds, watch.MonthlyBytes, v.Watch = f.watch.Interval.Seconds(), f.watch.ComputeMonthlyBytes(), &watch
 	}
 	for _, name := range slices.Sorted(maps.Keys(alarmCounts)) {
-		description := cmp.Or(coverage.DescribeAlarm(name), unexpectedOrderDescription)
+		description := cmp.Or(coverage.DescribeAlarm(name), alarmDescriptions[name])
 		v.StationAlarms = append(v.StationAlarms, fmt.Sprintf("%s: %d of %d stations %s", name, alarmCounts[name], len(stations), description))
 	}
 	for name, counts := range regions {

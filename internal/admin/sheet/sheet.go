@@ -136,6 +136,9 @@ func Open(input io.Reader, schema *Schema) (*Sheet, error) {
 	return s, nil
 }
 
+// GetHeaderLine returns the line number of the header.
+func (s *Sheet) GetHeaderLine() int { return s.table.headerLine }
+
 // HasColumn reports whether the header has the element of Schema.Columns at columnIndex.
 func (s *Sheet) HasColumn(columnIndex int) bool { return s.cellIndexes[columnIndex] >= 0 }
 

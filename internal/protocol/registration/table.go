@@ -28,6 +28,9 @@ const (
 
 // Table holds the latest token of each serial number that uses this peer as a witness.
 type Table struct {
+	// GetWrappedKey, unless it is nil, returns the bytes that are saved with the token of a serial number, for FindCertificate.
+	GetWrappedKey func(serial uint32) []byte
+
 	authority    Authority
 	writeJournal wire.JournalWriter
 	entries      []*entry // ascending by serial number
@@ -43,6 +46,7 @@ type entry struct {
 	// isUnsaved means that the entry is in Table.unsaved, and isSynced that token is on disk.
 	isUnsaved, isSynced bool
 	token               Token
+	wrappedKey          []byte // as of the start
 	budget              wire.Budget
 	// onSynced answers the latest request to store token.
 	onSynced func(Status)
@@ -58,8 +62,8 @@ func NewTable(authority Authority, journal map[string][]byte, writeJournal wire.
 		}
 		serial, err := strconv.ParseUint(serialText, 10, 32)
 		reader := wire.NewReader(value)
-		if token := readToken(reader); err == nil && reader.Finish() == nil {
-			t.entries = append(t.entries, &entry{serial: uint32(serial), isSynced: true, token: token, budget: newStoreBudget()})
+		if token := readToken(reader); err == nil && reader.Err() == nil {
+			t.entries = append(t.entries, &entry{serial: uint32(serial), isSynced: true, token: token, wrappedKey: reader.Rest(), budget: newStoreBudget()})
 		}
 	}
 	slices.SortFunc(t.entries, func(a, b *entry) int { return cmp.Compare(a.serial, b.serial) })
@@ -80,12 +84,12 @@ func (t *Table) findEntry(serial uint32) *entry {
 	return &entry{serial: serial, budget: newStoreBudget()}
 }
 
-// FindCertificate returns the encoded certificate of the token of a serial number, or nil.
-func (t *Table) FindCertificate(serial uint32) []byte {
+// FindCertificate returns the encoded certificate of the token of a serial number, or nil, and the key that the journal had with it.
+func (t *Table) FindCertificate(serial uint32) (certificate, wrappedKey []byte) {
 	if index, isFound := t.findIndex(serial); isFound {
-		return t.entries[index].token.Certificate
+		return t.entries[index].token.Certificate, t.entries[index].wrappedKey
 	}
-	return nil
+	return nil, nil
 }
 
 // setToken returns false if the table is full.
@@ -97,6 +101,7 @@ func (t *Table) setToken(e *entry, token Token) bool {
 		t.entries = slices.Insert(t.entries, index, e)
 	}
 	e.token, e.isSynced, e.onSynced = Token{token.Value, bytes.Clone(token.Note), bytes.Clone(token.Signature), bytes.Clone(token.Certificate)}, false, nil
+	e.wrappedKey = nil
 	t.markUnsaved(e)
 	return true
 }
@@ -173,6 +178,9 @@ func (t *Table) WriteBatch(now time.Duration) {
 	for index, e := range batch {
 		e.isUnsaved = false
 		writes[index] = wire.JournalWrite{Key: TableKeyPrefix + strconv.FormatUint(uint64(e.serial), 10), Value: e.token.appendTo(nil)}
+		if t.GetWrappedKey != nil {
+			writes[index].Value = slices.Concat(writes[index].Value, t.GetWrappedKey(e.serial))
+		}
 	}
 	t.unsaved, t.isWriting, t.batchAt = nil, true, now+minBatchInterval
 	t.writeJournal(func(now time.Duration, err error) { t.finishBatch(now, batch, err) }, writes...)

@@ -1,9 +1,12 @@
 package session
 
 import (
+	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"fmt"
+
+	"golang.org/x/crypto/chacha20poly1305"
 
 	"marrowbasin.example/quorumcast/record"
 )
@@ -17,6 +20,24 @@ func (t *Table) DeriveSharedKey(remote *record.Certificate, context []byte) ([32
 	}
 	key, err := hkdf.Key(sha256.New, secret, t.config.Network[:], "quorumcast shared key 1\x00"+string(context), keySize)
 	return [32]byte(key), err
+}
+
+// WrapKey encrypts a result of DeriveSharedKey for the disk. context must determine key, since the nonce is constant.
+func (t *Table) WrapKey(key [32]byte, context []byte) []byte {
+	return t.newWrapCipher(context).Seal(nil, make([]byte, chacha20poly1305.NonceSize), key[:], nil)
+}
+
+// UnwrapKey is the inverse of WrapKey. It fails for another context or link key, and takes no public-key operation.
+func (t *Table) UnwrapKey(wrapped, context []byte) (key [32]byte, isValid bool) {
+	plaintext, err := t.newWrapCipher(context).Open(nil, make([]byte, chacha20poly1305.NonceSize), wrapped, nil)
+	return key, err == nil && copy(key[:], plaintext) == len(key)
+}
+
+func (t *Table) newWrapCipher(context []byte) cipher.AEAD {
+	// Both calls fail only for another key size.
+	key, _ := hkdf.Key(sha256.New, t.staticKey.Private, t.config.Network[:], "quorumcast wrap key 1\x00"+string(context), keySize)
+	aead, _ := chacha20poly1305.New(key)
+	return aead
 }
 
 // EphemeralKey is an X25519 key pair that is never stored.

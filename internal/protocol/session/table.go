@@ -118,7 +118,7 @@ type Table struct {
 // New returns an empty Table.
 func New(config Config, host Host) *Table {
 	private, _ := record.DeriveLinkKey(config.DeviceKey)
-	keyAgreement := &x25519{staticPrivate: private[:]}
+	keyAgreement := newX25519(private[:])
 	if config.CipherSuite == nil {
 		config.CipherSuite = noise.NewCipherSuite(keyAgreement, &chaChaPoly{}, noise.HashBLAKE2s)
 	}

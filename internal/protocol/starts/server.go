@@ -43,14 +43,19 @@ const (
 
 // The queues of a Server.
 const (
-	queueUrgent = iota
+	// queueContinued holds the further requests of the starts that have had an answer, so that no work is left half done.
+	queueContinued = iota
+	queueUrgent
 	queueOrdinary
 	queueStranger
 	queueCount
 )
 
 // turns is the order in which the queues are served, so that no sender starves a queue by claiming urgency.
+// Up to continuedPerTurn jobs of queueContinued precede each turn.
 var turns = [...]int{queueUrgent, queueUrgent, queueUrgent, queueOrdinary, queueUrgent, queueUrgent, queueOrdinary, queueStranger}
+
+const continuedPerTurn = 3
 
 // Config holds the dependencies of a Server.
 type Config struct {
@@ -59,8 +64,11 @@ type Config struct {
 	GetUplink     func() link.Rate
 	// IsWitness reports whether stations name this peer.
 	IsWitness func() bool
-	// FindCertificate returns the encoded certificate of the stored token of a serial number, or nil.
-	FindCertificate func(serial uint32) []byte
+	// FindCertificate returns the encoded certificate of the stored token of a serial number, or nil,
+	// and any result of Server.WrapClientKey that an earlier run has saved with it.
+	FindCertificate func(serial uint32) (certificate, wrappedKey []byte)
+	WrapKey         func(key [32]byte, certificate []byte) []byte
+	UnwrapKey       func(wrappedKey, certificate []byte) (key [32]byte, isValid bool)
 	// CheckCertificate applies the chain's rules. It skips the signature if wasVerified is set.
 	CheckCertificate func(certificate *record.Certificate, wasVerified bool) error
 	// DeriveKey and DeriveAnswerKey take one public-key operation each.
@@ -81,7 +89,8 @@ type Server struct {
 
 	jobs   map[jobKey]*job
 	queues [queueCount][]*job
-	turn   int
+	// continuedCount jobs of queueContinued have been served since turn has advanced.
+	turn, continuedCount int
 	// serviceTime is the mean time of the budgets that one job takes, in seconds.
 	serviceTime float64
 
@@ -172,7 +181,10 @@ func (s *Server) HandleSignal(now time.Duration, from netip.AddrPort, signal []b
 	}
 	s.updateLimits(now)
 	j, c := job{key: jobKey{serial: d.Serial}, Datagram: d, from: from}, s.clients[d.Serial]
-	stored := s.config.FindCertificate(d.Serial)
+	var stored []byte
+	if c == nil {
+		stored, c = s.restoreClient(d.Serial)
+	}
 	switch {
 	case c != nil && c.key.IsAuthentic(d.Nonce, signal):
 		if j.client = c; !c.budget.Take(now, 1) {
@@ -193,6 +205,31 @@ func (s *Server) HandleSignal(now time.Duration, from netip.AddrPort, signal []b
 	s.enqueue(new(j))
 }
 
+// restoreClient returns the certificate of a stored token, and its client if the key was saved too.
+func (s *Server) restoreClient(serial uint32) (stored []byte, c *client) {
+	stored, wrappedKey := s.config.FindCertificate(serial)
+	if len(wrappedKey) == 0 {
+		return stored, nil
+	}
+	key, isValid := s.config.UnwrapKey(wrappedKey, stored)
+	if !isValid {
+		return stored, nil
+	}
+	certificate, err := record.DecodeCertificate(stored)
+	if err != nil {
+		return stored, nil
+	}
+	return stored, s.addClient(newClient(certificate, key))
+}
+
+// WrapClientKey returns what spares a later run the key agreement for a serial number, or nil.
+func (s *Server) WrapClientKey(serial uint32) []byte {
+	if c := s.clients[serial]; c != nil {
+		return s.config.WrapKey(c.key, c.certificate.Encode())
+	}
+	return nil
+}
+
 // HandleCertificateRequest takes a signal of KindCertificateRequest.
 func (s *Server) HandleCertificateRequest(now time.Duration, from netip.AddrPort, signal []byte) {
 	if s.updateLimits(now); s.escalationBudget.Available(now) <= 0 {
@@ -206,9 +243,12 @@ func (s *Server) HandleCertificateRequest(now time.Duration, from netip.AddrPort
 
 func (s *Server) enqueue(update *job) {
 	update.receivedAt, update.queue = s.now, queueOrdinary
-	if update.key.isStranger {
+	switch c := update.client; {
+	case update.key.isStranger:
 		update.queue = queueStranger
-	} else if update.IsUrgent || update.Token != nil && update.Token.Token != nil { // Reads load the uplink, and stores the CPU.
+	case c != nil && c.answerKey != nil && c.ephemeralKey == update.EphemeralKey, update.Token != nil && update.Token.Token != nil:
+		update.queue = queueContinued
+	case update.IsUrgent:
 		update.queue = queueUrgent
 	}
 	j := s.jobs[update.key]
@@ -232,7 +272,7 @@ func (s *Server) enqueue(update *job) {
 // estimateDelay returns the time until the last job of a queue is served.
 func (s *Server) estimateDelay(queue int) time.Duration {
 	count := len(s.jobs)
-	if queue == queueUrgent {
+	if queue <= queueUrgent {
 		count = min(count, len(s.queues[queue])*3/2)
 	}
 	return time.Duration(float64(count) * s.serviceTime * float64(time.Second))
@@ -265,17 +305,28 @@ func (s *Server) HandleTimer(now time.Duration) {
 }
 
 // dequeue requires a job.
-func (s *Server) dequeue() *job {
-	for ; ; s.turn = (s.turn + 1) % len(turns) {
-		for queue := &s.queues[turns[s.turn]]; len(*queue) > 0; {
-			j := (*queue)[0]
-			if (*queue)[0], *queue = nil, (*queue)[1:]; s.jobs[j.key] == j {
-				delete(s.jobs, j.key)
-				s.turn = (s.turn + 1) % len(turns)
-				return j
-			}
+func (s *Server) dequeue() (j *job) {
+	for j == nil {
+		if s.continuedCount++; s.continuedCount <= continuedPerTurn {
+			j = s.takeJob(queueContinued)
+		}
+		if j == nil {
+			j, s.turn, s.continuedCount = s.takeJob(turns[s.turn]), (s.turn+1)%len(turns), 0
 		}
 	}
+	return j
+}
+
+// takeJob returns the oldest job of a queue, or nil.
+func (s *Server) takeJob(queueIndex int) *job {
+	for queue := &s.queues[queueIndex]; len(*queue) > 0; {
+		j := (*queue)[0]
+		if (*queue)[0], *queue = nil, (*queue)[1:]; s.jobs[j.key] == j {
+			delete(s.jobs, j.key)
+			return j
+		}
+	}
+	return nil
 }
 
 // serve returns its number of public-key operations.
@@ -285,7 +336,7 @@ func (s *Server) serve(j *job) (operationCount float64) {
 		if sender = j.link.Certificate(); !j.link.IsOpen() {
 			return packetCost
 		} else if s.clients[j.Serial] == nil && s.config.IsWitness() { // That saves its next start one key agreement.
-			s.addClient(s.newClient(sender))
+			s.addClient(s.deriveClient(sender))
 			operationCount++
 		}
 	} else if operationCount = s.authenticate(j); j.client != nil {
@@ -311,8 +362,9 @@ func (s *Server) authenticate(j *job) (operationCount float64) {
 	case known != nil && known.key.IsAuthentic(j.Nonce, j.signal):
 		c = known
 	case !j.key.isStranger && known == nil: // A forged MAC costs this key agreement only once for each stored token.
-		if certificate, err := record.DecodeCertificate(s.config.FindCertificate(j.Serial)); err == nil {
-			c, operationCount = s.addClient(s.newClient(certificate)), 1
+		stored, _ := s.config.FindCertificate(j.Serial)
+		if certificate, err := record.DecodeCertificate(stored); err == nil {
+			c, operationCount = s.addClient(s.deriveClient(certificate)), 1
 		}
 		if c == nil || !c.key.IsAuthentic(j.Nonce, j.signal) {
 			return operationCount
@@ -320,7 +372,7 @@ func (s *Server) authenticate(j *job) (operationCount float64) {
 	case j.key.isStranger && s.forgeryBudget.Available(s.now) > 0:
 		certificate, err := record.DecodeCertificate(j.Certificate)
 		if operationCount = 2; err == nil && certificate.Serial == j.Serial && s.config.CheckCertificate(certificate, false) == nil {
-			c = s.newClient(certificate)
+			c = s.deriveClient(certificate)
 		}
 		if c == nil || !c.key.IsAuthentic(j.Nonce, j.signal) {
 			s.forgeryBudget.Charge(s.now, operationCount*s.config.PublicKeyCost.Seconds())
@@ -351,12 +403,16 @@ func (s *Server) prepareAnswerKey(j *job) (operationCount float64) {
 	return operationCount
 }
 
-// newClient returns nil for a link key of low order.
-func (s *Server) newClient(certificate *record.Certificate) *client {
+// deriveClient returns nil for a link key of low order.
+func (s *Server) deriveClient(certificate *record.Certificate) *client {
 	key, err := s.config.DeriveKey(certificate)
 	if err != nil {
 		return nil
 	}
+	return newClient(certificate, key)
+}
+
+func newClient(certificate *record.Certificate, key Key) *client {
 	return &client{certificate: certificate, key: key, revision: -1, budget: wire.NewBudget(clientRate, clientBurst)}
 }
 

@@ -30,7 +30,7 @@ type testWitness struct {
 	now                       time.Duration
 	keys                      *credentials.Network
 	stations                  map[uint32]*record.Certificate
-	stored                    map[uint32][]byte
+	stored, wrappedKeys       map[uint32][]byte
 	ephemeralKey              [32]byte
 	revokedSerial             uint32
 	answer                    Answer
@@ -64,7 +64,12 @@ func newTestWitness(stationCount uint32) *testWitness {
 	}
 	w.Server = NewServer(Config{
 		Certificate: w.stations[1], PublicKeyCost: testPublicKeyCost, GetUplink: func() link.Rate { return testUplink },
-		IsWitness: func() bool { return true }, FindCertificate: func(serial uint32) []byte { return w.stored[serial] },
+		IsWitness:       func() bool { return true },
+		FindCertificate: func(serial uint32) ([]byte, []byte) { return w.stored[serial], w.wrappedKeys[serial] },
+		WrapKey:         func(key [32]byte, certificate []byte) []byte { return slices.Concat(certificate, key[:]) },
+		UnwrapKey: func(wrappedKey, certificate []byte) ([32]byte, bool) {
+			return [32]byte(wrappedKey[len(wrappedKey)-32:]), bytes.HasPrefix(wrappedKey, certificate)
+		},
 		CheckCertificate: func(certificate *record.Certificate, wasVerified bool) error {
 			if certificate.Serial == w.revokedSerial {
 				return errors.New("device is revoked")
@@ -119,6 +124,7 @@ func (w *testWitness) askAll() {
 		w.ask(serial+1, nil, Request{})
 	}
 	w.run(time.Minute)
+	w.ephemeralKey[1]++ // The next requests are those of a new start.
 	w.served, w.sent, w.operationCount, w.sentBytes = nil, map[uint32][][]byte{}, 0, 0
 }
 
@@ -191,6 +197,38 @@ func TestAnswerKeyTakesOneKeyAgreementForEachStart(t *testing.T) {
 	w.ask(1, nil, Request{})
 	if w.run(time.Second); len(w.served) > 0 || wire.Kind(w.sent[1][0][0]) != KindEscalation {
 		t.Errorf("served %v and sent %x for an ephemeral key of low order, expected only an escalation", w.served, w.sent[1])
+	}
+}
+
+func TestFurtherRequestOfAStartOvertakesUrgentOnesWithoutStarvingThem(t *testing.T) {
+	const stationCount, answeredCount = 60, 20
+	w := newTestWitness(stationCount)
+	w.askAll()
+	for serial := uint32(1); serial <= answeredCount; serial++ {
+		w.ask(serial, nil, Request{})
+	}
+	w.run(time.Second)
+	w.served = nil
+	for serial := uint32(stationCount); serial > 0; serial-- {
+		w.ask(serial, nil, Request{IsUrgent: serial > answeredCount})
+	}
+	w.run(time.Minute)
+	if lastIndex, urgentIndex := slices.Index(w.served, 1), slices.Index(w.served, stationCount); lastIndex > answeredCount*3/2 || urgentIndex > 2*continuedPerTurn {
+		t.Errorf("served %v, expected stations 1 to %d first, and an urgent one after at most %d", w.served, answeredCount, 2*continuedPerTurn)
+	}
+}
+
+func TestSavedKeySparesARestartedWitnessTheKeyAgreement(t *testing.T) {
+	earlier, w := newTestWitness(2), newTestWitness(2)
+	earlier.askAll()
+	w.wrappedKeys = map[uint32][]byte{1: earlier.WrapClientKey(1), 2: earlier.WrapClientKey(1)}
+	for index, expectedCount := range []int{1, 2} { // The key of station 2 is that of another certificate.
+		serial := uint32(index + 1)
+		w.operationCount = 0
+		w.ask(serial, nil, Request{})
+		if w.run(time.Second); !w.getAnswerKey(serial).IsAuthentic(0, w.sent[serial][0]) || w.operationCount != expectedCount {
+			t.Errorf("station %d: answer %x after %d operations, expected an authentic one after %d", serial, w.sent[serial], w.operationCount, expectedCount)
+		}
 	}
 }
 

@@ -35,7 +35,7 @@ type server struct {
 
 func (s *Service) newServer(tokens *registration.Table) server {
 	endpoint, chain := s.config.Endpoint, s.config.Chain
-	return server{tokens: tokens, refusedAt: wire.Past, starts: starts.NewServer(starts.Config{
+	startServer := starts.NewServer(starts.Config{
 		PublicKeyCost: cmp.Or(s.config.PublicKeyCost, defaultPublicKeyCost), IsWitness: s.IsNamed, FindCertificate: tokens.FindCertificate,
 		Certificate: s.config.Certificate,
 		GetUplink:   func() link.Rate { return endpoint.GetAccessEstimate().Uplink },
@@ -48,12 +48,15 @@ func (s *Service) newServer(tokens *registration.Table) server {
 		DeriveKey: func(station *record.Certificate) (starts.Key, error) {
 			return endpoint.Sessions().DeriveSharedKey(station, station.Signature)
 		},
+		WrapKey: endpoint.Sessions().WrapKey, UnwrapKey: endpoint.Sessions().UnwrapKey,
 		DeriveAnswerKey: func(sharedKey starts.Key, ephemeralKey [32]byte) (starts.Key, error) {
 			return endpoint.Sessions().MixRemoteEphemeralKey(sharedKey, ephemeralKey)
 		},
 		// The overlay must not take a reply for a contact: the sender's next packet is its proof that this peer is public.
 		Serve: s.serveStart, SendSignal: endpoint.SendSignal,
-	})}
+	})
+	tokens.GetWrappedKey = startServer.WrapClientKey
+	return server{tokens: tokens, refusedAt: wire.Past, starts: startServer}
 }
 
 // CanServe reports whether the peer may answer a registration or a request for heads.

@@ -1,3 +1,5 @@
+//go:build !amd64
+
 package session
 
 import (
@@ -19,6 +21,8 @@ type importedKey struct {
 	private []byte
 	key     *ecdh.PrivateKey
 }
+
+func newX25519(staticPrivate []byte) *x25519 { return &x25519{staticPrivate: staticPrivate} }
 
 func (*x25519) DHLen() int { return keySize }
 

@@ -3,6 +3,7 @@ package bridge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -14,17 +15,47 @@ import (
 // ShutdownTimeout bounds the wait for the last acknowledgement at shutdown.
 const ShutdownTimeout = 5 * time.Second
 
-// AcknowledgeOrder continues for up to ShutdownTimeout after ctx has ended.
-// It is no error if the peer does not know the attempt, as after a restore.
-func AcknowledgeOrder(ctx context.Context, consumer *client.Consumer, acknowledgement client.Acknowledgement, logger *slog.Logger) error {
+// Reporter sends the results of a consumer. Each of its methods continues for up to ShutdownTimeout after its context has ended.
+type Reporter struct {
+	Consumer *client.Consumer
+	Logger   *slog.Logger
+}
+
+// AcknowledgeOrder returns once the result is on disk. It is no error if the peer does not know the attempt, as after a restore.
+func (r *Reporter) AcknowledgeOrder(ctx context.Context, acknowledgement client.Acknowledgement) error {
 	ctx, cancel := graceful.ExtendContext(ctx, ShutdownTimeout)
 	defer cancel()
-	switch err := consumer.Acknowledge(ctx, acknowledgement); {
+	switch err := r.Consumer.Acknowledge(ctx, acknowledgement); {
 	case client.HasCode(err, client.CodeNotFound) || client.HasCode(err, client.CodeInvalidRequest):
-		logger.Warn("the peer has not recorded a result", "order_id", acknowledgement.ID, "error", err)
-		return consumer.CheckEpoch(ctx)
+		r.Logger.Warn("the peer has not recorded a result", "order_id", acknowledgement.ID, "error", err)
+		return r.Consumer.CheckEpoch(ctx)
+	case client.HasCode(err, client.CodeConsumerReplaced) && acknowledgement.Result == client.ResultApplied:
+		// The peer took the attempt for interrupted when the next process opened the consumer. Flush corrects that.
+		r.Consumer.QueueResult(acknowledgement)
+		return errors.Join(err, r.Consumer.Flush(ctx))
 	case err != nil:
 		return fmt.Errorf("acknowledge order %s: %w", acknowledgement.ID, err)
 	}
 	return nil
+}
+
+// QueueResult is AcknowledgeOrder, but leaves a result to the next request for an order if that can carry it, so that both
+// share a sync. That request or FlushResults must follow at once.
+func (r *Reporter) QueueResult(ctx context.Context, acknowledgement client.Acknowledgement) error {
+	if r.Consumer.QueueResult(acknowledgement) {
+		return nil
+	}
+	return r.AcknowledgeOrder(ctx, acknowledgement)
+}
+
+// FlushResults returns once the results of QueueResult are on disk.
+func (r *Reporter) FlushResults(ctx context.Context) error {
+	ctx, cancel := graceful.ExtendContext(ctx, ShutdownTimeout)
+	defer cancel()
+	return r.Consumer.Flush(ctx)
+}
+
+// ReturnOrder gives back an order on which nothing has acted.
+func (r *Reporter) ReturnOrder(ctx context.Context, delivery client.Delivery) error {
+	return r.AcknowledgeOrder(ctx, client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultUnstarted})
 }

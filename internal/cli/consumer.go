@@ -23,8 +23,9 @@ import (
 )
 
 func newConsumerCommand() *cobra.Command {
-	return newParentCommand("consumer", "Hand orders to an executable or an MQTT broker, and manage consumers",
-		newConsumerExecCommand(), newConsumerMQTTCommand(), newConsumerListCommand(), newConsumerDismissCommand(), newConsumerDeleteCommand())
+	return newParentCommand("consumer", "Hand orders to an executable, an MQTT broker or a PLC, and manage consumers",
+		newConsumerExecCommand(), newConsumerMQTTCommand(), newConsumerModbusCommand(),
+		newConsumerListCommand(), newConsumerDismissCommand(), newConsumerDeleteCommand())
 }
 
 // consumerFlags are common to the commands that run a consumer.
@@ -42,11 +43,16 @@ func (f *consumerFlags) addTo(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringArrayVar(&f.options.Subjects, "subject", nil, "only subjects that match `PATTERN`, where '*' is any text; repeatable")
 	flags.StringArrayVar(&f.options.Groups, "group", nil, "obey only this `GROUP` of the device, and orders to the device or to all; repeatable")
+	flags.BoolVar(&f.options.StartAtEnd, "start-at-end", false, "if the consumer is new, ignore the orders already in the log")
+	flags.DurationVar(&f.retryDelay, "retry-delay", time.Second, "delay after the first failed attempt; it doubles up to 15s")
+}
+
+// addRepetitionFlags adds the flags with which a consumer can get an order that is outdated or has run.
+func (f *consumerFlags) addRepetitionFlags(command *cobra.Command) {
+	flags := command.Flags()
 	flags.BoolVar(&f.options.IncludeSuperseded, "include-superseded", false, "observe the log in sequence, superseded orders included; never for equipment")
 	flags.BoolVar(&f.options.IncludeExpired, "include-expired", false, "do not skip expired orders")
 	flags.BoolVar(&f.options.IncludeRecovered, "include-recovered", false, "do not skip the commands from before a fence, which may have run")
-	flags.BoolVar(&f.options.StartAtEnd, "start-at-end", false, "if the consumer is new, ignore the orders already in the log")
-	flags.DurationVar(&f.retryDelay, "retry-delay", time.Second, "delay after the first failed attempt; it doubles up to 15s")
 	flags.BoolVar(&f.isOneShotRetried, "retry-one-shot", false, "also repeat a one-shot command that failed or was interrupted, which may run it twice")
 }
 
@@ -93,7 +99,8 @@ func newConsumerExecCommand() *cobra.Command {
 		Short: "Run an executable for each order",
 		Long: "Run an executable for each order, with the payload on standard input and metadata in\n" +
 			"QUORUMCAST_* environment variables. Exit status 0 reports the order as applied. A failed order is\n" +
-			"retried until it is superseded or expires, unless it is a one-shot command.",
+			"retried until it is superseded or expires, unless it is a one-shot command. A line\n" +
+			"QUORUMCAST_VALUE=TEXT on standard error reports the equipment's state.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if options.Timeout <= 0 || options.Concurrency < 1 || options.Concurrency > client.MaxRunningCount {
@@ -111,10 +118,13 @@ func newConsumerExecCommand() *cobra.Command {
 		},
 	}
 	flags.addTo(command)
+	flags.addRepetitionFlags(command)
 	command.Flags().SetInterspersed(false) // Flags after the executable are its own.
 	command.Flags().DurationVar(&options.Timeout, "timeout", time.Minute, "kill an attempt after this time")
 	command.Flags().Uint32Var(&options.MaxAttempts, "max-attempts", 0, "stop retrying an order after this many attempts (default: no limit)")
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 16, "handlers that may run at once; another subject starts only after one has run for 2s")
+	command.Flags().BoolVar(&options.IsPreempting, "preempt", false, "kill a running handler as soon as its order is superseded")
+	command.MarkFlagsMutuallyExclusive("preempt", "include-superseded")
 	return command
 }
 

@@ -23,6 +23,9 @@ func newConsumerMQTTCommand() *cobra.Command {
 		Short: "Forward each order to an MQTT 5 broker",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if options.IsHistorian {
+				configureHistorian(command, &flags, &options)
+			}
 			if err := configureBroker(&options, brokerURL); err != nil {
 				return err
 			}
@@ -39,6 +42,7 @@ func newConsumerMQTTCommand() *cobra.Command {
 		},
 	}
 	flags.addTo(command)
+	flags.addRepetitionFlags(command)
 	set, credentials := command.Flags(), &options.Credentials
 	set.StringVar(&brokerURL, "broker", "", "`URL` of the broker: mqtt://HOST[:PORT], or mqtts://HOST[:PORT] for TLS")
 	requireFlags(command, "broker")
@@ -53,7 +57,25 @@ func newConsumerMQTTCommand() *cobra.Command {
 	set.StringVar(&credentials.AuthorityPath, "ca-file", "", "PEM `FILE` of trusted authorities, instead of the system's")
 	set.StringVar(&credentials.CertificatePath, "cert-file", "", "PEM `FILE` of the client certificate and its intermediate authorities")
 	set.StringVar(&credentials.KeyPath, "key-file", "", "PEM `FILE` of the unencrypted key of --cert-file")
+	set.BoolVar(&options.IsHistorian, "all-targets", false,
+		"for a historian: forward every order of the log, also those of other devices, below "+historyTopicPrefix+"; never for equipment")
+	for _, name := range []string{"retain", "raw", "group", "awaits-result"} {
+		command.MarkFlagsMutuallyExclusive("all-targets", name)
+	}
 	return command
+}
+
+// historyTopicPrefix keeps the orders of other devices from the subscribers that move equipment.
+const historyTopicPrefix = "quorumcast/history"
+
+// configureHistorian selects the options with which the consumer skips no order.
+func configureHistorian(command *cobra.Command, flags *consumerFlags, options *mqtt.Options) {
+	selection := &flags.options
+	selection.AllTargets, selection.IncludeSuperseded, selection.IncludeExpired, selection.IncludeRecovered = true, true, true, true
+	selection.AwaitsResult, flags.isOneShotRetried = false, true
+	if !command.Flags().Changed("topic-prefix") {
+		options.TopicPrefix = historyTopicPrefix
+	}
 }
 
 // configureBroker sets options.Address and options.UsesTLS, and validates options.

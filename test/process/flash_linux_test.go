@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,7 +21,7 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-var flashConsumer = flag.String("consumer", "exec", `consumer of BenchmarkSlowFlash: "exec", "go" (QueueApplied) or "go-serial" (Acknowledge)`)
+var flashConsumer = flag.String("consumer", "exec", `consumer of BenchmarkSlowFlash: "exec", "mqtt", "modbus", "go" (QueueApplied) or "go-serial" (Acknowledge)`)
 
 // flashLoad is a series of orders for one station, each of its own subject.
 type flashLoad struct {
@@ -59,7 +60,11 @@ func measureFlashLoad(b *testing.B, load flashLoad) {
 			if load.isCommand {
 				header.ExpiresAt = header.IssuedAt + time.Hour.Milliseconds()
 			}
-			arguments = append(arguments, c.writeRecordFile(c.Network.SignOrder(header, newRandomPayload(load.payloadSize)).File))
+			payload := newRandomPayload(load.payloadSize)
+			if *flashConsumer == "modbus" {
+				payload = fmt.Appendf(nil, "%*d", load.payloadSize, 1)
+			}
+			arguments = append(arguments, c.writeRecordFile(c.Network.SignOrder(header, payload).File))
 		}
 		for _, subject := range subjects {
 			publishTimes[subject] = time.Now()
@@ -129,10 +134,31 @@ func countSyncs(b *testing.B, tracePath string) int {
 // startTimedConsumer returns a function that reads the time of each subject's handout. A second handout fails the benchmark.
 func startTimedConsumer(b *testing.B, c *cluster, station *localcluster.Peer) (readHandoutTimes func() map[string]time.Time) {
 	output := &lockedBuffer{}
-	if *flashConsumer == "exec" {
-		output = &startProcess(b, exec.Command(c.program, "consumer", "exec", "--data", station.Directory, "--name", "gates", "--",
-			"bash", "-c", `echo "$QUORUMCAST_SUBJECT ${EPOCHREALTIME/[.,]/}"`)).output
-	} else {
+	startBridge := func(arguments ...string) *process {
+		return startProcess(b, exec.Command(c.program, slices.Concat([]string{"consumer", *flashConsumer, "--data", station.Directory, "--name", "gates"}, arguments)...))
+	}
+	switch *flashConsumer {
+	case "exec":
+		output = &startBridge("--", "bash", "-c", `echo "$QUORUMCAST_SUBJECT ${EPOCHREALTIME/[.,]/}"`).output
+	case "mqtt":
+		server := newBroker(b, "allow_anonymous true").start()
+		output = &server.subscribe("-F", "%t %U").output
+		startBridge("--broker", "mqtt://127.0.0.1:"+server.port)
+	case "modbus": // The time is that of the read-back.
+		p := newPLC(b, false).start()
+		rows := "subject,connection,write,min,max\nwarm-up,tcp://127.0.0.1:" + p.port + ",holding 1000,0,1\n"
+		for index := range 1000 {
+			rows += fmt.Sprintf("gate/%d,tcp://127.0.0.1:%s,holding %[1]d,0,1\n", index, p.port)
+		}
+		bridge := startBridge("--map", writeTemporaryFile(b, rows), "--subject", "*")
+		return func() map[string]time.Time {
+			times := map[string]time.Time{}
+			for _, match := range regexp.MustCompile(`time=(\S+) .*"order applied".* subject=(\S+) attempt=1 `).FindAllStringSubmatch(bridge.errorOutput.String(), -1) {
+				times[match[2]], _ = time.Parse(time.RFC3339, match[1])
+			}
+			return times
+		}
+	default:
 		consumer, err := station.Client.OpenConsumer(b.Context(), "gates", client.ConsumerOptions{})
 		requireSuccess(b, err)
 		var running sync.WaitGroup
@@ -142,8 +168,9 @@ func startTimedConsumer(b *testing.B, c *cluster, station *localcluster.Peer) (r
 	return func() map[string]time.Time {
 		times := map[string]time.Time{}
 		for line := range strings.Lines(output.String()) {
-			subject, text, _ := strings.Cut(strings.TrimSpace(line), " ")
-			microseconds, err := strconv.ParseInt(text, 10, 64)
+			subject, text, _ := strings.Cut(strings.TrimPrefix(strings.TrimSpace(line), orderTopicPrefix), " ")
+			text = strings.Replace(text, ".", "", 1)
+			microseconds, err := strconv.ParseInt(fmt.Sprintf("%.16s", text), 10, 64) // mosquitto_sub prints nanoseconds.
 			if _, isRepeated := times[subject]; isRepeated || err != nil {
 				b.Fatalf("handout %q is repeated or malformed", line)
 			}

@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,11 +12,12 @@ import (
 	"sync"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/bridge"
 )
 
 const (
-	// startFailurePrefix starts the failure of a handler that has not run. No other failure starts with text of the handler.
-	startFailurePrefix = "start the handler: "
+	// valuePrefix starts the line of standard error with which a handler reports a value.
+	valuePrefix = "QUORUMCAST_VALUE="
 	// maxReasonSize is how much of a handler's standard error is kept.
 	maxReasonSize = 1024
 )
@@ -28,9 +28,11 @@ var errReaperLost = errors.New("the process that supervises a handler was killed
 // startError means that the handler has not run.
 type startError struct{ error }
 
-// runAttempt returns why the handler failed, or "" if it exited with status 0.
-func runAttempt(delivery client.Delivery, options Options, handlers *supervisor, unfinished *unfinishedAttempts) (failure string) {
-	ctx, cancel := context.WithTimeout(context.Background(), options.Timeout)
+func (e startError) Error() string { return "start the handler: " + e.error.Error() }
+
+// runAttempt kills the handler when ctx ends. The outcome has no failure if the handler exited with status 0.
+func runAttempt(ctx context.Context, delivery client.Delivery, options Options, handlers *supervisor, unfinished *unfinishedAttempts) bridge.Outcome {
+	ctx, cancel := context.WithTimeoutCause(ctx, options.Timeout, fmt.Errorf("timeout after %s", options.Timeout))
 	defer cancel()
 	var errorTail tailBuffer
 	command := exec.CommandContext(ctx, options.Command[0], options.Command[1:]...)
@@ -42,22 +44,20 @@ func runAttempt(delivery client.Delivery, options Options, handlers *supervisor,
 	} else {
 		err = unfinished.runWithDeadline(ctx, delivery.Subject, func() error { return handlers.runHandler(ctx, command, delivery.Subject) })
 	}
-	isTimedOut := errors.Is(ctx.Err(), context.DeadlineExceeded)
+	cause := context.Cause(ctx)
 	pipes.closeStreams()
-	switch _, isUnstarted := errors.AsType[startError](err); {
-	case err == nil:
-		return ""
-	case errors.Is(err, errProcessSurvives):
-		return fmt.Sprintf("timeout after %s: %v", options.Timeout, err)
-	case isUnstarted:
-		return fmt.Sprint(startFailurePrefix, err)
-	case errors.Is(err, errReaperLost):
-		return err.Error()
-	case isTimedOut:
-		return fmt.Sprintf("timeout after %s", options.Timeout)
-	default:
-		return strings.TrimSuffix(fmt.Sprintf("%v: %s", err, errorTail.getLastLine()), ": ")
+	lastLine, value := errorTail.parseLines()
+	outcome := bridge.Outcome{Failure: err, Value: value, IsFatal: errors.Is(err, errReaperLost)}
+	switch _, outcome.IsUndelivered = errors.AsType[startError](err); {
+	case err == nil || outcome.IsUndelivered || outcome.IsFatal:
+	case errors.Is(err, errProcessSurvives): // This is a failure even after a preemption, so it does not wrap cause.
+		outcome.Failure = fmt.Errorf("%s: %w", cause.Error(), err)
+	case cause != nil:
+		outcome.Failure = cause
+	case lastLine != "":
+		outcome.Failure = fmt.Errorf("%w: %s", err, lastLine)
 	}
+	return outcome
 }
 
 func buildEnvironment(delivery client.Delivery) []string {
@@ -101,9 +101,16 @@ func (b *tailBuffer) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (b *tailBuffer) getLastLine() string {
+// parseLines returns the last line that is neither empty nor has valuePrefix, and the rest of the last one that has it.
+func (b *tailBuffer) parseLines() (lastLine, value string) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	content := bytes.TrimSpace(b.content)
-	return string(content[bytes.LastIndexByte(content, '\n')+1:])
+	for line := range strings.Lines(string(b.content)) {
+		if rest, isValue := strings.CutPrefix(line, valuePrefix); isValue {
+			value = strings.TrimSpace(rest)
+		} else if line = strings.TrimSpace(line); line != "" {
+			lastLine = line
+		}
+	}
+	return lastLine, value
 }

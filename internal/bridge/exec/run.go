@@ -2,33 +2,20 @@
 package exec
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"log/slog"
-	"strings"
-	"sync"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/bridge"
-	"marrowbasin.example/quorumcast/internal/osutil/graceful"
 )
 
 const (
 	// overlapDelay is how long an attempt runs alone. Handlers that finish sooner never overlap,
 	// and one that blocks delays the other subjects by no more than this.
-	overlapDelay = 2 * time.Second
-	// An order that has waited in this process for maxDeliveryAge may be superseded, so it is requested again.
-	// The wait is far shorter when it merely overtook the response to its predecessor's acknowledgement.
-	maxDeliveryAge = 100 * time.Millisecond
-	// heartbeatInterval is a third of the silence after which a consumer counts as stopped.
-	heartbeatInterval = 10 * time.Second
-	lockPollInterval  = 20 * time.Millisecond
-	// busyPollInterval is the longest request for an order while a subject waits for another process.
-	busyPollInterval = time.Second
+	overlapDelay     = 2 * time.Second
+	lockPollInterval = 20 * time.Millisecond
 )
 
 // Options describes the executable and the limits of its attempts.
@@ -43,23 +30,18 @@ type Options struct {
 	MaxAttempts uint32
 	// Concurrency, at least 1, bounds the attempts that run at once. They have different subjects.
 	Concurrency int
+	// IsPreempting kills the processes of an attempt whose order is superseded.
+	IsPreempting bool
 	// Output and ErrorOutput receive the handlers' output streams, and must be safe for concurrent use.
 	Output, ErrorOutput io.Writer
 	Logger              *slog.Logger
 }
 
+// runner is the bridge.Gate that keeps the processes of a subject from overlapping.
 type runner struct {
-	consumer *client.Consumer
-	options  Options
-	handlers *supervisor
-	// stop ends the loop with an error.
-	stop context.CancelCauseFunc
-	// slots has an element for each attempt that is in progress or still has a process.
-	slots      chan struct{}
-	background sync.WaitGroup
-	// completions maps the subject of each background attempt to a channel that is closed after its acknowledgement.
-	completions sync.Map
-	unfinished  unfinishedAttempts
+	bridge.Reporter
+	handlers   *supervisor
+	unfinished unfinishedAttempts
 	// lockedSubjects maps each subject that waits for another process to the time at which that was first seen to have exited,
 	// or to the zero value. Only the loop uses it.
 	lockedSubjects map[string]time.Time
@@ -73,120 +55,49 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 		return err
 	}
 	defer handlers.releaseLock()
-	ctx, stop := context.WithCancelCause(ctx)
-	defer context.AfterFunc(ctx, handlers.lockSubjects)()
-	r := &runner{consumer: consumer, options: options, handlers: handlers, stop: stop, slots: make(chan struct{}, options.Concurrency),
-		lockedSubjects: map[string]time.Time{}}
-	for err == nil {
-		err = r.handleNextOrder(ctx)
+	r := &runner{Reporter: bridge.Reporter{Consumer: consumer, Logger: options.Logger}, handlers: handlers, lockedSubjects: map[string]time.Time{}}
+	loop := bridge.Loop{
+		Reporter: r.Reporter, Gate: r, Concurrency: options.Concurrency, OverlapDelay: overlapDelay, MaxAttempts: options.MaxAttempts,
+		IsPreempting: options.IsPreempting,
+		RunAttempt: func(ctx context.Context, delivery client.Delivery) bridge.Outcome {
+			return runAttempt(ctx, delivery, options, handlers, &r.unfinished)
+		},
 	}
-	stop(err)
-	flushContext, cancel := graceful.ExtendContext(ctx, bridge.ShutdownTimeout)
-	defer cancel()
-	err = consumer.Flush(flushContext)
-	r.background.Wait()
-	return cmp.Or(err, context.Cause(ctx))
+	return loop.Run(ctx)
 }
 
-// handleNextOrder returns when the attempt has ended, or continues in the background.
-func (r *runner) handleNextOrder(ctx context.Context) error {
-	select {
-	case r.slots <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
+func (r *runner) HandleShutdown() { r.handlers.lockSubjects() }
+
+// AdmitOrder admits an order whose subject has no process.
+func (r *runner) AdmitOrder(ctx context.Context, delivery client.Delivery) (bool, error) {
+	switch {
+	case r.unfinished.getCompletion(delivery.Subject) != nil || r.handlers.hasInheritedProcess(delivery.Subject) || r.isLockTimedOut(delivery.Subject):
+		return false, r.failBlockedOrder(ctx, delivery)
+	case r.handlers.isSubjectLocked(delivery.Subject):
+		return false, r.deferLockedOrder(ctx, delivery)
+	case r.handlers.hasLeftovers(delivery.Subject):
+		return false, r.killLeftovers(ctx, delivery)
 	}
-	delivery, err := r.takeStartableOrder(ctx)
-	if err != nil {
-		return err
-	}
-	failures := make(chan string, 1)
-	r.background.Go(func() { failures <- runAttempt(delivery, r.options, r.handlers, &r.unfinished) })
-	select {
-	case failure := <-failures:
-		return r.finishAttempt(ctx, delivery, failure, true)
-	case <-time.After(overlapDelay):
-	}
-	running := client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultRunning}
-	err = r.acknowledge(ctx, running)
-	completion := make(chan struct{})
-	r.completions.Store(delivery.Subject, completion)
-	r.background.Go(func() {
-		if err := r.finishAttempt(ctx, delivery, r.waitForAttempt(ctx, running, failures), false); err != nil {
-			r.stop(err)
-		}
-		r.completions.Delete(delivery.Subject)
-		close(completion)
-	})
-	return err
+	return true, nil
 }
 
-// waitForAttempt repeats the acknowledgement running, since a process without a free slot makes no other request.
-func (r *runner) waitForAttempt(ctx context.Context, running client.Acknowledgement, failures <-chan string) (failure string) {
-	for {
-		select {
-		case failure := <-failures:
-			return failure
-		case <-time.After(heartbeatInterval):
-			_ = r.consumer.Acknowledge(ctx, running) // The final acknowledgement meets the same error.
-		}
-	}
+func (r *runner) GetCompletion(subject string) chan struct{} {
+	return r.unfinished.getCompletion(subject)
 }
 
-// takeStartableOrder returns an order whose subject has no process. Orders wait only at the peer, which knows whether they are still valid.
-func (r *runner) takeStartableOrder(ctx context.Context) (delivery client.Delivery, err error) {
-	for err == nil {
-		switch delivery, err = r.takeNextOrder(ctx); {
-		case err != nil:
-		case r.unfinished.getCompletion(delivery.Subject) != nil || r.handlers.hasInheritedProcess(delivery.Subject) || r.isLockTimedOut(delivery.Subject):
-			err = r.failBlockedOrder(ctx, delivery)
-		case r.handlers.isSubjectLocked(delivery.Subject):
-			err = r.deferLockedOrder(ctx, delivery)
-		case r.handlers.hasLeftovers(delivery.Subject):
-			err = r.killLeftovers(ctx, delivery)
-		default:
-			return delivery, nil
-		}
-	}
-	return client.Delivery{}, err
-}
-
-// takeNextOrder returns no order of a subject that has a running attempt. A peer that has lost its disk could offer one.
-func (r *runner) takeNextOrder(ctx context.Context) (client.Delivery, error) {
-	for {
-		delivery, err := r.requestOrder(ctx)
-		completion, isRunning := r.completions.Load(delivery.Subject)
-		if err != nil || !isRunning {
-			return delivery, err
-		}
-		select {
-		case <-completion.(chan struct{}):
-			return delivery, nil
-		case <-time.After(maxDeliveryAge):
-		}
-		if err := r.returnOrder(ctx, delivery); err != nil {
-			return client.Delivery{}, err
-		}
-		<-completion.(chan struct{})
-	}
-}
-
-func (r *runner) returnOrder(ctx context.Context, delivery client.Delivery) error {
-	return r.acknowledge(ctx, client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultUnstarted})
-}
-
-// failBlockedOrder asks for a retry whatever Options.MaxAttempts is, since no handler has run. With returnOrder,
+// failBlockedOrder asks for a retry whatever Options.MaxAttempts is, since no handler has run. With ReturnOrder,
 // the peer would offer delivery again at once, and report nothing.
 func (r *runner) failBlockedOrder(ctx context.Context, delivery client.Delivery) error {
-	reason := fmt.Sprint(startFailurePrefix, errSubjectBlocked)
-	r.options.Logger.Error("attempt failed", "order_id", delivery.ID, "subject", delivery.Subject, "attempt", delivery.Attempt, "reason", reason)
-	return r.acknowledge(ctx, client.Acknowledgement{
+	reason := startError{errSubjectBlocked}.Error()
+	r.Logger.Error("attempt failed", "order_id", delivery.ID, "subject", delivery.Subject, "attempt", delivery.Attempt, "reason", reason)
+	return r.AcknowledgeOrder(ctx, client.Acknowledgement{
 		ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultFailed, Reason: reason, Retry: true, Undelivered: true, Blocked: true,
 	})
 }
 
 // killLeftovers gives delivery back, and waits up to killTimeout for the processes that a successful attempt of its subject has left.
 func (r *runner) killLeftovers(ctx context.Context, delivery client.Delivery) error {
-	err := r.returnOrder(ctx, delivery)
+	err := r.ReturnOrder(ctx, delivery)
 	expired, cancel := context.WithCancel(ctx)
 	cancel()
 	// After errProcessSurvives, the subject has a completion.
@@ -196,23 +107,13 @@ func (r *runner) killLeftovers(ctx context.Context, delivery client.Delivery) er
 
 // deferLockedOrder gives delivery back, since it may be superseded by the time that its subject is unlocked.
 func (r *runner) deferLockedOrder(ctx context.Context, delivery client.Delivery) error {
-	r.options.Logger.Warn("waiting for the handler of a process that is stopping", "subject", delivery.Subject)
+	r.Logger.Warn("waiting for the handler of a process that is stopping", "subject", delivery.Subject)
 	r.lockedSubjects[delivery.Subject] = time.Time{}
-	return r.returnOrder(ctx, delivery)
+	return r.ReturnOrder(ctx, delivery)
 }
 
-// requestOrder waits for an order whose subject is not in the result of listBusySubjects.
-func (r *runner) requestOrder(ctx context.Context) (client.Delivery, error) {
-	for busySubjects := r.listBusySubjects(); len(busySubjects) > 0; busySubjects = r.listBusySubjects() {
-		if delivery, isFound, err := r.consumer.PollNext(ctx, busyPollInterval, busySubjects...); isFound || err != nil {
-			return delivery, err
-		}
-	}
-	return r.consumer.Next(ctx)
-}
-
-// listBusySubjects returns the elements of lockedSubjects that are still locked and have not timed out.
-func (r *runner) listBusySubjects() (subjects []string) {
+// ListBusySubjects returns the elements of lockedSubjects that are still locked and have not timed out.
+func (r *runner) ListBusySubjects() (subjects []string) {
 	for subject := range r.lockedSubjects {
 		if !r.isLockTimedOut(subject) && r.handlers.isSubjectLocked(subject) {
 			subjects = append(subjects, subject)
@@ -235,47 +136,4 @@ func (r *runner) isLockTimedOut(subject string) bool {
 		return time.Since(exitTime) > killTimeout
 	}
 	return false
-}
-
-// releaseSlot keeps the slot of subject's attempt occupied for as long as that has a process.
-func (r *runner) releaseSlot(subject string) {
-	if completion := r.unfinished.getCompletion(subject); completion != nil {
-		go func() { <-completion; <-r.slots }()
-	} else {
-		<-r.slots
-	}
-}
-
-// finishAttempt reports the result of runAttempt, and releases the attempt's slot.
-// With precedesRequest, the next request for an order carries a success, so that both share a sync.
-func (r *runner) finishAttempt(ctx context.Context, delivery client.Delivery, failure string, precedesRequest bool) error {
-	defer r.releaseSlot(delivery.Subject)
-	if failure == errReaperLost.Error() { // The peer then takes the attempt for interrupted, as if this process had been killed.
-		return errReaperLost
-	}
-	logger := r.options.Logger.With("order_id", delivery.ID, "subject", delivery.Subject, "attempt", delivery.Attempt)
-	acknowledgement := client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultApplied}
-	if failure == "" {
-		if logger.Info("order applied"); precedesRequest {
-			r.consumer.QueueApplied(delivery)
-			return nil
-		}
-	} else {
-		logger.Error("attempt failed", "reason", failure)
-		acknowledgement.Result, acknowledgement.Reason = client.ResultFailed, failure
-		acknowledgement.Undelivered = strings.HasPrefix(failure, startFailurePrefix)
-		acknowledgement.Retry = r.options.MaxAttempts == 0 || uint64(delivery.Attempt) < uint64(r.options.MaxAttempts)+uint64(delivery.BlockedCount)
-	}
-	return r.acknowledge(ctx, acknowledgement)
-}
-
-func (r *runner) acknowledge(ctx context.Context, acknowledgement client.Acknowledgement) error {
-	err := bridge.AcknowledgeOrder(ctx, r.consumer, acknowledgement, r.options.Logger)
-	if !client.HasCode(err, client.CodeConsumerReplaced) || acknowledgement.Result != client.ResultApplied {
-		return err
-	}
-	// The peer took the attempt for interrupted when the next process opened the consumer.
-	ctx, cancel := graceful.ExtendContext(ctx, bridge.ShutdownTimeout)
-	defer cancel()
-	return errors.Join(err, client.New(r.options.DataDirectory).ReportResult(ctx, r.options.ConsumerName, acknowledgement))
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/bridge"
 )
 
 const (
@@ -48,7 +49,9 @@ type Options struct {
 	// Retain makes the broker keep the setpoint at each cursor.
 	// The consumer must then have client.ConsumerOptions.HasRetained.
 	Retain bool
-	Logger *slog.Logger
+	// IsHistorian sends messages that outlast their orders. The consumer must then have client.ConsumerOptions.AllTargets.
+	IsHistorian bool
+	Logger      *slog.Logger
 }
 
 // Validate checks the topic prefix, and that the files of the credentials can be read.
@@ -76,8 +79,8 @@ func DeriveClientID(topicPrefix string, subjectPatterns []string) string {
 
 // forwarder is the state that outlasts a connection.
 type forwarder struct {
-	consumer *client.Consumer
-	options  *Options
+	bridge.Reporter
+	options *Options
 	// topics has an element for each subject of the consumer.
 	topics map[string]*topicState
 	// isResetDue means that topics describes an earlier connection. The reset waits until earliestResetTime.
@@ -100,7 +103,7 @@ type connectionError struct {
 // is client.ResultNone. If an order may have reached nobody, the result is client.ResultFailed, with a request for a retry.
 // options must be valid.
 func Run(ctx context.Context, consumer *client.Consumer, options Options) error {
-	f := &forwarder{consumer: consumer, options: &options, topics: map[string]*topicState{}}
+	f := &forwarder{Reporter: bridge.Reporter{Consumer: consumer, Logger: options.Logger}, options: &options, topics: map[string]*topicState{}}
 	for {
 		err := f.runConnection(ctx)
 		ending, isConnectionError := errors.AsType[connectionError](err)
@@ -119,7 +122,7 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 
 func (f *forwarder) runConnection(ctx context.Context) error {
 	// A process that was replaced must not take the client identifier from its successor.
-	if err := f.consumer.CheckEpoch(ctx); err != nil {
+	if err := f.Consumer.CheckEpoch(ctx); err != nil {
 		return err
 	}
 	broker, err := connectBroker(ctx, f.options)
@@ -132,10 +135,12 @@ func (f *forwarder) runConnection(ctx context.Context) error {
 		f.options.Logger.Warn("the broker does not support retained messages; forwarding without --retain")
 	}
 	s, startTime := &session{forwarder: f, broker: broker}, time.Now()
-	if err := s.forwardOrders(ctx); broker.lifetime.Err() == nil || err != nil && !errors.Is(err, context.Canceled) {
+	err = s.forwardOrders(ctx)
+	duration := time.Since(startTime)
+	if err = cmp.Or(f.FlushResults(ctx), err); broker.lifetime.Err() == nil || err != nil && !errors.Is(err, context.Canceled) {
 		return err
 	}
-	return connectionError{context.Cause(broker.lifetime), time.Since(startTime), s.hasMessageEndedConnection}
+	return connectionError{context.Cause(broker.lifetime), duration, s.hasMessageEndedConnection}
 }
 
 // checkTakeover fails if another client keeps using the client identifier. Of two such bridges, the later one fails first.

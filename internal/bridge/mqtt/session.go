@@ -9,7 +9,6 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/bridge"
 )
 
 // pollInterval is the longest time between two comparisons of the topics with the cursors.
@@ -32,9 +31,9 @@ func (s *session) forwardOrders(parent context.Context) error {
 	defer context.AfterFunc(s.broker.lifetime, cancel)()
 	s.resetTopicsIfDue()
 	for waitTime, updateTime := time.Duration(0), time.Now(); s.broker.lifetime.Err() == nil; {
-		delivery, isFound, err := s.consumer.PollNext(ctx, waitTime)
+		delivery, isFound, err := s.Consumer.PollNext(ctx, waitTime)
 		if isFound {
-			err = bridge.AcknowledgeOrder(parent, s.consumer, s.attemptDelivery(&delivery), s.options.Logger)
+			err = s.QueueResult(parent, s.attemptDelivery(&delivery))
 		}
 		if waitTime = 0; err == nil && s.broker.lifetime.Err() == nil && (!isFound || time.Since(updateTime) > pollInterval) {
 			waitTime, err = s.updateNextTopic(ctx)
@@ -66,7 +65,7 @@ func (s *session) getTopic(subject string) *topicState {
 }
 
 func (s *session) usesDeletions() bool {
-	return s.consumer.HasRetained() && s.broker.isRetainAvailable
+	return s.Consumer.HasRetained() && s.broker.isRetainAvailable
 }
 
 func (s *session) attemptDelivery(delivery *client.Delivery) client.Acknowledgement {
@@ -120,11 +119,13 @@ func (s *session) publishOrder(delivery *client.Delivery, topic *topicState) err
 	if err := s.prepareTopic(delivery, message, topic); err != nil {
 		return err
 	}
-	lifetime := delivery.ExpiresInSeconds
-	if lifetime != nil && *lifetime > 0 && computeRemainingLifetime(delivery, receiveTime) <= 0 {
+	if lifetime := delivery.ExpiresInSeconds; s.options.IsHistorian {
+		message.Properties.MessageExpiry = nil
+	} else if lifetime != nil && *lifetime > 0 && computeRemainingLifetime(delivery, receiveTime) <= 0 {
 		return fmt.Errorf("%w: the order has expired", errUnsent)
+	} else {
+		message.Properties.MessageExpiry = computeMessageExpiry(delivery, receiveTime)
 	}
-	message.Properties.MessageExpiry = computeMessageExpiry(delivery, receiveTime)
 	switch err = s.broker.publishMessage(message); {
 	case err == nil || errors.Is(err, errNoSubscriber) && message.Retain:
 		if topic.sentID, topic.sentFence = delivery.ID, delivery.Fence; message.Retain {
@@ -176,9 +177,12 @@ func (s *session) updateNextTopic(ctx context.Context) (time.Duration, error) {
 			return pollInterval, err
 		}
 	}
+	if err := s.Consumer.Flush(ctx); err != nil { // A slow broker must not delay a result.
+		return 0, err
+	}
 	subject := s.outdatedSubjects[0]
 	s.outdatedSubjects = s.outdatedSubjects[1:]
-	status, err := s.consumer.GetSubject(ctx, subject) // The list may be older than the last order.
+	status, err := s.Consumer.GetSubject(ctx, subject) // The list may be older than the last order.
 	switch topic := s.getTopic(subject); {
 	case err != nil:
 		return 0, err
@@ -197,7 +201,7 @@ func (s *session) updateNextTopic(ctx context.Context) (time.Duration, error) {
 
 func (s *session) findOutdatedSubjects(ctx context.Context) error {
 	s.resetTopicsIfDue()
-	list, err := s.consumer.ListSubjects(ctx, s.subjects.Revision)
+	list, err := s.Consumer.ListSubjects(ctx, s.subjects.Revision)
 	if err != nil {
 		return err
 	} else if list.Revision == "" || list.Revision != s.subjects.Revision {

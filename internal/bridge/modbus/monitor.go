@@ -1,0 +1,122 @@
+package modbus
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+)
+
+const (
+	// confirmationCount consecutive rereads must agree before a drift, its end or a failure is reported.
+	confirmationCount = 2
+	// unreadableValue replaces the value of a point that cannot be read, so that a receipt states no outdated one.
+	unreadableValue = "(unreadable)"
+)
+
+type condition int
+
+const (
+	conditionMatching condition = iota
+	conditionDrifted
+	conditionUnreadable
+)
+
+// observation is what the monitor knows since one attempt of one setpoint.
+type observation struct {
+	orderID      string
+	attemptCount int
+	expected     float64
+	// The latest rereadCount rereads had condition.
+	condition   condition
+	rereadCount int
+	// report is the last that the peer has recorded, for reportedValue. It is zero if there was none.
+	report        client.Acknowledgement
+	reportedValue float64
+}
+
+// monitorEquipment rereads the setpoints of one connection until ctx ends. It never writes to a unit.
+func (w *writer) monitorEquipment(ctx context.Context, monitored []*equipment, interval time.Duration) {
+	var subjects client.SubjectList
+	setpointIDs := map[string]string{}
+	for ticker := time.NewTicker(interval); ; {
+		select {
+		case <-ctx.Done():
+			ticker.Stop()
+			return
+		case <-ticker.C:
+		}
+		list, err := w.Consumer.ListSubjects(ctx, subjects.Revision)
+		if err == nil && list.Revision != subjects.Revision {
+			subjects, setpointIDs = list, map[string]string{}
+			for _, status := range list.Subjects {
+				setpointIDs[status.Subject] = status.ID
+			}
+		}
+		startedAt := time.Now()
+		for _, e := range monitored {
+			if id := setpointIDs[e.Subject]; err == nil && id != "" {
+				err = w.rereadSetpoint(ctx, e, id, startedAt)
+			}
+		}
+		if err != nil && ctx.Err() == nil { // An error that lasts ends the loop of the orders.
+			w.Logger.Warn("a reread was not reported", "error", err)
+		}
+	}
+}
+
+// getAttemptCount returns false during an attempt.
+func (e *equipment) getAttemptCount() (count int, isIdle bool) {
+	if !e.attemptMutex.TryLock() {
+		return 0, false
+	}
+	defer e.attemptMutex.Unlock()
+	return e.attemptCount, true
+}
+
+// rereadSetpoint reports a change of the condition, or of the value by more than the tolerance. Each report costs the station a sync.
+func (w *writer) rereadSetpoint(ctx context.Context, e *equipment, orderID string, startedAt time.Time) error {
+	o := &e.observation
+	attemptCount, isIdle := e.getAttemptCount()
+	if !isIdle {
+		return nil
+	} else if o.orderID != orderID || o.attemptCount != attemptCount {
+		status, err := w.Consumer.GetSubject(ctx, e.Subject)
+		if err != nil || status.Delivery == nil || status.ID != orderID {
+			return err
+		}
+		setting, err := e.ParsePayload(status.Delivery.Payload)
+		if err != nil { // The order has failed, or was applied under another map and matches no value of this one.
+			setting.Expected = math.NaN()
+		}
+		*o = observation{orderID: orderID, attemptCount: attemptCount, expected: setting.Expected}
+	}
+	value, readErr := e.connection.readValue(ctx, e.Point, startedAt)
+	if laterCount, isIdle := e.getAttemptCount(); !isIdle || laterCount != attemptCount || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	report, present := client.Acknowledgement{ID: orderID, Result: client.ResultObserved, Value: e.FormatValue(value)}, conditionMatching
+	if readErr != nil {
+		present, report.Value, report.Drifted, value = conditionUnreadable, unreadableValue, o.report.Drifted, math.NaN()
+	} else if report.Drifted = !e.IsWithinTolerance(value, o.expected); report.Drifted {
+		present = conditionDrifted
+	}
+	if present != o.condition {
+		o.condition, o.rereadCount = present, 0
+	}
+	o.rereadCount = min(o.rereadCount+1, confirmationCount)
+	if o.rereadCount < confirmationCount || report == o.report || report.Drifted == o.report.Drifted && o.report.ID != "" && e.IsWithinTolerance(value, o.reportedValue) {
+		return nil
+	}
+	if logger := w.Logger.With("order_id", orderID, "subject", e.Subject, "value", report.Value); readErr != nil {
+		logger.Warn("the equipment cannot be read", "error", readErr)
+	} else if report.Drifted && !o.report.Drifted {
+		logger.Warn("the equipment is not at its setpoint")
+	}
+	err := w.Consumer.Acknowledge(ctx, report)
+	if err == nil {
+		o.report, o.reportedValue = report, value
+	}
+	return err
+}

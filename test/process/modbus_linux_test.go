@@ -1,0 +1,290 @@
+package process
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/admin/console"
+	"marrowbasin.example/quorumcast/internal/admin/dashboard"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+)
+
+// pointRows has a %[1]s for the connection. Only "slow" waits longer than a test.
+const pointRows = `subject,connection,unit,write,type,word_order,scale,min,max,values,read_back,tolerance,timeout,settle
+gate,%[1]s,1,holding 0,,,0.1,0,100,close=0 open=100,input 0,2,2s,0.3s
+pump,%[1]s,1,coil 1,,,,,,,discrete 1,,2s,0
+level,%[1]s,1,holding 2,float32,low_first,,-5,5,,,,,
+slow,%[1]s,1,holding 4,,,,0,100,,input 4,,1h,0
+absent,%[1]s,1,holding 9999,,,,0,100,,,,,
+silent,%[1]s,2,holding 0,,,,0,100,,,,,
+`
+
+// requirePymodbus returns the interpreter for which Debian installs pymodbus. Only CI insists on it.
+func requirePymodbus(t testing.TB) string {
+	const interpreter = "/usr/bin/python3"
+	err := exec.Command(interpreter, "-c", "import pymodbus.server").Run()
+	if err != nil && os.Getenv("CI") == "" {
+		t.Skip("python3-pymodbus is not installed")
+	}
+	requireSuccess(t, err)
+	return interpreter
+}
+
+// plc is testdata/faulty_plc.py.
+type plc struct {
+	*process
+	t     testing.TB
+	input io.Writer
+	// terminalPath is empty for TCP.
+	port, terminalPath, mapPath string
+}
+
+func newPLC(t testing.TB, isSerial bool) *plc {
+	p := &plc{t: t, port: reserveTCPPort(t)}
+	connection := "tcp://127.0.0.1:" + p.port
+	if isSerial {
+		p.terminalPath = filepath.Join(t.TempDir(), "tty")
+		connection = "rtu://" + p.terminalPath + "?baud=115200"
+	}
+	p.mapPath = writeTemporaryFile(t, fmt.Sprintf(pointRows, connection))
+	return p
+}
+
+func (p *plc) start() *plc {
+	command := exec.Command(requirePymodbus(p.t), "testdata/faulty_plc.py", p.port)
+	if p.terminalPath != "" {
+		command.Args = append(command.Args, p.terminalPath)
+	}
+	var err error
+	p.input, err = command.StdinPipe()
+	requireSuccess(p.t, err)
+	p.process = startProcess(p.t, command)
+	p.waitForOutput("ready")
+	return p
+}
+
+// kill removes the link first, since another test may get the same pseudo-terminal.
+func (p *plc) kill() {
+	if p.terminalPath != "" {
+		requireSuccess(p.t, os.Remove(p.terminalPath))
+	}
+	_ = p.endWithSignal(syscall.SIGKILL)
+}
+
+func (p *plc) runCommand(line string) {
+	doneCount := strings.Count(p.output.String(), "done")
+	fmt.Fprintln(p.input, line)
+	waitUntil(p.t, line, func() bool { return strings.Count(p.output.String(), "done") > doneCount })
+}
+
+// requireWrites compares all write requests since the start, such as "holding 0 400".
+func (p *plc) requireWrites(expected ...string) {
+	p.t.Helper()
+	var writes []string
+	for _, match := range regexp.MustCompile(`(?m)^write (.*)$`).FindAllStringSubmatch(p.output.String(), -1) {
+		writes = append(writes, match[1])
+	}
+	if !slices.Equal(writes, expected) {
+		p.t.Fatalf("writes %q, expected %q", writes, expected)
+	}
+}
+
+func (c *cluster) startModbusBridge(p *plc) *process {
+	bridge := c.startConsumer("modbus", "--map", p.mapPath, "--retry-delay", "50ms", "--reread-interval", "100ms")
+	c.t.Cleanup(func() {
+		if c.t.Failed() {
+			c.t.Logf("log of the bridge:\n%s", &bridge.errorOutput)
+		}
+	})
+	bridge.waitForOutput("consumer started")
+	c.waitForStartDate(c.Peers[0])
+	return bridge
+}
+
+func runWithEachTransport(t *testing.T, test func(*plc, *cluster)) {
+	t.Parallel()
+	for name, isSerial := range map[string]bool{"TCP": false, "RTU": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(newPLC(t, isSerial).start(), startCluster(t, 2))
+		})
+	}
+}
+
+// waitForFailure waits until the first peer lists order as failed with a reason that contains expectedReason.
+func (c *cluster) waitForFailure(order credentials.Order, expectedReason string) {
+	c.t.Helper()
+	waitUntil(c.t, "the failure "+expectedReason, func() bool {
+		return slices.ContainsFunc(c.getConsumerStatus().Unresolved, func(other client.UnresolvedOrder) bool {
+			return other.ID == order.ID.String() && other.Outcome == client.OutcomeFailed && strings.Contains(other.Reason, expectedReason)
+		})
+	})
+}
+
+func TestModbusWritesOnlyWhatTheMapAllows(t *testing.T) {
+	runWithEachTransport(t, func(p *plc, c *cluster) {
+		c.startModbusBridge(p)
+		for index, order := range [][2]string{{"gate", "40.3\n"}, {"pump", "On"}, {"level", "-2.1"}} {
+			c.publishCurrentSetpoint(order[0], order[1])
+			c.waitForResults(uint64(index+1), 0)
+		}
+		c.publishCurrentSetpoint("notice", "boil water")
+		c.waitForFailure(c.publishCurrentSetpoint("gate", "clsoe"), `nothing was written: the payload is "clsoe"`)
+		c.waitForFailure(c.publishCurrentCommand("level", "5.5"), "expected a number from -5 to 5")
+		c.waitForFailure(c.publishCurrentCommand("absent", "1"), "write holding 9999 of unit 1: exception: illegal data address")
+		p.requireWrites("holding 0 403", "coil 1 1", "holding 2 26214 49158")
+	})
+}
+
+func TestModbusWritesACommandOnce(t *testing.T) {
+	runWithEachTransport(t, func(p *plc, c *cluster) {
+		bridge := c.startModbusBridge(p)
+		var expectedWrites []string
+		var appliedCount, failedCount uint64
+		for _, step := range []struct {
+			fault, payload, expectedFailure string
+		}{
+			{"refuse", "10", "exception: server device failure"},
+			{"lose-reply", "20", ""},
+			{"lose-reply", "20", "its effect is unknown"}, // The read-back matched before the write.
+			{"lose-write", "30", "it is 20, expected 30"},
+			{"delay", "40", ""},
+			{"jam", "50", "it is 40, expected 50"},
+			{"oscillate", "60", "has not settled"},
+		} {
+			p.runCommand(step.fault + " 0")
+			if command := c.publishCurrentCommand("gate", step.payload); step.expectedFailure == "" {
+				appliedCount++
+			} else {
+				failedCount++
+				c.waitForFailure(command, step.expectedFailure)
+			}
+			c.waitForResults(appliedCount, failedCount)
+			expectedWrites = append(expectedWrites, "holding 0 "+step.payload+"0")
+		}
+
+		p.runCommand("jam 4")
+		interrupted := c.publishCurrentCommand("slow", "70")
+		p.waitForOutput("holding 4 70")
+		_ = bridge.endWithSignal(syscall.SIGKILL)
+		c.startModbusBridge(p)
+		c.waitForFailure(interrupted, "may have run")
+		c.publishCurrentSetpoint("pump", "on")
+		c.waitForResults(appliedCount+1, failedCount+1)
+		p.requireWrites(append(expectedWrites, "holding 4 70", "coil 1 1")...)
+	})
+}
+
+func TestModbusRepeatsASetpointOnlyIfItWasNotStored(t *testing.T) {
+	runWithEachTransport(t, func(p *plc, c *cluster) {
+		c.startModbusBridge(p)
+		for index, fault := range []string{"lose-reply", "lose-write", "refuse"} {
+			p.runCommand(fault + " 4")
+			c.publishCurrentSetpoint("slow", fmt.Sprint(index+1))
+			c.waitForResults(uint64(index+1), 0)
+		}
+		p.requireWrites("holding 4 1", "holding 4 2", "holding 4 2", "holding 4 3", "holding 4 3")
+	})
+}
+
+func TestModbusCommandWaitsForARestartingPLC(t *testing.T) {
+	runWithEachTransport(t, func(p *plc, c *cluster) {
+		bridge := c.startModbusBridge(p)
+		c.publishCurrentSetpoint("gate", "open")
+		c.waitForResults(1, 0)
+		p.kill()
+		c.waitForFailure(c.publishCurrentCommand("pump", "on"), "nothing was written")
+		bridge.waitForOutput("the equipment cannot be read")
+		p.start()
+		c.waitForResults(2, 0)
+		bridge.waitForOutput("the equipment is not at its setpoint")
+		p.requireWrites("coil 1 1")
+	})
+}
+
+func TestModbusSupersedingOrderEndsTheWait(t *testing.T) {
+	runWithEachTransport(t, func(p *plc, c *cluster) {
+		bridge := c.startModbusBridge(p)
+		p.runCommand("jam 4")
+		silent := c.publishCurrentSetpoint("silent", "1")
+		c.publishCurrentSetpoint("slow", "100")
+		p.waitForOutput("holding 4 100")
+		c.publishCurrentSetpoint("slow", "0")
+		bridge.waitForOutput("order applied")
+		c.waitForFailure(silent, "nothing was written: read holding 0 of unit 2")
+		if status := c.getConsumerStatus(); status.FailedCount != 0 || status.SkippedCount != 1 {
+			c.t.Errorf("status %+v, expected the preempted setpoint to count as skipped", status)
+		}
+		p.requireWrites("holding 4 100", "holding 4 0")
+	})
+}
+
+func TestValveMovedByHandShowsAsDrifted(t *testing.T) {
+	t.Parallel()
+	var notifications lockedBuffer
+	webhook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { _, _ = io.Copy(&notifications, request.Body) }))
+	defer webhook.Close()
+	p, c := newPLC(t, false).start(), startConsoleCluster(t)
+	bridge, server := c.startModbusBridge(p), c.startConsole(1, "--webhook", webhook.URL, "--map", p.mapPath)
+	rosterPath := c.writeRoster(3, nil)
+	waitForState := func(expectedPattern string) {
+		t.Helper()
+		waitUntil(t, "the state "+expectedPattern, func() bool {
+			return regexp.MustCompile(expectedPattern).MatchString(c.requireState(rosterPath, "", "--survey", "--device", "station-1", "--data", c.Peers[1].Directory))
+		})
+	}
+	c.publishCurrentSetpoint("gate", "40")
+	c.waitForResults(1, 0)
+	waitForState(`"40" +applied .* reports 40\n`)
+
+	// A new process watches the setpoints of its predecessor.
+	requireSuccess(t, bridge.endWithSignal(syscall.SIGTERM))
+	p.runCommand("set input 0 1000")
+	c.startModbusBridge(p).waitForOutput("the equipment is not at its setpoint")
+	waitForState(`"40" +applied .* reports 100; drifted\n`)
+	err := server.operator.FollowEvents(newContext(t, liveDeadline), "", "value.drifted", func(event console.Event) error { return fmt.Errorf("event: %s", event.Summary) })
+	if !regexp.MustCompile(`gate has left the setpoint of order \w+ at station-1$`).MatchString(err.Error()) {
+		t.Errorf("%v, expected the event value.drifted", err)
+	}
+	waitUntil(t, "the notification", func() bool { return strings.Contains(notifications.String(), "value.drifted") })
+	metrics := runProgram(t, requireProgram(t, "curl"), "-sSf", "--noproxy", "*", "-H", "Authorization: Bearer "+server.operator.Token, server.url+"/metrics")
+	if !strings.Contains(metrics, "\nquorumcast_fleet_drifted_stations 1\n") {
+		t.Errorf("the metrics lack the drifted station:\n%s", metrics)
+	}
+	openPage(t, dashboard.FormatLoginURL(server.url, server.operator.Token)).waitForText(formatRowSelector("stations", "station-1"), "reports 100; drifted")
+
+	p.runCommand("set input 0 410")
+	waitForState(`"40" +applied .* reports 41\n`)
+	p.requireWrites("holding 0 400")
+}
+
+// TestModbusPageWorks runs the shell blocks of the page as one script, on unused ports.
+func TestModbusPageWorks(t *testing.T) {
+	t.Parallel()
+	requirePymodbus(t)
+	page, err := os.ReadFile("../../docs/modbus.md")
+	requireSuccess(t, err)
+	clone, err := filepath.Abs("../..")
+	requireSuccess(t, err)
+	const waitForDaemons = "for serial in 1 14; do until quorumcast status --data fleet/$serial &> /dev/null; do sleep 0.1; done; done"
+	script := strings.NewReplacer("CLONE", clone, "127.0.0.1:5020", "127.0.0.1:"+reserveTCPPort(t), "sleep 2", waitForDaemons,
+		"sleep 5", "until grep -q 'not at its setpoint' bridge.log; do sleep 0.1; done",
+	).Replace(strings.Join(listCodeBlocks(string(page), "sh"), ""))
+	output := runManualScript(t, script)
+	for _, pattern := range []string{`intake-14 +14 +north +applied`, `"40" +applied .* reports 40\n`, `"40" +applied .* reports [\d.]+; drifted`} {
+		if !regexp.MustCompile(pattern).MatchString(output) {
+			t.Errorf("output does not match %q:\n%s", pattern, output)
+		}
+	}
+}

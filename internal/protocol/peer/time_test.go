@@ -173,7 +173,8 @@ func TestLiveOrdersCauseNoTimeRequestAndDoNotWait(t *testing.T) {
 				command := s.signOrder("flush", record.Header{OneShot: true, ExpiresAt: time.Minute.Milliseconds()})
 				s.publishAt(command, s.relay)
 				s.requireDelivery(command, liveDeadline, s.station)
-				s.expectActions(0, "flush")
+				s.requireHeld(decision.StatusAwaitsLowerOrder) // Only a command that has all its evidence waits for its reordering window.
+				s.expectActions(250*time.Millisecond, "flush")
 			})
 		})
 	}

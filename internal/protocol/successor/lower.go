@@ -17,6 +17,10 @@ const (
 	lowerOrderLifetime = time.Minute
 	// maxLinkLowerCount limits the names of one link whose headers are missing. Further ones are ignored, so their commands do not wait.
 	maxLinkLowerCount = 4096
+	// The reordering window is reorderingRoundTrips round trips to this peer's relays, up to maxReorderingWindow.
+	// journal/reordering-window.md has its gain and its cost.
+	reorderingRoundTrips = 2
+	maxReorderingWindow  = 250 * time.Millisecond
 )
 
 // lowerOrder is a source's claim that an order precedes a command, until the header of that order is verified.
@@ -56,6 +60,39 @@ func (t *Tracker) listLowerOrders(now time.Duration, command *orderset.Entry, ta
 	return named
 }
 
+// beginReorderingWindow makes a command wait for a lower order that was published at about the same time. No source can name
+// that one, since each relay passes on whichever it gets first.
+func (t *Tracker) beginReorderingWindow(now time.Duration, command *pendingHeader) {
+	var sum, relayCount time.Duration
+	for l := range t.config.Endpoint.Links() {
+		if l.GetRemoteAccess().IsRelay {
+			sum, relayCount = sum+l.RoundTrip(), relayCount+1
+		}
+	}
+	if sum == 0 {
+		return
+	} else if t.reorderingWindows == nil {
+		t.reorderingWindows = map[uint64]time.Duration{}
+	}
+	t.reorderingWindows[command.ID.Prefix()] = now + min(reorderingRoundTrips*sum/relayCount, maxReorderingWindow)
+}
+
+func (t *Tracker) endReorderingWindows(now time.Duration) {
+	for _, prefix := range slices.Sorted(maps.Keys(t.reorderingWindows)) {
+		if endsAt := t.reorderingWindows[prefix]; now < endsAt {
+			t.wakeAt(endsAt)
+			continue
+		}
+		delete(t.reorderingWindows, prefix)
+		if command, isFound := t.FindHeader(prefix); isFound {
+			t.config.OnSubjectChanged(&command)
+		}
+	}
+	if len(t.reorderingWindows) == 0 {
+		t.reorderingWindows = nil
+	}
+}
+
 // addLowerOrders makes a command wait for the orders that l has named with it, unless its wait may have ended.
 func (t *Tracker) addLowerOrders(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64) {
 	command := t.pending.byPrefix[commandPrefix]
@@ -84,9 +121,11 @@ func (t *Tracker) addLowerOrders(now time.Duration, l *link.Link, commandPrefix 
 	t.config.FetchLowerOrders(now, l, commandPrefix, prefixes)
 }
 
-// IsLowerOrderMissing reports whether a source of a command has named a lower order whose header is unknown.
+// IsLowerOrderMissing reports whether a source of a command has named a lower order whose header is unknown,
+// or the command is in its reordering window.
 func (t *Tracker) IsLowerOrderMissing(id record.OrderID) bool {
-	return slices.ContainsFunc(t.lowerOrders[id.Prefix()], func(named lowerOrder) bool { return !t.IsHeaderKnown(named.prefix) })
+	_, isInWindow := t.reorderingWindows[id.Prefix()]
+	return isInWindow || slices.ContainsFunc(t.lowerOrders[id.Prefix()], func(named lowerOrder) bool { return !t.IsHeaderKnown(named.prefix) })
 }
 
 // expireLowerOrders forgets the names whose headers have arrived, or are overdue. A false name delays a command, so its

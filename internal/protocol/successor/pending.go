@@ -62,7 +62,9 @@ func (t *Tracker) HandleVerified(now time.Duration, order *record.VerifiedOrder)
 
 func (t *Tracker) addHeader(now time.Duration, entry orderset.Entry) {
 	header := &pendingHeader{Entry: entry, generationTag: t.computeGenerationTag(entry.Generation), verifiedAt: now}
-	t.insertHeader(header)
+	if t.insertHeader(header); header.isOwn && header.OneShot {
+		t.beginReorderingWindow(now, header)
+	}
 	t.hasNewHeader = true
 	t.wakeAt(now)
 	t.config.OnSubjectChanged(&header.Entry)

@@ -69,6 +69,8 @@ type Tracker struct {
 	hasReleasedState bool
 	// lowerOrders is indexed by the ID prefix of a command.
 	lowerOrders map[uint64][]lowerOrder
+	// reorderingWindows has the end of each open one, by the same index.
+	reorderingWindows map[uint64]time.Duration
 }
 
 // linkState exists only for links that have used the protocol.
@@ -141,5 +143,6 @@ func (t *Tracker) HandleTimer(now time.Duration) {
 		}
 	}
 	t.expireLowerOrders(now)
+	t.endReorderingWindows(now)
 	t.saveHeaders(now)
 }

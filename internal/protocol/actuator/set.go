@@ -226,7 +226,7 @@ func (s *Set) refresh(now time.Duration) {
 		for _, subject := range changedSubjects {
 			s.updateSubject(a, subject, scope{ids: changedIDs[subject]})
 		}
-		if isRescanDue || isDated {
+		if isLowered := s.lowerFutureFences(a); isRescanDue || isDated || isLowered {
 			s.beginScan(a)
 		} else if isEvidenceChanged {
 			a.revision++

@@ -31,12 +31,15 @@ type Order struct {
 	IsComplete bool
 	// IsSealAwaited means that the order's generation has ended, and that the seal may or may not list it.
 	IsSealAwaited bool
-	// IsLowerOrderMissing means that a source of this command has named a lower order whose header is unknown.
+	// IsLowerOrderMissing means that a lower order whose header is unknown may be about to follow this command.
 	IsLowerOrderMissing bool
 }
 
 // Undated is the Time of a fence that waits for the known time.
 const Undated = math.MaxInt64
+
+// MaxFenceLead is how far a saved fence may be ahead of a later start. It exceeds the width of any known time.
+const MaxFenceLead = time.Minute
 
 // Fence is a discontinuity: an order that was issued before Time may have been handed out without a record.
 // The zero value is no fence.
@@ -104,6 +107,9 @@ type Evidence struct {
 	IsConfirmed bool
 	// Fence is the latest fence of the device or the actuator.
 	Fence Fence
+	// MinLoweredDate, unless it is 0, means that a fence over MaxFenceLead ahead of Time was dated by a fast clock.
+	// It may be lowered to the later of Time and this date.
+	MinLoweredDate int64
 	// IsFenceOpen means that the witnesses may hold heads below PassedRank that the device does not know yet.
 	IsFenceOpen bool
 	PassedRank  record.Rank

@@ -27,8 +27,6 @@ const (
 	neighborSettleTime = 30 * time.Second
 	// maxDateExcess is how far the witnesses' clocks may lower the date of a fence without changing it.
 	maxDateExcess = 100 * time.Millisecond
-	// maxFutureTime is how far a saved fence may be ahead of a later start. It exceeds the width of any known time.
-	maxFutureTime = time.Minute
 )
 
 // ErrNotRecovering is the result of Close if nothing waits for the witnesses' heads.
@@ -109,6 +107,8 @@ type Tracker struct {
 	// fencedAt is the start that dates the fence, or wire.Never once a later one has begun. minDate is the previous fence's.
 	fencedAt time.Duration
 	minDate  int64
+	// minLoweredDate is decision.Evidence.MinLoweredDate.
+	minLoweredDate int64
 	// isProvisional hides the date of the fence from the actuators; see DateFence.
 	isProvisional bool
 	// isPassed means that enough witnesses have supplied all their heads. Until then, they have down to passedRank.
@@ -140,7 +140,7 @@ func New(now time.Duration, config Config) *Tracker {
 // BeginStart follows a suspension or a forward step of the clock.
 func (t *Tracker) BeginStart(now time.Duration) {
 	t.startedAt, t.waitBeganAt, t.waitEndedAt, t.fencedAt = now, now, wire.Never, wire.Never
-	t.hasEvidence, t.isFirstStart, t.hasTimedOut, t.hasBusyWitness = false, false, false, false
+	t.hasEvidence, t.isFirstStart, t.hasTimedOut, t.hasBusyWitness, t.minLoweredDate = false, false, false, false, 0
 	if t.state.Fence.Time == decision.Undated {
 		t.fencedAt = now
 	}
@@ -222,11 +222,19 @@ func (t *Tracker) HandleTimeCorrected(now time.Duration) {
 }
 
 // LowerFutureFence dates a fence by this start if a fast clock has dated it later, so that it would skip every command
-// until then. The cursors that it has moved stay. Call it only while all clocks agree.
-func (t *Tracker) LowerFutureFence(now time.Duration) {
+// until then. The fence stays after issuedThrough, and the cursors that it has moved stay too. Call it only while all clocks
+// agree, or with the highest issue time of any order that may have run.
+func (t *Tracker) LowerFutureFence(now time.Duration, issuedThrough int64) {
 	date, isKnown := t.clock.DateStart(t.startedAt)
-	if isKnown && t.state.Fence.Time != decision.Undated && t.state.Fence.Time > date+maxFutureTime.Milliseconds() {
-		t.fencedAt, t.minDate = t.startedAt, 0
+	if !isKnown {
+		return
+	}
+	if t.minLoweredDate == 0 {
+		t.minLoweredDate = date
+	}
+	t.minLoweredDate = max(t.minLoweredDate, issuedThrough+1)
+	if t.state.Fence.Time != decision.Undated && t.state.Fence.Time > t.minLoweredDate+decision.MaxFenceLead.Milliseconds() {
+		t.fencedAt, t.minDate = t.startedAt, t.minLoweredDate-1
 		t.HandleTimeCorrected(now)
 	}
 }
@@ -427,7 +435,7 @@ func (t *Tracker) GetTimeoutCount() int { return t.timeoutCount }
 func (t *Tracker) GetEvidence(now time.Duration, knownTime decision.Time, isConfirmed bool) decision.Evidence {
 	evidence := decision.Evidence{
 		Now: now, IsStartAwaited: t.IsStartAwaited(), Time: knownTime, IsConfirmed: isConfirmed, Fence: t.state.Fence,
-		IsFenceOpen: !t.isPassed,
+		IsFenceOpen: !t.isPassed, MinLoweredDate: t.minLoweredDate,
 	}
 	if !evidence.IsStartAwaited {
 		evidence.StartWaitEndedAt = t.waitEndedAt

@@ -30,6 +30,8 @@ const (
 	maxSlew = time.Second
 	// maxOutage limits how far the device's clock may date a start ahead of the known time; see DateStart.
 	maxOutage = 30 * 24 * time.Hour
+	// catchUpTime after its start, a witness has the orders of its outage.
+	catchUpTime = 2 * time.Minute
 	// driftDivisor states the monotonic clock's error of 50 ppm.
 	driftDivisor = 20_000
 	// minPlausibleTime is 2020-01-01. An earlier clock was never set.
@@ -85,6 +87,8 @@ type Clock struct {
 	polledAt        time.Duration
 	// missedTime is how far other clocks have shown both of the device's to be behind, until Observe reports it.
 	missedTime int64
+	// isLeadDismissed is set by DismissLead, until the next start.
+	isLeadDismissed bool
 
 	// samples were requested at or after resetAt, the latest start.
 	samples []sample
@@ -176,7 +180,7 @@ func (c *Clock) pollKernel(now time.Duration) (isChanged bool) {
 // reset discards the samples, since the monotonic clock omits a suspension, and begins a round.
 func (c *Clock) reset(now time.Duration) {
 	c.samples, c.resetAt, c.estimate, c.lastKnown = nil, now, estimate{}, estimate{}
-	c.revision, c.hasCompleteRound, c.missedTime = c.revision+1, false, 0
+	c.revision, c.hasCompleteRound, c.missedTime, c.isLeadDismissed = c.revision+1, false, 0, false
 	c.BeginRound(now)
 }
 
@@ -294,11 +298,28 @@ func (c *Clock) DateStart(at time.Duration) (unixMilliseconds int64, isKnown boo
 	// Witnesses that have started since may all have resumed from the time of their shutdown, and be slow by the outage.
 	own := at.Milliseconds() + c.ownOffset + c.slew
 	mayBeRight := func(s sample) bool { return s.resumedAt < at && s.widen(at-s.at).agreesWith(c.estimate.getOffsets(at)) }
-	if lead := own - known.Latest; lead > Tolerance.Milliseconds() && lead < maxOutage.Milliseconds() && !slices.ContainsFunc(c.samples, mayBeRight) {
+	if lead := own - known.Latest; lead > Tolerance.Milliseconds() && lead < maxOutage.Milliseconds() &&
+		!c.isLeadDismissed && !slices.ContainsFunc(c.samples, mayBeRight) {
 		known.Latest = own
 	}
 	return known.Latest + Margin.Milliseconds() + 1, true
 }
+
+// FindLeadDismissalTime returns when every witness that has outvoted the device's fast clock has the orders of its outage.
+// It returns wire.Never if the clock is not outvoted, or DismissLead has been called.
+func (c *Clock) FindLeadDismissalTime(now time.Duration) time.Duration {
+	if c.isLeadDismissed || c.isAsking || !c.estimate.isKnown || c.ownOffset-c.estimate.getOffsets(now).high <= Tolerance.Milliseconds() {
+		return wire.Never
+	}
+	resumedAt := wire.Past
+	for _, s := range c.samples {
+		resumedAt = max(resumedAt, s.resumedAt)
+	}
+	return resumedAt + catchUpTime
+}
+
+// DismissLead makes DateStart ignore the device's clock. The caller must bound each fence by the issue times of all orders.
+func (c *Clock) DismissLead() { c.isLeadDismissed, c.revision = true, c.revision+1 }
 
 // GetUnverifiedTime returns the time since the latest start, at least 1 s, or 0 if the kernel or the operator vouches for the clock.
 func (c *Clock) GetUnverifiedTime(now time.Duration) time.Duration {

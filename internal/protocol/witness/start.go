@@ -273,9 +273,7 @@ func (s *Service) advanceFence(now time.Duration, witnesses fence.Witnesses, dis
 	isTimeDisputed := st.clock.IsDisputed(now, st.registrar.CountAnswers()) ||
 		isAsking && st.tracker.IsDating() && len(st.clock.ListWrongClocks(now)) > 0
 	st.tracker.DateFence(now, witnesses, st.registrar.CountAnswers(), isTimeDisputed)
-	if st.clock.IsUnanimous(now) {
-		st.tracker.LowerFutureFence(now)
-	}
+	s.lowerFutureFence(now)
 	s.applyScope(now)
 	// A supplement may adopt an order that outranks the sealed ones.
 	areAmendmentsAwaited := s.config.Chain.IsAwaitingAmendments(now) && s.config.Chain.HasUnsealedOrders()

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
@@ -27,7 +28,11 @@ const (
 // subjectHash identifies a subject in a token.
 type subjectHash uint64
 
-const allSubjects subjectHash = 0
+const (
+	allSubjects subjectHash = iota
+	// otherGroups marks a floor of allSubjects that applies only to a disk with other groups. Their hash follows it.
+	otherGroups
+)
 
 func hashSubject(subject string) subjectHash {
 	hash := sha256.Sum256([]byte(subject))
@@ -107,7 +112,9 @@ func (s *Set) HandleUnsealedHead(now time.Duration, subject string, rank record.
 
 // updateGroupCommand prepares for a new disk with other groups, before which no start of this one records a floor.
 func (s *Set) updateGroupCommand(a *actuator, e *evaluation) {
+	var previous record.Rank
 	if len(a.groupCommands) > 0 {
+		previous = a.groupCommands[hashSubject(e.subject)]
 		delete(a.groupCommands, hashSubject(e.subject))
 	}
 	cursor := &e.Decision.Cursor
@@ -125,6 +132,9 @@ func (s *Set) updateGroupCommand(a *actuator, e *evaluation) {
 		names := slices.DeleteFunc(slices.Clone(s.config.Targets), func(target string) bool { return !record.IsDeviceTarget(target) })
 		if !command.Targets.Matches(names) && command.Targets != setpoint.Targets {
 			setElement(&a.groupCommands, hashSubject(e.subject), cursor.Rank)
+			if cursor.Result == decision.ResultFenced && previous != cursor.Rank { // A handout registers by itself.
+				s.config.OnFloorRaised(s.now)
+			}
 		}
 		return
 	}
@@ -137,12 +147,13 @@ func sortByDescendingRank(ranks map[subjectHash]record.Rank) []subjectHash {
 }
 
 // EncodeFloors returns what the device's token must carry, which is usually nothing. It has no side effects.
-// The commands of groups only fill the remaining room, since merging them would withhold setpoints after every lost disk.
+// The commands of groups fill the remaining room. The others are merged into the floor of otherGroups.
 func (s *Set) EncodeFloors() (encoded []byte) {
 	hashes := sortByDescendingRank(s.floors)
 	for index, hash := range hashes {
 		if index == maxEncodedFloorCount-1 && len(hashes) > maxEncodedFloorCount {
-			return appendFloor(encoded, allSubjects, s.floors[hash])
+			encoded = appendFloor(encoded, allSubjects, s.floors[hash])
+			break
 		}
 		encoded = appendFloor(encoded, hash, s.floors[hash])
 	}
@@ -154,16 +165,29 @@ func (s *Set) EncodeFloors() (encoded []byte) {
 			}
 		}
 	}
-	for _, hash := range sortByDescendingRank(commands)[:min(len(commands), maxEncodedFloorCount-len(hashes))] {
+	for index, hash := range sortByDescendingRank(commands) {
+		if len(hashes)+index >= maxEncodedFloorCount {
+			return binary.BigEndian.AppendUint64(appendFloor(encoded, otherGroups, commands[hash]), s.hashTargets())
+		}
 		encoded = appendFloor(encoded, hash, commands[hash])
 	}
 	return encoded
 }
 
+func (s *Set) hashTargets() uint64 {
+	return uint64(hashSubject(strings.Join(slices.Sorted(slices.Values(s.config.Targets)), "\n")))
+}
+
 // MergeFloors takes the result of EncodeFloors on another disk of this device.
 func (s *Set) MergeFloors(now time.Duration, encoded []byte) {
 	for reader := wire.NewReader(encoded); reader.Len() > 0; {
-		if hash, floor := readFloor(reader); reader.Err() != nil {
+		hash, floor := readFloor(reader)
+		if hash == otherGroups {
+			if hash = allSubjects; reader.Uint64() == s.hashTargets() {
+				continue
+			}
+		}
+		if reader.Err() != nil {
 			break
 		} else if s.raiseFloor(hash, floor) {
 			s.isRescanPending = true

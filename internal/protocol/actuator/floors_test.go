@@ -5,8 +5,6 @@ import (
 	"maps"
 	"testing"
 	"time"
-
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // newDeviceAfterGroupCommands returns a device that has run, for each of subjectCount subjects, a setpoint for all devices
@@ -101,18 +99,16 @@ func TestFloorsBeyondTheSizeOfATokenWithholdEveryLowerSetpoint(t *testing.T) {
 }
 
 func TestNewDiskWithOtherGroupsUndoesNoCommand(t *testing.T) {
-	for _, subjectCount := range []int{maxEncodedFloorCount, maxEncodedFloorCount + 1} {
-		d := newDeviceAfterGroupCommands(t, subjectCount)
-		d.targets = d.targets[1:]
-		d.replaceDisk()
-		var violation error
-		if handout := d.takeNext("a"); handout != nil {
-			violation = fmt.Errorf("%q of %s undoes a command", d.describeHandout(handout), handout.Subject)
-		}
-		if subjectCount > maxEncodedFloorCount {
-			knownbug.ExpectFailure(t, "G47", violation)
-		} else if violation != nil {
-			t.Fatal(violation)
+	for _, subjectCount := range []int{maxEncodedFloorCount, maxEncodedFloorCount + 1, 3 * maxEncodedFloorCount} {
+		for _, earlierLossCount := range []int{0, 1} {
+			d := newDeviceAfterGroupCommands(t, subjectCount)
+			for range earlierLossCount {
+				d.replaceDisk()
+			}
+			d.publish("valve", "later")
+			d.targets = d.targets[1:]
+			d.replaceDisk()
+			d.requireActions("a", "later#2")
 		}
 	}
 }

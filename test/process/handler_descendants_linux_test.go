@@ -1,7 +1,6 @@
 package process
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -13,7 +12,6 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/osutil/unixsocket"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // descendantScript starts, for "open", a child process with the launcher $1, and then runs the command $2.
@@ -52,14 +50,8 @@ func TestDescendantOfHandlerEndsBeforeNextOrderOfItsSubject(t *testing.T) {
 				_ = consumer.waitForExit()
 				consumer = c.startConsumer("exec", arguments...)
 			}
-			var violation error
 			if consumer.waitForOutput("child: "); strings.Contains(consumer.output.String(), "alive") {
-				violation = errors.New("the handler of close ran beside a child process of the handler of open")
-			}
-			if name == "setsid and reaper is killed" { // A delegated cgroup prevents it.
-				knownbug.AllowFailure(t, "K16", violation)
-			} else if violation != nil {
-				t.Error(violation)
+				t.Error("the handler of close ran beside a child process of the handler of open")
 			}
 		})
 	}

@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"bytes"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -9,8 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -213,24 +210,13 @@ func reapChildren(onExit func(processID int, status unix.WaitStatus)) (hasChild 
 // examineChildren signals the children if isKilling, but with sparesServices only those in this session. No child is reaped
 // meanwhile, so no ID is reused, and one that forks and exits remains as a zombie, which does not count as a service.
 func examineChildren(isKilling, sparesServices bool) (hasOnlyServices bool) {
-	const stateIndex, parentIndex = 0, 1 // in /proc/PID/stat after the name, which may contain any character
-	ownID, serviceCount, otherCount := strconv.Itoa(os.Getpid()), 0, 0
+	serviceCount, otherCount := 0, 0
 	ownSessionID, _ := unix.Getsid(0)
-	entries, _ := os.ReadDir("/proc") // Without it, only the handler's group and cgroup are signalled.
-	for _, entry := range entries {
-		processID, err := strconv.Atoi(entry.Name())
-		if err != nil {
-			continue
-		}
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", processID)) // The process may have ended.
-		fields := strings.Fields(string(status[bytes.LastIndexByte(status, ')')+1:]))
-		if len(fields) <= parentIndex || fields[parentIndex] != ownID {
-			continue
-		}
-		if sessionID, _ := unix.Getsid(processID); sparesServices && sessionID != ownSessionID && fields[stateIndex] != "Z" {
+	for _, c := range listChildren() { // Without /proc, only the handler's group and cgroup are signalled.
+		if sparesServices && c.sessionID != ownSessionID && !c.isZombie {
 			serviceCount++
 		} else if otherCount++; isKilling {
-			_ = syscall.Kill(processID, syscall.SIGKILL) // The next examination finds a survivor, and its orphans.
+			_ = syscall.Kill(c.processID, syscall.SIGKILL) // The next examination finds a survivor, and its orphans.
 		}
 	}
 	return serviceCount > 0 && otherCount == 0

@@ -22,6 +22,9 @@ type reaperClient struct {
 
 // startReaper shares directory, and so its locks, with the new process.
 func startReaper(directory *os.File) (*reaperClient, error) {
+	if err := adoptOrphans(); err != nil {
+		return nil, err
+	}
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
@@ -35,9 +38,12 @@ func startReaper(directory *os.File) (*reaperClient, error) {
 	// That path remains valid after an upgrade has replaced the executable.
 	command := &exec.Cmd{Path: "/proc/self/exe", Args: []string{reaperName},
 		ExtraFiles: []*os.File{remoteEnd, directory}, SysProcAttr: &syscall.SysProcAttr{Setpgid: true}}
+	orphans.mutex.Lock()
+	defer orphans.mutex.Unlock()
 	if err := command.Start(); err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
+	orphans.reaperIDs[command.Process.Pid] = true
 	const eventsPerAttempt = 3
 	c := &reaperClient{socket: socket, requests: gob.NewEncoder(socket), events: make(chan attemptEvent, eventsPerAttempt), exit: make(chan struct{})}
 	go func() {
@@ -49,6 +55,11 @@ func startReaper(directory *os.File) (*reaperClient, error) {
 			c.events <- event
 		}
 		_, _ = socket.Close(), command.Wait() // The missing events show a failure.
+		orphans.mutex.Lock()
+		delete(orphans.reaperIDs, command.Process.Pid)
+		if orphans.mutex.Unlock(); !command.ProcessState.Success() {
+			killOrphans()
+		}
 		close(c.exit)
 		close(c.events)
 	}()

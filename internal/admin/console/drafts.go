@@ -22,8 +22,9 @@ var idPrefixPattern = regexp.MustCompile(`^[0-9a-f]{8,64}$`)
 // drafter holds the inputs of one DraftRequest.
 type drafter struct {
 	*Server
-	clockOffset time.Duration
-	warnings    []string
+	clockOffset   time.Duration
+	warnings      []string
+	mayLackOrders bool
 }
 
 func (s *Server) createDraft(request *http.Request, body DraftRequest) (Draft, error) {
@@ -36,6 +37,7 @@ func (s *Server) createDraft(request *http.Request, body DraftRequest) (Draft, e
 	var err error
 	switch hasOrder, hasSheet, hasCancel := body.Order != nil, body.Sheet != nil, body.Cancel != ""; {
 	case hasCancel && !hasOrder && !hasSheet:
+		d.mayLackOrders = !body.Tombstone && !drafting.WaitForSynchronization(ctx, s.peer)
 		document, err = d.draftCancellation(strings.ToLower(strings.TrimSpace(body.Cancel)), body.Tombstone)
 	case hasOrder != hasSheet && !hasCancel && !body.Tombstone:
 		document, err = d.draftOrders(ctx, body)
@@ -153,6 +155,7 @@ func (d *drafter) draftCancellation(idPrefix string, forcesTombstone bool) (*rec
 	}
 	canceller := drafting.Canceller{
 		Chain: chain, Fleet: d.options.GetRoster(), Known: inforce.GroupBySubject(log.ListOrders(subjects)), ForcesTombstone: forcesTombstone, Now: now,
+		MayLackOrders: d.mayLackOrders,
 	}
 	cancellations, err := canceller.CancelOrders(orders)
 	if err != nil {

@@ -9,7 +9,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -153,16 +152,16 @@ func TestCancellationRevertsNoEarlierCorrectionThatThePeerLacks(t *testing.T) {
 func TestCancellationRevertsNoCorrectionThatTheMistakesAuthorLacksToo(t *testing.T) {
 	known, mistakes := parseHistory("open; correction unpublished; mistake")
 	mistakes[0].Predecessor = record.OrderID{0}.Prefix()
-	canceller := Canceller{Chain: credentials.New(1).Chain, Known: known, Now: credentials.Epoch + 2000}
-	cancellations, err := canceller.CancelOrders(mistakes)
-	if err != nil {
-		t.Fatal(err)
+	// To a synchronized peer, a correction that has reached no witness equals one that is still unpublished.
+	for _, mayLackOrders := range []bool{false, true} {
+		canceller := Canceller{Chain: credentials.New(1).Chain, Known: known, MayLackOrders: mayLackOrders, Now: credentials.Epoch + 2000}
+		cancellations, err := canceller.CancelOrders(mistakes)
+		if err != nil {
+			t.Fatal(err)
+		} else if c := cancellations[0]; c.draft.IsTombstone != mayLackOrders || strings.Contains(c.Reason, "not synchronized") != mayLackOrders {
+			t.Errorf("MayLackOrders %t: cancellation %+v, expected a tombstone exactly if it is true", mayLackOrders, c)
+		}
 	}
-	var violation error
-	if repeated := cancellations[0].Repeated; repeated != nil {
-		violation = fmt.Errorf("the cancellation repeats %q, which the correction had replaced", repeated.Payload)
-	}
-	knownbug.ExpectFailure(t, "R102", violation)
 }
 
 func TestCorrectionWithARaisedVersionOutranksAConcurrentCancellation(t *testing.T) {

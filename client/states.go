@@ -42,6 +42,8 @@ type StationStateList struct {
 	States []StationState `json:"states"`
 	// Cursor continues the list. Nothing has changed since then if States is empty.
 	Cursor uint64 `json:"cursor,string"`
+	// RevokedKeyPrefixes has the KeyPrefix of every revoked device, if States is empty.
+	RevokedKeyPrefixes []string `json:"revoked_key_prefixes,omitempty"`
 	// SaveError is not empty while this peer cannot write the states to its disk.
 	SaveError string `json:"save_error,omitempty"`
 	// LostUntil is that of SavedResultList.

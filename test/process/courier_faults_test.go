@@ -1,9 +1,7 @@
 package process
 
 import (
-	"fmt"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +9,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/courier"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -69,12 +66,9 @@ func TestRevokedStationHasNoResultWhateverItHasSigned(t *testing.T) {
 	c.runCourier(c.operator, "the results of station-2", "collect", "--roster", c.rosterPath, first)
 	c.publishFile(c.Network.Revoke(c.station.Certificate.DeviceKey), "--local")
 	c.requireCollectFailure(t, "is revoked", second)
-	c.requireState(c.rosterPath, "gate .* revoked ", "--survey", "--device", "station-2")
-	var violation error
-	if saved := c.requireState(c.rosterPath, "", "--saved", "--device", "station-2"); !strings.Contains(saved, " revoked ") {
-		violation = fmt.Errorf("the saved state omits the revocation:\n%s", saved)
+	for _, source := range []string{"--saved", "--survey"} {
+		c.requireState(c.rosterPath, "gate .* revoked ", source, "--device", "station-2")
 	}
-	knownbug.ExpectFailure(t, "D111", violation)
 }
 
 func TestCourierDeliversNoOrderOfRemovedKeysOrWithARefusedSuccessor(t *testing.T) {

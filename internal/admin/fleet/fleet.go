@@ -33,6 +33,7 @@ type Fleet struct {
 	status           client.Status
 	generationSeenAt time.Time
 	stateCursor      uint64
+	revokedPrefixes  []string
 	// saveError is the peer's reason for not saving receipts, and lostUntil the time up to which it has lost some.
 	saveError string
 	lostUntil time.Time
@@ -78,7 +79,7 @@ func (f *Fleet) setRoster(devices *roster.Roster) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	previous := f.bySerial
-	f.roster, f.stations, f.bySerial, f.stateCursor = devices, nil, map[uint32]*station{}, 0
+	f.roster, f.stations, f.bySerial, f.stateCursor, f.revokedPrefixes = devices, nil, map[uint32]*station{}, 0, nil
 	for _, device := range devices.Devices() {
 		s := previous[device.Serial]
 		if s == nil || s.DeviceKey != device.DeviceKey {

@@ -32,9 +32,7 @@ type station struct {
 	hasUnexpectedHead bool
 	// isSilent means that the latest request has timed out.
 	isSilent, isRevoked bool
-	// revokedAt is when the peer last reported the revocation. Only a later receipt, as after a pin, ends it.
-	revokedAt time.Time
-	profile   *profile
+	profile             *profile
 	// summary is nil after a change.
 	summary *summary
 	schedule

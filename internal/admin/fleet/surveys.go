@@ -34,6 +34,9 @@ func (f *Fleet) readStates(ctx context.Context) error {
 			f.setState(&listed.States[index])
 			hasCarriedState = hasCarriedState || listed.States[index].Carried
 		}
+		if len(listed.States) == 0 {
+			f.setRevokedKeys(listed.RevokedKeyPrefixes)
+		}
 		if f.saveError, f.lostUntil = listed.SaveError, listed.LostUntil.Time; f.stateCursor == cursor { // Otherwise a new roster has reset it.
 			f.stateCursor = listed.Cursor
 		}
@@ -41,6 +44,19 @@ func (f *Fleet) readStates(ctx context.Context) error {
 			return f.readSavedResults(ctx)
 		} else if len(listed.States) == 0 {
 			return nil
+		}
+	}
+}
+
+// setRevokedKeys takes ascending prefixes, of which a pin can remove some. It requires f.mutex.
+func (f *Fleet) setRevokedKeys(prefixes []string) {
+	if slices.Equal(prefixes, f.revokedPrefixes) {
+		return
+	}
+	f.revokedPrefixes = prefixes
+	for _, s := range f.stations {
+		if _, isRevoked := slices.BinarySearch(prefixes, s.keyPrefix); isRevoked != s.isRevoked {
+			f.updateStation(s, func() { s.isRevoked, s.isSilent = isRevoked, false })
 		}
 	}
 }
@@ -58,7 +74,7 @@ func (f *Fleet) setState(listed *client.StationState) {
 		if s.state != nil && s.state.ReceivedAt.After(listed.ReceivedAt.Time) { // The clock was set back, so older results would prevail.
 			s.results, s.common, s.commonSequence = nil, result{}, 0
 		}
-		s.state, s.isSilent, s.isRevoked = new(*listed), s.isSilent && listed.Carried, s.isRevoked && !listed.ReceivedAt.After(s.revokedAt)
+		s.state, s.isSilent = new(*listed), s.isSilent && listed.Carried
 		s.state.Signed = nil
 		s.resolveHeads(&f.log)
 	})
@@ -95,7 +111,7 @@ func (f *Fleet) askStations(ctx context.Context, stations []*station, duration t
 		f.mutex.Lock()
 		for _, serial := range update.RevokedSerials {
 			if s := f.bySerial[serial]; s != nil && slices.Contains(stations, s) {
-				f.updateStation(s, func() { s.isRevoked, s.revokedAt, s.isSilent = true, time.Now(), false })
+				f.updateStation(s, func() { s.isRevoked, s.isSilent = true, false })
 				f.finishRequest(s)
 			}
 		}

@@ -94,7 +94,7 @@ func (s *server) serveStationStates(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return client.NewError(client.CodeInvalidRequest, "after is %.40q, expected the cursor of an earlier response", text)
 	}
-	listed, err := s.surveys.Store.ListStates(cursor)
+	listed, err := s.surveys.ListStates(cursor)
 	if err != nil {
 		return err
 	}

@@ -89,6 +89,9 @@ func (s *Synchronizer) IsRevoked(key record.DeviceKey) bool {
 	return s.amendments.revoked.keys.Contains(key)
 }
 
+// ListRevokedKeys returns the keys for which IsRevoked is true, in ascending order.
+func (s *Synchronizer) ListRevokedKeys() [][32]byte { return listPageValues(s.amendments.revoked.keys) }
+
 // revokeDevices adds keys to the revoked set and closes their links.
 func (s *Synchronizer) revokeDevices(keys [][32]byte) {
 	keys = slices.DeleteFunc(keys, s.amendments.revoked.keys.Contains)

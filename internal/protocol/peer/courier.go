@@ -21,3 +21,6 @@ func (p *Peer) SignForCourier(now time.Duration, nonce uint64, ids []record.Orde
 
 // IsRevoked reports whether the administrators have revoked key.
 func (p *Peer) IsRevoked(key record.DeviceKey) bool { return p.chain.IsRevoked(key) }
+
+// ListRevokedKeys returns the keys for which IsRevoked is true, in ascending order.
+func (p *Peer) ListRevokedKeys() [][32]byte { return p.chain.ListRevokedKeys() }

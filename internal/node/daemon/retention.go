@@ -54,14 +54,22 @@ func (d *Daemon) pruneLog() {
 // retireEntries makes the store and the core forget the pruned orders from before windowStart to which nothing refers.
 func (d *Daemon) retireEntries(windowStart int64) {
 	ids, err := d.store.Retire(windowStart-retirementDelay.Milliseconds(), func(id record.OrderID) (isReferenced bool) {
-		d.Call(func(_ time.Duration, core *peer.Peer) { isReferenced = core.IsOrderReferenced(id) })
+		entry, _ := d.store.FindEntry(id)
+		d.Call(func(now time.Duration, core *peer.Peer) {
+			if isReferenced = core.IsOrderReferenced(id); !isReferenced {
+				d.consumers.SkipRetiringEntry(now, core, &entry)
+			}
+		})
 		return isReferenced
 	})
 	if err != nil {
 		d.options.Logger.Warn("old entries of the log were not removed; that is repeated when the window moves", "error", err)
 	}
 	if len(ids) > 0 {
-		d.Call(func(_ time.Duration, core *peer.Peer) { core.OrderSet().Forget(ids) })
+		d.Call(func(_ time.Duration, core *peer.Peer) {
+			core.OrderSet().Forget(ids)
+			d.consumers.FinishRetirement(core)
+		})
 	}
 }
 

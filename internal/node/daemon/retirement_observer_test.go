@@ -1,12 +1,10 @@
 package daemon
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -29,9 +27,11 @@ func TestObserverCountsARetiredOrderAsSkipped(t *testing.T) {
 		return !isFound
 	})
 	station.applyNext(observer, "close", 1)
-	var violation error
-	if count := station.consumers.List()[0].SkippedCount; count != 1 {
-		violation = fmt.Errorf("skipped_count %d, expected 1", count)
+	for range 2 {
+		if count := station.consumers.List()[0].SkippedCount; count != 1 {
+			t.Errorf("skipped_count %d, expected 1", count)
+		}
+		station.stop()
+		station.start()
 	}
-	knownbug.ExpectFailure(t, "R120", violation)
 }

@@ -179,6 +179,10 @@ func listProblems(core *peer.Status, storage store.Status) []client.Problem {
 		add(client.ProblemLogDamaged, "%d log entries are damaged; those in the retention window are being fetched from neighbors, and publishing an older one again repairs it; "+
 			"if this recurs, replace the disk", storage.DamagedCount)
 	}
+	if storage.LostRetiredCount > 0 {
+		add(client.ProblemLogDamaged, "the file log/retired lacks %d records, so their cursors are refused and no export can list them; "+
+			"stop the daemon and restore that file from a backup, or accept the loss by extending it with zeros to %d bytes", storage.LostRetiredCount, storage.RetiredBytes)
+	}
 	if storage.IsCapUnmet {
 		add(client.ProblemDiskCapExceeded, "the log takes %d bytes, more than storage.max_mib, because it keeps the IDs of %d pruned orders and "+
 			"the orders that have not spread or that a consumer has yet to acknowledge; raise the cap, or run or delete that consumer", storage.DiskBytes, storage.PrunedCount)

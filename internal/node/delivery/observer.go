@@ -54,6 +54,8 @@ type observer struct {
 	ObserverState
 	// position is the sequence of Cursor.
 	position uint64
+	// retiringSequences has the unread entries that SkipRetiringEntry has counted.
+	retiringSequences map[uint64]bool
 }
 
 // loadObservers returns an observer to the beginning if its cursor is from another log. A fence then flags that backlog.
@@ -198,7 +200,7 @@ func (r *observerRequest) appendNextEntry() bool {
 			r.reviewAt = r.now
 			break
 		}
-		if r.position, r.Cursor = entry.Sequence, entry.Cursor(); r.matchesEntry(&entry) {
+		if r.position, r.Cursor = entry.Sequence, entry.Cursor(); r.matchesEntry(&entry) && !r.retiringSequences[entry.Sequence] {
 			r.Pending = append(r.Pending, PendingEntry{Sequence: entry.Sequence})
 			return true
 		}
@@ -247,7 +249,7 @@ func (r *observerRequest) finishEntry(index int, entry *store.Entry, response ac
 	case response != actuator.ResponseNone || r.Pending[index].Attempt > 0:
 		counters.FailedCount, counters.FailedCommandCount = counters.FailedCount+1, counters.FailedCommandCount+commandCount
 	default:
-		counters.SkippedCount, counters.SkippedCommandCount = counters.SkippedCount+1, counters.SkippedCommandCount+commandCount
+		r.countSkip(entry)
 	}
 	r.Pending, r.isChanged = slices.Delete(r.Pending, index, index+1), true
 }

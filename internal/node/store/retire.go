@@ -145,14 +145,16 @@ func (s *Store) encodeManifest(retiredCount uint64, isRetired map[uint64]bool, r
 // loadManifest must precede loadLog. It adds each listed entry without a header in StateLost, until its record is loaded.
 // isLost means that only the file of retired records says how many there are.
 func (s *Store) loadManifest() (encoded []byte, isLost bool, err error) {
-	retiredSize, _ := s.statFile(s.buildRetiredPath())
-	if encoded, _, err = s.readOptionalFile(filepath.Join(s.logDirectory, manifestName)); encoded == nil {
+	encoded, _, err = s.readOptionalFile(filepath.Join(s.logDirectory, manifestName))
+	retiredSize, _ := s.statFile(s.buildRetiredPath()) // A retirement extends this file before it writes the manifest.
+	if encoded == nil {
 		s.table = newEntryTable(uint64(retiredSize/retiredRecordSize), 0)
 		return nil, s.table.retiredCount > 0, err
 	}
 	reader := wire.NewReader(encoded)
 	s.table = newEntryTable(reader.Uint64(), reader.Uint64())
 	s.retiredIssuedAt = int64(reader.Uint64())
+	s.lostRetiredCount = s.table.retiredCount - min(uint64(retiredSize/retiredRecordSize), s.table.retiredCount)
 	for lostNumbers := reader.LengthPrefixed(); len(lostNumbers) >= 8; lostNumbers = lostNumbers[8:] {
 		s.numbering = append(s.numbering, byteOrder.Uint64(lostNumbers))
 	}

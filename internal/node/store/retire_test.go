@@ -204,3 +204,20 @@ func FuzzManifest(f *testing.F) {
 		_, _, _ = s.loadManifest()
 	})
 }
+
+func TestTruncatedFileOfRetiredRecordsShowsInStatus(t *testing.T) {
+	const remainingCount = 10
+	l := newAgingLog(t, 1)
+	l.mustRun(t, 60)
+	s := l.reopen(t)
+	if s.Status().LostRetiredCount != 0 {
+		t.Fatalf("status %+v, expected no lost record in an intact file", s.Status())
+	}
+	file := l.fileSystem.names[s.buildRetiredPath()]
+	file.cached = file.cached[:remainingCount*retiredRecordSize+1]
+	requireNoError(t, s.Close())
+	s = openStore(t, buildConfig(l.fileSystem))
+	if count, expected := s.Status().LostRetiredCount, s.CountRetired()-remainingCount; count != expected {
+		t.Errorf("%d lost records, expected %d", count, expected)
+	}
+}

@@ -105,6 +105,7 @@ type Store struct {
 	compaction *compaction
 	// retiredIssuedAt is the newest issue time of a retired entry, and failedRetirement the argument of the last Retire that failed.
 	retiredIssuedAt, failedRetirement int64
+	lostRetiredCount                  uint64
 
 	// stateMutex serializes changes to state files. It is taken after writeMutex.
 	stateMutex sync.Mutex
@@ -142,7 +143,10 @@ type Status struct {
 	DamagedCount int
 	PrunedCount  int
 	LostCount    int
-	DiskBytes    int64 // of the log
+	// LostRetiredCount is the number of records that the end of the file of retired entries lacked at the start.
+	LostRetiredCount uint64
+	RetiredBytes     int64 // the size that it should have
+	DiskBytes        int64 // of the log
 	// IsCapUnmet means that the latest Prune left the log above Config.MaxDiskBytes.
 	IsCapUnmet bool
 	// WriteError is not nil while the latest append, or the latest write of
@@ -255,10 +259,11 @@ func (s *Store) Status() Status {
 	defer s.mutex.RUnlock()
 	status := Status{
 		EntryCount:            s.table.count,
-		DiskBytes:             int64(s.table.retiredCount) * retiredRecordSize,
+		RetiredBytes:          int64(s.table.retiredCount) * retiredRecordSize,
 		DamagedCount:          s.stateCounts[StateDamaged],
 		PrunedCount:           s.stateCounts[StatePruned],
 		LostCount:             s.stateCounts[StateLost],
+		LostRetiredCount:      s.lostRetiredCount,
 		StateWriteStartedAt:   s.stateWriteStartedAt,
 		IsCapUnmet:            s.isCapUnmet,
 		WriteError:            cmp.Or(s.appendError, s.epochError, s.journalError),
@@ -266,6 +271,7 @@ func (s *Store) Status() Status {
 		JournalWriteStartedAt: s.journalWriteStartedAt,
 		epochError:            s.epochError,
 	}
+	status.DiskBytes = status.RetiredBytes
 	for _, segment := range s.segments {
 		status.DiskBytes += int64(segment.dataSize + segment.indexSize)
 	}

@@ -193,7 +193,7 @@ Their syncs took 0.12 s at the median and 1.2 and 1.6 s at the 99th percentile. 
 Counted from each order's first record, which is slightly later than its publication:
 
 - **12,480 are one order of 4 KiB, late at every peer.** It was published at 8.6 s at a peer on one of those machines. Half of the peers had its envelope at 11.8 s, the publisher had logged it
-  at 16.0 s, and no other peer had the body before 44.5 s. 90% had it 0.8 s later. **Why the only source then needed 28 s was not traced**, and may be a defect.
+  at 16.0 s, and no other peer had the body before 44.5 s. 90% had it 0.8 s later. That was probably [a defect in the expiry of responses](starved-source.md).
   Another body, published on the fourth most contended machine, took 8 s. Neither is in the table's rows.
 - **1,953 are at peers on those two machines.** For the last ten small orders on fast links, 72 to 90% of the time is `held`: the order was in the log, and the consumer had not yet asked for it.
   That fits a backlog of handouts, each behind slow syncs.

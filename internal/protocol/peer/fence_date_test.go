@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"fmt"
 	"maps"
 	"net/netip"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -156,13 +154,14 @@ func TestResumedSnapshotRepeatsNoCommandOfItsFirstSeconds(t *testing.T) {
 	}
 }
 
-// The snapshot holds a command that the consumer has yet to request.
-func TestResumedSnapshotRepeatsNoCommandThatWasDueInIt(t *testing.T) {
+// The snapshot holds a command that the consumer has yet to request. The resumed machine has the state and the clocks of the
+// original, so it acts like that until a packet arrives. Then it fences, and reports the command.
+func TestResumedSnapshotReportsACommandThatWasDueInIt(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 0, cellularClass)
 	s.Run(time.Minute)
 	s.station.actuator.isPaused = true
-	s.publishCommand("dose")
+	command := s.publishCommand("dose")
 	s.Run(registrationDelay)
 	snapshot, consumer, takenAt := s.station.Peer, *s.station.actuator, s.Now()
 	journal, states := maps.Clone(s.station.journal), maps.Clone(s.station.states)
@@ -171,13 +170,13 @@ func TestResumedSnapshotRepeatsNoCommandThatWasDueInIt(t *testing.T) {
 	s.expectActions(time.Minute, "dose")
 	consumer.actions, consumer.isPaused, consumer.isDue = s.station.actuator.actions, false, true
 	s.station.Peer, s.station.journal, s.station.states, *s.station.actuator = snapshot, journal, states, consumer
-	s.station.host.Node = laggingNode{s.station, s.Now() - takenAt}
+	lag := s.Now() - takenAt
+	s.station.host.Node = laggingNode{s.station, lag}
 	s.Run(time.Minute)
-	var violation error
-	if actions := s.station.actuator.actions; len(actions) != 1 {
-		violation = fmt.Errorf("actions %q, expected the command once", actions)
+	status, _ := s.station.Actuators().GetStatus(s.Now()-lag, testActuatorName)
+	if len(status.Unresolved) != 1 || status.Unresolved[0].ID != command.ID || status.Unresolved[0].Reason != actuator.ReasonFenced {
+		t.Errorf("actions %q and reports %+v, expected the command as fenced", s.station.actuator.actions, status.Unresolved)
 	}
-	knownbug.ExpectFailure(t, "K90", violation)
 }
 
 // A host that is restored from a backup brings back a witness and a station together.

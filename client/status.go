@@ -45,9 +45,11 @@ type Status struct {
 	DeviceSerial  uint32   `json:"device_serial"`
 	DeviceGroups  []string `json:"device_groups,omitempty"`
 	ListenAddress string   `json:"listen_address"`
-	// Contacts are the addresses of the bootstrap peers, pinned peers and bases, as configured.
-	Contacts  []string  `json:"contacts,omitempty"`
-	StartedAt Timestamp `json:"started_at"`
+	// Contacts are the addresses of the bootstrap peers, pinned peers and bases, as configured or as a system order has set them.
+	Contacts []string `json:"contacts,omitempty"`
+	// NextWitnesses are the addresses of a system order that is to replace the bootstrap peers.
+	NextWitnesses []string  `json:"next_witnesses,omitempty"`
+	StartedAt     Timestamp `json:"started_at"`
 	// Cursor identifies the last entry of the log, and is empty if there is none.
 	Cursor string `json:"cursor"`
 	// NewestIssuedAt is the highest issue time of a verified order.
@@ -112,36 +114,38 @@ type ProblemCode string
 
 // The problems that a peer reports.
 const (
-	ProblemDiskWriteFailed    ProblemCode = "disk_write_failed"
-	ProblemLogDamaged         ProblemCode = "log_damaged"
-	ProblemDiskCapExceeded    ProblemCode = "disk_cap_exceeded"
-	ProblemPinDamaged         ProblemCode = "pin_damaged"
-	ProblemWitnessConflict    ProblemCode = "witness_conflict"
-	ProblemUploadExcessive    ProblemCode = "upload_excessive"
-	ProblemListenFailed       ProblemCode = "listen_failed"
-	ProblemCellFault          ProblemCode = "cell_fault"
-	ProblemNoNeighbors        ProblemCode = "no_neighbors"
-	ProblemNotCurrent         ProblemCode = "not_current"
-	ProblemOrdersUnavailable  ProblemCode = "orders_unavailable"
-	ProblemClonedIdentity     ProblemCode = "cloned_identity"
-	ProblemFork               ProblemCode = "fork"
-	ProblemCertificateRefused ProblemCode = "certificate_refused"
-	ProblemPagesMissing       ProblemCode = "pages_missing"
-	ProblemUnsealedOrders     ProblemCode = "unsealed_orders"
-	ProblemRevocationsOmitted ProblemCode = "revocations_omitted"
-	ProblemSuccessorOverdue   ProblemCode = "successor_overdue"
-	ProblemTimeUnknown        ProblemCode = "time_unknown"
-	ProblemClockWrong         ProblemCode = "clock_wrong"
-	ProblemFenceOpen          ProblemCode = "fence_open"
-	ProblemCursorsUnconfirmed ProblemCode = "cursors_unconfirmed"
-	ProblemWitnessCapped      ProblemCode = "witness_capped"
-	ProblemOrderFenced        ProblemCode = "order_fenced"
-	ProblemOrderOvertaken     ProblemCode = "order_overtaken"
-	ProblemOrderUnverified    ProblemCode = "order_unverified"
-	ProblemResultMissing      ProblemCode = "result_missing"
-	ProblemConsumerDead       ProblemCode = "consumer_dead"
-	ProblemOrderFailed        ProblemCode = "order_failed"
-	ProblemCommandSkipped     ProblemCode = "command_skipped"
+	ProblemDiskWriteFailed ProblemCode = "disk_write_failed"
+	ProblemLogDamaged      ProblemCode = "log_damaged"
+	ProblemDiskCapExceeded ProblemCode = "disk_cap_exceeded"
+	ProblemPinDamaged      ProblemCode = "pin_damaged"
+	ProblemWitnessConflict ProblemCode = "witness_conflict"
+	ProblemUploadExcessive ProblemCode = "upload_excessive"
+	ProblemListenFailed    ProblemCode = "listen_failed"
+	// ProblemSystemOrderUnapplied means that a system order is invalid, or has waited for 10 minutes.
+	ProblemSystemOrderUnapplied ProblemCode = "system_order_unapplied"
+	ProblemCellFault            ProblemCode = "cell_fault"
+	ProblemNoNeighbors          ProblemCode = "no_neighbors"
+	ProblemNotCurrent           ProblemCode = "not_current"
+	ProblemOrdersUnavailable    ProblemCode = "orders_unavailable"
+	ProblemClonedIdentity       ProblemCode = "cloned_identity"
+	ProblemFork                 ProblemCode = "fork"
+	ProblemCertificateRefused   ProblemCode = "certificate_refused"
+	ProblemPagesMissing         ProblemCode = "pages_missing"
+	ProblemUnsealedOrders       ProblemCode = "unsealed_orders"
+	ProblemRevocationsOmitted   ProblemCode = "revocations_omitted"
+	ProblemSuccessorOverdue     ProblemCode = "successor_overdue"
+	ProblemTimeUnknown          ProblemCode = "time_unknown"
+	ProblemClockWrong           ProblemCode = "clock_wrong"
+	ProblemFenceOpen            ProblemCode = "fence_open"
+	ProblemCursorsUnconfirmed   ProblemCode = "cursors_unconfirmed"
+	ProblemWitnessCapped        ProblemCode = "witness_capped"
+	ProblemOrderFenced          ProblemCode = "order_fenced"
+	ProblemOrderOvertaken       ProblemCode = "order_overtaken"
+	ProblemOrderUnverified      ProblemCode = "order_unverified"
+	ProblemResultMissing        ProblemCode = "result_missing"
+	ProblemConsumerDead         ProblemCode = "consumer_dead"
+	ProblemOrderFailed          ProblemCode = "order_failed"
+	ProblemCommandSkipped       ProblemCode = "command_skipped"
 )
 
 // CheckpointStatus describes the latest checkpoint of a witness for which the peer has every header.

@@ -79,6 +79,9 @@ func newDeviceInstallCommand() *cobra.Command {
 			output := command.OutOrStdout()
 			describeCertificate(bundle.Certificate).print(output)
 			printField(output, "Network", "%s, %s", display.Escape(bundle.Chain.Name()), bundle.Chain.NetworkID())
+			if inUse, err := directory.LoadCertificate(); err == nil && !slices.Equal(inUse.Encode(), bundle.Certificate.Encode()) {
+				fmt.Fprintln(output, "WARNING: a system order has replaced this certificate, and stays in force; send another order, or enroll the device again")
+			}
 			if config, _ := directory.LoadConfig(); len(bundle.CellBases) > 0 && !slices.Equal(config.Cell.Bases, bundle.CellBases) {
 				fmt.Fprintf(output, "WARNING: an existing quorumcast.toml is not changed; set its cell.bases to %s\n", joinEscaped(bundle.CellBases))
 			}

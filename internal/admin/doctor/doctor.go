@@ -127,7 +127,7 @@ func Diagnose(ctx context.Context, directory datadir.Directory, now time.Time) [
 	r.checkIdentity(directory)
 	r.checkSpace(directory, status.Storage.DiskBytes, config.Storage.MaxMiB)
 	if !isRunning {
-		status.Contacts = slices.Concat(config.Bootstrap, config.Pinned)
+		status.Contacts = slices.Concat(directory.SelectBootstrap(config), config.Pinned)
 	}
 	r.checkContacts(ctx, status)
 	machine, isBusy := examineHost(), status.Link.Role == "hub"

@@ -75,6 +75,8 @@ type Daemon struct {
 	branchError error
 	// listenErrors holds, by name, the error of each listener that is not open yet.
 	listenErrors sync.Map
+	// hostNames holds the contacts that need a lookup, by HOST:PORT. The lock of the core guards it and their addresses.
+	hostNames map[string]*hostName
 
 	socket io.Closer
 	loop   *eventLoop
@@ -111,6 +113,7 @@ func Start(options Options) (*Daemon, error) {
 		options.IsClockSynchronized = IsClockSynchronized
 	}
 	d := &Daemon{options: options, socket: options.Socket, startedAt: options.Now(), isClockReplaced: isClockReplaced, writer: newDiskWriter()}
+	d.hostNames = map[string]*hostName{}
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
 	if err := d.start(); err != nil {
 		return nil, errors.Join(err, d.Close())
@@ -169,7 +172,7 @@ func (d *Daemon) start() (err error) {
 	d.goroutines.Go(d.runScrubber)
 	d.goroutines.Go(d.runDamageTracker)
 	d.goroutines.Go(d.runStallMonitor)
-	d.goroutines.Go(d.resolveHostNames)
+	d.Call(func(_ time.Duration, core *peer.Peer) { d.watchContacts(core) })
 	return nil
 }
 
@@ -223,13 +226,14 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 		Link:           d.options.Config.Link.Override(d.identity.Certificate.Link),
 		IsUplinkCapped: d.options.Config.Link.UplinkKbit != nil, IsDownlinkCapped: d.options.Config.Link.DownlinkKbit != nil,
 		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
-		ContactEntries: d.listContactEntries(nil), WitnessPins: d.options.Config.WitnessFingerprints, Cell: d.options.Config.Cell.GetSettings(),
+		ContactEntries: d.listContactEntries(), WitnessPins: d.options.Config.WitnessFingerprints, Cell: d.options.Config.Cell.GetSettings(),
 		Published: listPublishedOrders(d.store), LogEpoch: d.store.GetEpoch(), IsNeverRun: d.store.IsNeverRun(), Clocks: d.getClocks(),
 		Index: buildIndex(d.store), State: states, Journal: d.store.ReadJournal(), Version: version.Get(),
 		HasDiskCap:      d.options.Config.Storage.MaxMiB > 0,
 		FindDiskFailure: d.findDiskFailure, IsBranchUnknown: d.branchError != nil,
 		PublicKeyCost: measurePublicKeyCost(d.identity.DeviceKey), Logger: d.options.Logger,
 	}
+	config.OnWitnessListsChanged = func() { d.watchContacts(d.loop.core) }
 	_, _ = rand.Read(config.Seed[:]) // It never returns an error.
 	return config
 }

@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -57,13 +58,16 @@ func (h *hostName) isLookupDue(now time.Time, failing []netip.AddrPort, hasNeigh
 	return now.Sub(h.lookedUpAt) >= min(now.Sub(h.workedAt)/4, maxInterval)
 }
 
-// listContactEntries returns the addresses of each configured entry. A host name that names lacks has none.
-func (d *Daemon) listContactEntries(names map[string]*hostName) witness.Entries {
-	hostNames := map[netip.AddrPort]string{}
+// listContactEntries returns the addresses of each configured entry. An unresolved host name has none.
+func (d *Daemon) listContactEntries() witness.Entries {
+	hostNames, lookups := map[netip.AddrPort]string{}, map[string][]netip.AddrPort{}
+	for text, name := range d.hostNames {
+		lookups[text] = name.addresses
+	}
 	listEntries := func(texts []string) (entries [][]netip.AddrPort) {
 		for index, text := range texts {
 			addresses := parseLiteralAddresses([]string{text})
-			if name := names[text]; name != nil {
+			if name := d.hostNames[text]; name != nil {
 				addresses = name.addresses
 				for _, address := range addresses {
 					hostNames[address] = cmp.Or(hostNames[address], text)
@@ -76,37 +80,34 @@ func (d *Daemon) listContactEntries(names map[string]*hostName) witness.Entries 
 		return entries
 	}
 	return witness.Entries{
-		Bootstrap: listEntries(d.options.Config.Bootstrap), Pinned: listEntries(d.options.Config.Pinned), HostNames: hostNames,
+		Bootstrap: listEntries(d.options.Config.Bootstrap), Pinned: listEntries(d.options.Config.Pinned), HostNames: hostNames, Lookups: lookups,
 	}
 }
 
-// resolveHostNames keeps the core's bootstrap and pinned addresses current. It
-// runs in the background because a device often boots before its link is up.
-func (d *Daemon) resolveHostNames() {
-	config, names := &d.options.Config, map[string]*hostName{}
-	for _, text := range slices.Concat(config.Bootstrap, config.Pinned) {
-		if _, err := netip.ParseAddrPort(text); err != nil {
-			names[text] = &hostName{workedAt: time.Now()}
+// watchContacts gives the router the core's contacts, and starts a watcher for each new host name among them. The lookups
+// run in the background because a device often boots before its link is up. It requires the lock of the core.
+func (d *Daemon) watchContacts(core *peer.Peer) {
+	d.loop.paths.setContacts(core.GetContactEntries())
+	current, next := d.listWitnessAddresses(core)
+	texts := slices.Concat(current, next, d.options.Config.Pinned)
+	maps.DeleteFunc(d.hostNames, func(text string, _ *hostName) bool { return !slices.Contains(texts, text) })
+	for _, text := range texts {
+		if _, err := netip.ParseAddrPort(text); err != nil && d.hostNames[text] == nil && !d.loop.isStopped {
+			name := &hostName{workedAt: time.Now()}
+			d.hostNames[text] = name
+			d.goroutines.Go(func() { d.watchHostName(text, name) })
 		}
 	}
-	for text, name := range names {
-		d.goroutines.Go(func() {
-			d.watchHostName(text, name, func(now time.Duration, core *peer.Peer) {
-				entries := d.listContactEntries(names) // The lock of the core guards the values of names.
-				d.loop.paths.setContacts(entries)
-				core.SetContactEntries(now, entries)
-			})
-		})
-	}
 }
 
-// watchHostName calls updateCore after each change of name.addresses, until the daemon shuts down.
-func (d *Daemon) watchHostName(text string, name *hostName, updateCore func(time.Duration, *peer.Peer)) {
+// watchHostName gives the core each change of name.addresses, until name leaves d.hostNames or the daemon shuts down.
+func (d *Daemon) watchHostName(text string, name *hostName) {
 	hasLoggedFailure := false
-	for isRunning := true; isRunning; isRunning = d.sleep(minLookupInterval) {
+	for isListed := true; isListed; isListed = isListed && d.sleep(minLookupInterval) {
 		isDue := false
 		d.Call(func(_ time.Duration, core *peer.Peer) {
-			isDue = name.isLookupDue(time.Now(), core.ListFailingContacts(), core.HasNeighbors())
+			isListed = d.hostNames[text] == name
+			isDue = isListed && name.isLookupDue(time.Now(), core.ListFailingContacts(), core.HasNeighbors())
 		})
 		if !isDue {
 			continue
@@ -122,7 +123,8 @@ func (d *Daemon) watchHostName(text string, name *hostName, updateCore func(time
 		if hasLoggedFailure = err != nil; len(addresses) > 0 && !slices.Equal(addresses, name.addresses) {
 			d.Call(func(now time.Duration, core *peer.Peer) {
 				name.addresses = addresses
-				updateCore(now, core)
+				core.SetContactEntries(now, d.listContactEntries())
+				d.watchContacts(core)
 			})
 		}
 	}

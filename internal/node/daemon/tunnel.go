@@ -39,7 +39,7 @@ func (d *Daemon) startPaths() error {
 	_, isUDP := d.options.Socket.(*net.UDPConn)
 	p.dialsTunnels = isUDP && config.Port != 0 && config.Listen == "" && !d.loop.cell.settings.IsStation() // A listener is public, and a channel too slow.
 	p.router, d.loop.paths = route.New(d.loop.core, p, p.canDial), p
-	p.setContacts(d.listContactEntries(nil))
+	p.setContacts(d.loop.core.GetContactEntries())
 	if config.Listen == "" {
 		return nil
 	}
@@ -54,9 +54,13 @@ func (d *Daemon) startPaths() error {
 	return nil
 }
 
-func (p *paths) setContacts(entries witness.Entries) {
+func (p *paths) setContacts(entries witness.Entries, candidates []witness.Candidate) {
+	addresses := slices.Concat(slices.Concat(entries.Bootstrap, entries.Pinned)...)
+	for _, candidate := range candidates {
+		addresses = append(addresses, candidate.Addresses...)
+	}
 	p.entries = entries
-	p.router.SetContacts(slices.Concat(slices.Concat(entries.Bootstrap, entries.Pinned)...))
+	p.router.SetContacts(addresses)
 }
 
 // canDial leaves port 443 of this host alone: no firewall blocks UDP on loopback, and another program may listen there.

@@ -16,7 +16,7 @@ func (d *Daemon) addUnsealedReports(status *client.Status, reports []chain.Repor
 			Signers: report.SignerNames, Reporter: report.Reporter.Name, ReporterKey: report.Reporter.DeviceKey.String(), Envelope: report.Envelope.Encode(),
 		})
 	}
-	if len(reports) > 0 && d.identity.Certificate.Operator {
+	if len(reports) > 0 && d.getCertificate().Operator {
 		status.Problems = append(status.Problems, client.Problem{Code: client.ProblemUnsealedOrders, Message: fmt.Sprintf(
 			"other devices report %d delivered orders that missed the seal of a rotation; adopt the genuine ones with 'quorumcast supplement create'", len(reports))})
 	}

@@ -2,11 +2,12 @@ package daemon
 
 import (
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/system"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 )
 
 // keptStateNames are saved outside the store, since a wiped peer needs them to find and recognize others.
-var keptStateNames = []string{witness.DirectoryStateName, overlay.StateName}
+var keptStateNames = []string{witness.DirectoryStateName, overlay.StateName, system.WitnessesStateName, system.CertificateStateName}
 
 // loadKeptStates adds those to states. It moves the ones that an earlier release kept in the store.
 func (d *Daemon) loadKeptStates(states map[string][]byte) {

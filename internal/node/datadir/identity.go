@@ -13,6 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/osutil/ownership"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/internal/protocol/system"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -55,7 +56,7 @@ func (i Identity) Validate() error {
 
 // LoadIdentity reads and validates the device key, certificate and enrollment chain.
 func (d Directory) LoadIdentity() (identity Identity, err error) {
-	if identity.Certificate, err = d.LoadCertificate(); errors.Is(err, fs.ErrNotExist) {
+	if identity.Certificate, err = d.loadInstalledCertificate(); errors.Is(err, fs.ErrNotExist) {
 		return Identity{}, fmt.Errorf("%s is not an enrolled data directory: %w; check --data, or run 'quorumcast device enroll'", d, err)
 	}
 	if err == nil {
@@ -66,6 +67,9 @@ func (d Directory) LoadIdentity() (identity Identity, err error) {
 	}
 	if err == nil {
 		err = identity.Validate()
+	}
+	if err == nil { // The daemon has verified an ordered certificate with its own chain, which may know later enrollment keys.
+		identity.Certificate, err = d.LoadCertificate()
 	}
 	if err != nil {
 		return Identity{}, err
@@ -78,8 +82,17 @@ func (d Directory) LoadDeviceKey() (ed25519.PrivateKey, error) {
 	return keyfile.ReadPrivateKey(d.DeviceKeyPath(), nil)
 }
 
-// LoadCertificate reads the device certificate without verifying it.
+// LoadCertificate reads the certificate in use without verifying it: the installed one, or that of a later system order.
 func (d Directory) LoadCertificate() (*record.Certificate, error) {
+	installed, err := d.loadInstalledCertificate()
+	if err != nil {
+		return nil, err
+	}
+	state, err := d.LoadKeptState(system.CertificateStateName)
+	return system.SelectCertificate(installed, state), err
+}
+
+func (d Directory) loadInstalledCertificate() (*record.Certificate, error) {
 	return safefile.Parse(d.CertificatePath(), record.MaxFileSize, record.ParseCertificate)
 }
 
@@ -164,7 +177,7 @@ func (d Directory) SaveDeviceKey(key ed25519.PrivateKey) error {
 // discardOtherHistory makes the next start a recovery, unless the directory has a certificate of the same device, which no
 // other has replaced meanwhile. What another device has or has not run says nothing about this one.
 func (d Directory) discardOtherHistory(identity Identity) error {
-	installed, err := d.LoadCertificate()
+	installed, err := d.loadInstalledCertificate()
 	if err == nil && !d.isNewRestoration(identity) && installed.Serial == identity.Certificate.Serial && installed.DeviceKey == identity.Certificate.DeviceKey {
 		return nil
 	}
@@ -237,7 +250,7 @@ func (d Directory) ReplaceAbandonedChain(pinned *record.Chain) error {
 	if err != nil || installed.Contains(pinned.Generation(), pinned.HeadHash()) || pinned.Contains(installed.Generation(), installed.HeadHash()) {
 		return err
 	}
-	certificate, err := d.LoadCertificate()
+	certificate, err := d.loadInstalledCertificate()
 	if err != nil {
 		return err
 	}
@@ -255,7 +268,7 @@ func (d Directory) selectLongerChain(chain *record.Chain) (*record.Chain, error)
 		return chain, nil
 	case err != nil:
 		// A damaged file is replaced if the installed certificate shows that chain is of the same network.
-		if certificate, loadErr := d.LoadCertificate(); loadErr == nil && chain.VerifyCertificate(certificate, nil) == nil {
+		if certificate, loadErr := d.loadInstalledCertificate(); loadErr == nil && chain.VerifyCertificate(certificate, nil) == nil {
 			return chain, nil
 		}
 		return nil, err

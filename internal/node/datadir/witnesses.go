@@ -5,6 +5,7 @@ import (
 	"io/fs"
 
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/internal/protocol/system"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -25,6 +26,15 @@ func (d Directory) LoadKeptState(name string) ([]byte, error) {
 // SaveKeptState durably replaces the content of such a file.
 func (d Directory) SaveKeptState(name string, content []byte) error {
 	return safefile.Replace(d.join(name), content, publicFileMode)
+}
+
+// SelectBootstrap returns the addresses of the system order that has replaced config.Bootstrap, or else that.
+func (d Directory) SelectBootstrap(config Config) []string {
+	state, _ := d.LoadKeptState(system.WitnessesStateName) // The daemon also does without an unreadable one.
+	if list := system.ReadWitnessList(state); list != nil {
+		return list.ListAddresses()
+	}
+	return config.Bootstrap
 }
 
 // InstallWitnesses durably makes enrolled the only witnesses at their addresses.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/actuator"
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/protocol/system"
@@ -28,6 +29,7 @@ func (p *Peer) startSystemOrders(now time.Duration, state map[string][]byte) {
 		Device: actuatorDevice{p}, Network: p.Chain().NetworkID(), Certificate: p.config.Certificate, State: state, Logger: p.config.Logger,
 		SaveState: p.saveState, ReadOrder: p.orderSet.Read, FetchBody: p.fetchPrunedOrder, VerifyCertificate: p.chain.VerifyCertificate,
 		DescribeListWait: p.witnesses.DescribeMove, OnListsChanged: p.handleListsChanged, OnCertificate: p.replaceCertificate,
+		GetEvidence: p.GetEvidence, OnHoldEnded: p.handleEvidenceChanged,
 	})
 	if current, _ := p.system.GetWitnessLists(); current != nil {
 		p.updateContacts(now)
@@ -38,6 +40,13 @@ func (p *Peer) wakeSystemOrders() {
 	if p.system != nil { // New creates the other packages first.
 		p.system.Wake()
 	}
+}
+
+// GetEvidence prolongs the start's wait while a certificate is about to change the groups.
+func (d actuatorDevice) GetEvidence(now time.Duration) decision.Evidence {
+	evidence := d.Peer.GetEvidence(now)
+	evidence.IsStartAwaited = evidence.IsStartAwaited || d.system != nil && d.system.IsHoldingOrders()
+	return evidence
 }
 
 func (p *Peer) getSystemReceipt(now time.Duration, order *actuator.Order) (survey.State, string) {

@@ -276,6 +276,19 @@ func TestNewCertificateFencesOnlyTheSubjectsWhoseHeadsChange(t *testing.T) {
 	})
 }
 
+func TestReturningStationTakesItsCertificateBeforeAnOrderOfItsFormerGroup(t *testing.T) {
+	runSystemTest(t, func(f *systemFleet) {
+		setOffline(true, append(f.oldWitnesses, f.station)...)
+		order := f.spread(f.signCertificate(f.issueCertificate("south")))
+		f.issue("open north", record.Header{TargetGroups: []string{"north"}})
+		f.issue("pump on", record.Header{Subject: "pump"})
+		f.restartAsEnrolled()
+		f.waitForReceipt(order, survey.StateApplied, "", f.station)
+		f.settle()
+		f.requireOutcome([]string{"pump on"})
+	})
+}
+
 func TestWipeLosesNeitherSystemOrderAndNoLowerOneReturns(t *testing.T) {
 	runSystemTest(t, func(f *systemFleet) {
 		lowerList, lowerCertificate := f.signList(buildWitnessList(f.oldWitnesses)), f.signCertificate(f.issueCertificate("west"))

@@ -121,3 +121,22 @@ func (l WitnessList) ListAddresses() (addresses []string) {
 	}
 	return addresses
 }
+
+// SummarizePayload describes the payload of a valid system order in one line. It returns any other payload as it is.
+func SummarizePayload(subject string, payload []byte) []byte {
+	switch subject {
+	case record.WitnessesSubject:
+		if list, err := DecodeWitnessList(payload); err == nil {
+			entries := make([]string, len(list))
+			for index, w := range list {
+				entries[index] = w.Name + "@" + w.Address
+			}
+			return []byte(strings.Join(entries, "; "))
+		}
+	case record.CertificateSubject:
+		if certificate, err := record.DecodeCertificate(payload); err == nil {
+			return fmt.Appendf(nil, "%s in groups [%s]", certificate.Name, strings.Join(certificate.Groups, "; "))
+		}
+	}
+	return payload
+}

@@ -27,15 +27,22 @@ const retryDelay = 5 * time.Second
 // ErrOtherDevice is the result of a certificate that another device's order holds, as at a spare.
 var ErrOtherDevice = errors.New("the certificate is for another device key")
 
+// Device is the part of actuator.Device that a Service reads.
+type Device interface {
+	ListOrders(subject string, targets []string, floor record.Rank) []actuator.Order
+	IsAbandoned(id record.OrderID) bool
+}
+
 // Config holds the dependencies of a Service.
 type Config struct {
-	Device  actuator.Device
+	Device  Device
 	Network record.NetworkID
 	// Certificate is the one in use. OnCertificate overwrites it.
 	Certificate *record.Certificate
 	State       map[string][]byte
 	Logger      *slog.Logger
 
+	GetEvidence       func(now time.Duration) decision.Evidence
 	SaveState         func(name string, encoded []byte)
 	ReadOrder         func(now time.Duration, id record.OrderID, callback orderset.ReadCallback)
 	FetchBody         func(record.OrderID)
@@ -46,6 +53,8 @@ type Config struct {
 	// OnListsChanged reports a change of GetWitnessLists. isReplaced means that the first result has changed.
 	OnListsChanged func(now time.Duration, isReplaced bool)
 	OnCertificate  func(now time.Duration, certificate *record.Certificate)
+	// OnHoldEnded reports that IsHoldingOrders has become false.
+	OnHoldEnded func()
 }
 
 // Service applies the system orders that target one device.
@@ -55,6 +64,7 @@ type Service struct {
 	// currentList is nil until an order has replaced the configured one. nextList is that of witnesses.due, or nil.
 	currentList, nextList WitnessList
 	deadline              time.Duration
+	isHoldingOrders       bool
 }
 
 // subject is the state of one subject of system orders.
@@ -114,7 +124,15 @@ func (s *Service) HandleTimer(now time.Duration) {
 			s.advanceSubject(now, sub)
 		}
 	}
+	wasHolding, due := s.isHoldingOrders, &s.certificate.due
+	if s.isHoldingOrders = due.rank != (record.Rank{}) && due.err == nil && s.certificate.retryAt <= due.since; wasHolding && !s.isHoldingOrders {
+		s.config.OnHoldEnded()
+	}
 }
+
+// IsHoldingOrders reports whether the first attempt to read and save a certificate is in progress. The consumers wait for
+// that, so that none gets an order for a group that the device is known to have left.
+func (s *Service) IsHoldingOrders() bool { return s.isHoldingOrders }
 
 // decideSubject includes the known order extra, unless that is nil.
 func (s *Service) decideSubject(now time.Duration, sub *subject, extra *actuator.Order) ([]decision.Order, decision.Decision) {
@@ -128,7 +146,7 @@ func (s *Service) decideSubject(now time.Duration, sub *subject, extra *actuator
 	}
 	cursor := decision.Cursor{Rank: sub.applied.rank, Result: decision.ResultFinal}
 	// The start's wait for the chain head keeps an order of removed keys from taking effect.
-	evidence := decision.Evidence{Now: now, IsStartAwaited: len(orders) > 0 && s.config.Device.GetEvidence(now).IsStartAwaited}
+	evidence := decision.Evidence{Now: now, IsStartAwaited: len(orders) > 0 && s.config.GetEvidence(now).IsStartAwaited}
 	return orders, decision.DecideSubject(decision.Subject{Cursor: cursor, Orders: orders}, evidence)
 }
 

@@ -20,7 +20,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no neighbors, or none beyond its LAN."
       - alert: QuorumcastNeedsAttention
-        expr: quorumcast_problem{code=~"log_damaged|orders_unavailable|disk_cap_exceeded|pin_damaged|listen_failed|cell_fault|witness_conflict|upload_excessive|unsealed_orders|revocations_omitted|pages_missing|cloned_identity|successor_overdue|clock_wrong|witness_capped"} == 1
+        expr: quorumcast_problem{code=~"log_damaged|orders_unavailable|disk_cap_exceeded|pin_damaged|listen_failed|cell_fault|witness_conflict|system_order_unapplied|upload_excessive|unsealed_orders|revocations_omitted|pages_missing|cloned_identity|successor_overdue|clock_wrong|witness_capped"} == 1
         for: 5m
         labels: {severity: warning}
         annotations:

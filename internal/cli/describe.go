@@ -52,6 +52,7 @@ type orderDescription struct {
 	// StationCount is the number of targeted devices in fleet, a local roster. Both are nil without one.
 	StationCount *int `json:"station_count,omitempty"`
 	fleet        *roster.Roster
+	chain        *record.Chain
 	header       *record.Header
 	now          time.Time
 }
@@ -97,6 +98,7 @@ func describeRecord(chain *record.Chain, file *record.File, now time.Time) (*rec
 	var extensions []record.Extension
 	if header := file.Header(); header != nil {
 		extensions, description.orderDescription = header.Extensions, describeOrderHeader(header, now)
+		description.chain = chain
 		description.PayloadSHA256, description.Payload = sha256.Sum256(file.Payload()), append([]byte{}, file.Payload()...)
 	} else if amendment := file.Amendment(); amendment != nil {
 		extensions, description.amendmentDescription = amendment.Extensions, &amendmentDescription{
@@ -247,7 +249,9 @@ func (d *orderDescription) printFields(output io.Writer) {
 
 func (d *orderDescription) print(output io.Writer, isFull bool) {
 	d.printFields(output)
-	if !d.Tombstone {
+	if d.hasSystemPayload() {
+		d.printSystemChange(output)
+	} else if !d.Tombstone {
 		printField(output, "Payload", "%s", d.formatPayloadDigest())
 		printPayload(output, d.Payload, maxPayloadRowCount, isFull)
 	}

@@ -57,14 +57,18 @@ func (d *batchDescription) print(output io.Writer, isFull bool) {
 	if compareIssueTimes(oldest, newest) != 0 {
 		printField(output, "Last issued", "%s (%s)", newest.IssuedAt, formatAge(newest.IssuedAt.Time, newest.now))
 	}
-	var signatureLines []string
+	var signatureLines, systemWarnings []string
 	for _, order := range d.Orders {
+		systemWarnings = append(systemWarnings, order.describeSystemChange().Warnings...)
 		signatureLines = append(append(signatureLines, order.listKeyLines()...), listQuorumLines(order.Quorums)...)
 	}
 	for _, line := range summarizeLines(signatureLines, len(d.Orders)) {
 		printField(output, "Signatures", "%s", line)
 	}
 	printBatchRankFields(output, d.files, newest.now)
+	for _, warning := range summarizeLines(systemWarnings, len(d.Orders)) {
+		printField(output, "WARNING", "%s", warning)
+	}
 	for _, interaction := range drafting.ListInteractions(d.files, d.fleet) {
 		printField(output, "WARNING", "%s", d.formatInteraction(interaction.EarlierIndex, interaction.LaterIndex))
 	}
@@ -101,6 +105,11 @@ func (d *batchDescription) printTable(output io.Writer, isFull bool) (truncatedC
 		switch {
 		case order.Tombstone:
 			printRow(rows[index+1], "none: TOMBSTONE")
+		case order.hasSystemPayload():
+			printRow(rows[index+1], "SYSTEM ORDER")
+			for _, line := range order.describeSystemChange().Lines {
+				fmt.Fprintf(output, "     %s\n", line)
+			}
 		case len(order.Payload) <= payloadLineWidth:
 			printRow(rows[index+1], quoteText(string(order.Payload)))
 		default:

@@ -41,10 +41,14 @@ func printRankFields(output io.Writer, header *record.Header) {
 
 // listOrderWarnings returns the reasons why an order may not take effect although it is authorized.
 func listOrderWarnings(header *record.Header, now time.Time) (warnings []string) {
-	if header.Tombstone {
+	switch {
+	case header.System:
+		warnings = append(warnings, "a system order needs an upgraded fleet: a station of a release without ranks refuses it, "+
+			"and keeps its witnesses and its certificate; 'quorumcast coverage' shows the stations' releases")
+	case header.Tombstone:
 		warnings = append(warnings, "a tombstone needs an upgraded fleet: a station of a release without ranks refuses it, "+
 			"and still acts on the cancelled order; 'quorumcast coverage' shows the stations' releases")
-	} else if hasOwnVersion(header) {
+	case hasOwnVersion(header):
 		warnings = append(warnings, "this version needs an upgraded fleet: a station of a release without ranks compares issue times, "+
 			"and may keep the earlier order; 'quorumcast coverage' shows the stations' releases")
 	}

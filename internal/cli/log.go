@@ -15,6 +15,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/node/daemon"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/protocol/system"
 )
 
 // maxPreviewSize is how many bytes of a payload the text form of the log shows.
@@ -140,8 +141,9 @@ func formatOrder(order client.Order) string {
 			fmt.Fprintf(&line, " [%s]", flag.label)
 		}
 	}
-	fmt.Fprintf(&line, "\n    %s", display.Escape(string(order.Payload[:min(len(order.Payload), maxPreviewSize)])))
-	if len(order.Payload) > maxPreviewSize {
+	preview := system.SummarizePayload(order.Subject, order.Payload)
+	fmt.Fprintf(&line, "\n    %s", display.Escape(string(preview[:min(len(preview), maxPreviewSize)])))
+	if len(preview) > maxPreviewSize {
 		fmt.Fprintf(&line, "... (%d bytes in all)", len(order.Payload))
 	}
 	return line.String()

@@ -49,7 +49,11 @@ SHEET is CSV or tab-separated text, with a header and one order in each row:
   expires                  a duration such as 30m, an RFC 3339 time, or never
 
 Only the subject and the payload are required; the flags supply the rest. The batch
-is one file, which sign, inspect, verify, merge and publish take like a record.`,
+is one file, which sign, inspect, verify, merge and publish take like a record.
+
+Two subjects are system orders, which the daemons apply. Both need the roster:
+  quorumcast/witnesses     the payload lists NAME@HOST:PORT of each new witness
+  quorumcast/certificate   the payload "roster" sends the targets their new certificates`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runOrderCreate(command, &options) },
 	}
@@ -99,7 +103,8 @@ func runOrderCreate(command *cobra.Command, options *orderOptions) (err error) {
 	if drafter.chain, err = readChainFile(options.chainPath); err != nil {
 		return err
 	}
-	if drafter.fleet, err = options.loadRoster(output, drafter.chain, options.chainPath, hasSheet || options.hasTargetFlags()); err != nil {
+	needsRoster := hasSheet || options.hasTargetFlags() || record.IsSystemSubject(drafting.NormalizeSubject(options.subject))
+	if drafter.fleet, err = options.loadRoster(output, drafter.chain, options.chainPath, needsRoster); err != nil {
 		return err
 	}
 	isOutput := func(path string) bool { return isSameFile(options.outputPath, path) }
@@ -175,14 +180,23 @@ func (d *orderDrafter) draftOrder() (_ *record.Document, err error) {
 	if drafts[0].Payload, err = readInput(d.command, d.payloadPath, record.MaxPayloadSize); err != nil {
 		return nil, fmt.Errorf("read payload: %w", err)
 	}
+	if drafts, err = drafting.ResolveSystemDrafts(d.chain, drafts, d.fleet); err != nil {
+		return nil, err
+	}
 	if err := d.learnVersions(drafts); err != nil {
 		return nil, err
 	}
-	file, err := drafts[0].Build(d.chain, d.getIssueTime())
+	var document *record.Document
+	if len(drafts) > 1 {
+		document, err = drafting.BuildBatch(d.chain, drafts, d.getIssueTime(), d.fleet)
+	} else if file, buildErr := drafts[0].Build(d.chain, d.getIssueTime()); buildErr != nil {
+		err = buildErr
+	} else {
+		document = record.NewDocument(file)
+	}
 	if err != nil {
 		return nil, err
 	}
-	document := record.NewDocument(file)
 	return document, d.checkOrders(document, func(int) string { return "create order" })
 }
 
@@ -198,6 +212,9 @@ func (d *orderDrafter) draftBatch() (*record.Document, error) {
 		return safefile.Read(path, record.MaxPayloadSize)
 	}}
 	drafts, ignoredColumns, err := parser.Parse(content)
+	if err == nil {
+		drafts, err = drafting.ResolveSystemDrafts(d.chain, drafts, d.fleet)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("--from %s: %w", d.sheetPath, err)
 	}

@@ -15,6 +15,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/protocol/system"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -156,6 +157,8 @@ func formatPayloadCell(order *inforce.Order) string {
 		return "none"
 	case order.Unavailable != "":
 		return "(" + display.Escape(order.Unavailable) + ")"
+	case record.IsSystemSubject(order.Subject):
+		return fmt.Sprintf(`"%.1000s"`, display.Escape(string(system.SummarizePayload(order.Subject, order.Payload))))
 	case len(order.Payload) > maxPayloadCellSize:
 		return fmt.Sprintf("%s... (%d bytes in all)", quoteText(string(order.Payload[:maxPayloadCellSize])), len(order.Payload))
 	}

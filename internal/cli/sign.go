@@ -285,7 +285,7 @@ func suggestAbandoning(err error, options *signOptions) error {
 // reviewDocuments checks the targets of every order and each retirement or narrower range, and shows every document and, for several, an index of them.
 func reviewDocuments(output io.Writer, chain *record.Chain, documents []documentFile, options *signOptions) error {
 	needsRoster := slices.ContainsFunc(documents, func(document documentFile) bool {
-		return document.IsBatch() || hasTargets(document.Files()[0]) || hasRetirements(document.Files()[0]) ||
+		return document.IsBatch() || isSystemOrder(document.Files()[0]) || hasTargets(document.Files()[0]) || hasRetirements(document.Files()[0]) ||
 			len(ceremony.ListNarrowedKeys(chain, document.Files()[0])) > 0
 	})
 	fleet, err := options.loadRoster(output, chain, options.chainPath, needsRoster)

@@ -16,6 +16,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/drafting"
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/parallel"
+	"marrowbasin.example/quorumcast/internal/protocol/system"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -131,8 +132,8 @@ func (s *Server) getKnownOrders(request *http.Request, body KnownOrdersRequest) 
 
 func summarizeOrder(order *inforce.Order) OrderSummary {
 	summary := OrderSummary{ID: order.Rank.ID.String(), PayloadSize: len(order.Payload), Targets: []string{}, OneShot: order.IsOneShot, Tombstone: order.IsTombstone}
-	if utf8.Valid(order.Payload) {
-		summary.Text = strings.ToValidUTF8(string(order.Payload[:min(len(order.Payload), maxTextSize)]), "")
+	if text := system.SummarizePayload(order.Subject, order.Payload); utf8.Valid(text) {
+		summary.Text = strings.ToValidUTF8(string(text[:min(len(text), maxTextSize)]), "")
 	}
 	for _, target := range order.Targets {
 		kind, name := record.DescribeTarget(target)

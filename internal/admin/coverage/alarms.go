@@ -40,7 +40,7 @@ var conditions = []struct {
 		func(_ *Survey, r *evaluatedReceipt) bool { return r.ClonedAlarm }},
 	{"not_current", "have no recent checkpoint of a witness, so they may lack newer orders",
 		func(_ *Survey, r *evaluatedReceipt) bool { return r.NotCurrentAlarm }},
-	{"lacks_ranks", "run a release that refuses tombstones and compares issue times, so they may act on another order of this subject; upgrade them",
+	{"lacks_ranks", "run a release that refuses tombstones and system orders and compares issue times, so they may act on another order of this subject; upgrade them",
 		func(_ *Survey, r *evaluatedReceipt) bool { return r.LacksRanks && r.needsRanks }},
 	{"earlier_orders", "hold what was surveyed, but not the same orders of the 24 hours before it as this peer",
 		func(s *Survey, r *evaluatedReceipt) bool {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // maxListedCount limits the results in a station's detail, and the subjects of each.
@@ -53,7 +54,7 @@ type evaluation struct {
 	hasNoConsumer, isConsumerExpected bool
 	// hasClone means that one of the stations shares its key with another device.
 	hasClone bool
-	// needsRanks means that the station is targeted by a tombstone, or by an order whose version is not its issue time.
+	// needsRanks means that the station is targeted by an order for which NeedsRanks holds.
 	needsRanks bool
 }
 
@@ -103,7 +104,11 @@ func (s *Survey) listOrderStates(known evidence, unsealedIDs []string) []orderSt
 		result := &stated[resultIndex]
 		current.state, current.detail, current.isTargeted = interpretResult(result, inRoster, order.Sequence != 0)
 		current.hadClone = result.Cloned
-		if current.earlierAt = result.ReceivedAt; known.lacksRanks && order.Tombstone && result.State == client.ReceiptMissing {
+		if current.earlierAt = result.ReceivedAt; !known.lacksRanks || result.State != client.ReceiptMissing {
+			continue
+		} else if record.IsSystemSubject(order.Subject) {
+			current.detail = "answers, but its release refuses system orders"
+		} else if order.Tombstone {
 			current.detail = "answers, but its release refuses tombstones"
 		}
 	}
@@ -180,7 +185,7 @@ func isSuccessor(later, earlier *client.Order) bool {
 
 // NeedsRanks reports whether a release that compares issue times may treat order differently.
 func NeedsRanks(order *client.Order) bool {
-	return order.Tombstone || order.Version > order.IssuedAt.UnixMilli() && !order.IssuedAt.IsZero()
+	return order.Tombstone || record.IsSystemSubject(order.Subject) || order.Version > order.IssuedAt.UnixMilli() && !order.IssuedAt.IsZero()
 }
 
 // InterpretResult returns the state of an order that targets the station by the roster.

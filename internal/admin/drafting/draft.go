@@ -71,6 +71,8 @@ type Draft struct {
 	predecessor *inforce.Order
 	// isCancellation keeps the subject of the cancelled order unnormalized, and admits the versions of cancellationVersionCount.
 	isCancellation bool
+	// isSystem means that ResolveSystemDrafts has made Payload.
+	isSystem bool
 }
 
 func (d *Draft) getSubject() string {
@@ -86,6 +88,7 @@ func (d *Draft) Build(chain *record.Chain, issuedAt int64) (*record.File, error)
 		Subject: d.getSubject(), TargetGroups: d.Targets, OneShot: d.IsOneShot, Tombstone: d.IsTombstone,
 		IssuedAt: issuedAt, ExpiresAt: d.Expiry.Deadline, Version: record.ComputeVersion(issuedAt, d.HighestVersion),
 	}
+	header.System = d.isSystem || d.isCancellation && record.IsSystemSubject(d.Subject)
 	if header.Version > issuedAt && !d.isCancellation {
 		header.Version += cancellationVersionCount
 	}

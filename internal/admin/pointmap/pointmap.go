@@ -143,7 +143,7 @@ func (m *Map) CheckOrders(files []*record.File, fleet *roster.Roster, getLocatio
 
 func (m *Map) checkRecord(file *record.File, fleet *roster.Roster) error {
 	header := file.Header()
-	if header == nil || header.Tombstone {
+	if header == nil || header.Tombstone || header.System {
 		return nil
 	}
 	points := m.bySubject[header.Subject].selectTargeted(header.TargetGroups, fleet)

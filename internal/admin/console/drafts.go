@@ -90,6 +90,9 @@ func (d *drafter) parseDrafts(body DraftRequest) (drafts []drafting.Draft, err e
 func (d *drafter) draftOrders(ctx context.Context, body DraftRequest) (*record.Document, error) {
 	chain, fleet := d.chain.Load(), d.options.GetRoster()
 	drafts, err := d.parseDrafts(body)
+	if err == nil {
+		drafts, err = drafting.ResolveSystemDrafts(chain, drafts, fleet)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +113,7 @@ func (d *drafter) draftOrders(ctx context.Context, body DraftRequest) (*record.D
 			return nil, fmt.Errorf("line %d: %w", drafts[index].Line, err)
 		}
 	}
-	if body.Order != nil {
+	if body.Order != nil && len(drafts) == 1 {
 		return record.NewDocument(document.Files()[0]), nil
 	}
 	return document, nil

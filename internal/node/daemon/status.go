@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -26,14 +25,13 @@ func (d *Daemon) GetStatus() client.Status {
 	d.Call(func(now time.Duration, p *peer.Peer) {
 		core, traffic, newestIssuedAt, uptime = p.Status(now), d.loop.traffic, p.OrderSet().NewestIssuedAt(), now
 	})
-	storage, certificate := d.store.Status(), d.identity.Certificate
+	storage, certificate := d.store.Status(), d.getCertificate()
 	status := client.Status{
 		Generation: core.Generation, OrderCount: storage.EntryCount, NeighborCount: core.NeighborCount,
 		ComparingChain: core.Chain.IsComparing, Problems: listProblems(&core, storage),
 		NetworkName: d.identity.Chain.Name(), NetworkID: d.identity.Chain.NetworkID().String(), ChainHead: core.HeadHash.String(),
 		DeviceName: certificate.Name, DeviceSerial: certificate.Serial, DeviceGroups: certificate.Groups,
-		Version: version.Get(), ListenAddress: d.listenAddress,
-		Contacts: slices.Concat(d.options.Config.Bootstrap, d.options.Config.Pinned, d.options.Config.Cell.Bases), StartedAt: client.Timestamp{Time: d.startedAt},
+		Version: version.Get(), ListenAddress: d.listenAddress, StartedAt: client.Timestamp{Time: d.startedAt},
 		NewestIssuedAt: client.NewTimestamp(newestIssuedAt), WindowStart: client.NewTimestamp(core.WindowStart),
 		RevokedDeviceCount: len(core.Chain.RevokedDevices), LossRate: core.LossRate,
 		Link: describeLink(&core), CatchUp: describeCatchUp(core.CatchUp), Counters: describeCounters(&core, traffic),
@@ -46,6 +44,7 @@ func (d *Daemon) GetStatus() client.Status {
 	consumers := d.consumers.List()
 	describeWitnesses(&status, &core.Witnesses, len(consumers) > 0)
 	describeOverdueOrders(&status, core.OverdueOrders)
+	d.describeSystemOrders(&status, core.UnappliedSystemOrders, uptime)
 	status.DeviceFingerprint = certificate.ComputeFingerprint().String()
 	status.Checkpoint = &client.CheckpointStatus{
 		Current: core.Checkpoint.IsCurrent, Witness: core.Checkpoint.WitnessName, AgeSeconds: core.Checkpoint.Age.Round(time.Millisecond).Seconds(),

@@ -1,11 +1,18 @@
 package daemon
 
 import (
+	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/system"
 	"marrowbasin.example/quorumcast/record"
 )
+
+// systemOrderTimeout exceeds the time in which a fleet of 60,000 takes a new list of witnesses.
+const systemOrderTimeout = 10 * time.Minute
 
 // getCertificate returns the certificate in use. A system order may have replaced that of d.identity.
 func (d *Daemon) getCertificate() (certificate *record.Certificate) {
@@ -20,4 +27,19 @@ func (d *Daemon) listWitnessAddresses(core *peer.Peer) (current, next []string) 
 		return d.options.Config.Bootstrap, nextList.ListAddresses()
 	}
 	return currentList.ListAddresses(), nextList.ListAddresses()
+}
+
+// describeSystemOrders sets status.Contacts, and adds the problems of unapplied. A spare's peer is healthy without its
+// predecessor's certificate, so only the receipt reports that order.
+func (d *Daemon) describeSystemOrders(status *client.Status, unapplied []system.Unapplied, uptime time.Duration) {
+	d.Call(func(_ time.Duration, core *peer.Peer) {
+		current, next := d.listWitnessAddresses(core)
+		status.Contacts, status.NextWitnesses = slices.Concat(current, d.options.Config.Pinned, d.options.Config.Cell.Bases), next
+	})
+	for _, order := range unapplied {
+		if order.State == survey.StateFailed || order.State == survey.StateHeld && uptime > order.Since+systemOrderTimeout {
+			(*problemList)(&status.Problems).add(client.ProblemSystemOrderUnapplied,
+				"order %s of subject %q has not taken effect: %s; remove the cause, or publish a corrected order", order.ID, order.Subject, order.Reason)
+		}
+	}
 }

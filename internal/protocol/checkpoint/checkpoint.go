@@ -38,6 +38,9 @@ type Config struct {
 	// CanVouch returns false while the peer must issue no checkpoint, because it has stopped taking orders.
 	CanVouch func() bool
 
+	// IsCellBase and IsCellStation are the roles in a radio cell.
+	IsCellBase, IsCellStation bool
+
 	Endpoint    *link.Endpoint
 	Overlay     *overlay.Overlay
 	Chain       *chain.Synchronizer
@@ -80,6 +83,7 @@ type Service struct {
 	polling     polling
 	escapeState escapeState
 	standby     standby
+	cell        cellState
 	neighbors   link.Table[neighbor]
 	subscribers link.Table[neighbor] // includes every neighbor whose request for proofs is in force
 	// latest describes the newest satisfied proof.
@@ -263,7 +267,10 @@ func (s *Service) HandleTimer(now time.Duration) {
 	for _, w := range s.streams {
 		s.evaluateStream(now, w)
 	}
-	s.deadline = wire.Never
+	if s.deadline = wire.Never; s.config.IsCellStation {
+		s.handleStationTimer(now)
+		return
+	}
 	s.updateDormancy(now)
 	s.serveOwnProof(now)
 	s.askNeighbors(now)

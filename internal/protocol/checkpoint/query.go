@@ -69,9 +69,12 @@ func (s *Service) pollWitnesses(now time.Duration) {
 	p, timeout := &s.polling, s.getTimeout(2*QuerySize)
 	// The neighbors get three rounds, unless the answer of a witness would then be too late to stay current.
 	dueAge := s.getOverdueAge(now) + min(3*s.getTimeout(0), 2*SlotDuration)
-	if s.isCongested(now) {
+	switch {
+	case s.config.IsCellStation:
+		dueAge = s.getStationPollAge()
+	case s.isCongested(now):
 		dueAge = max(dueAge, MaxCurrentAge)
-	} else if s.countStandbyLinks() >= standbyLinkCount { // Only the status depends on the answer.
+	case s.countStandbyLinks() >= standbyLinkCount: // Only the status depends on the answer.
 		dueAge = max(dueAge, MaxCurrentAge-max(timeout, 2*SlotDuration))
 	}
 	if !s.isDue(now, s.findNewestIssueTime(now)+dueAge) {

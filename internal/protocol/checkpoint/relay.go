@@ -46,7 +46,7 @@ func (s *Service) isFeeder() bool {
 			return true
 		}
 	}
-	return false
+	return s.config.IsCellBase
 }
 
 func (s *Service) handleRequest(now time.Duration, l *link.Link, n *neighbor, body []byte) error {

@@ -87,6 +87,12 @@ func (o *Overlay) advanceAttempts(now time.Duration) {
 // runRound sends the next pings of an attempt, or ends it.
 func (o *Overlay) runRound(now time.Duration, a *attempt) {
 	c := a.candidate
+	if o.IsConfined() && a.role == roleWitness { // It needs no ping.
+		if a.nextRoundAt = wire.Never; !a.isDialing {
+			o.dialCandidate(now, a)
+		}
+		return
+	}
 	roundLimit := uint8(pingRoundCount)
 	isEssential := a.role == rolePinned || a.role == roleBootstrap && !o.discovery.hasJoined
 	if isEssential && c.failureCount < maxJoinFailureCount {
@@ -182,7 +188,7 @@ func (o *Overlay) describeSelf(c *candidate, linkRole role) applicant {
 
 func (o *Overlay) getPurpose(a *attempt) byte {
 	// On a long path, a witness visit often opens first, and the bootstrap query then uses its link.
-	needsFeed := o.IsIsolated() &&
+	needsFeed := o.IsIsolated() && !o.IsConfined() &&
 		(a.role == roleBootstrap && isJoinSlow(o.access, o.roundTrip) || a.role == roleWitness && o.roundTrip > longRoundTrip)
 	return encodeBool(a.role.isNeighbor())*PurposeNeighbor | encodeBool(needsFeed)*purposeFeed | encodeBool(a.applicant.isUrgent)*PurposeUrgent |
 		encodeBool(o.isReachable())*purposePunchable | a.applicant.slotIndex<<slotIndexShift
@@ -225,6 +231,9 @@ func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
 	// The response to an expired dial is discarded, and the first guess of the round trip may be far too short.
 	if !o.hasRoundTripSample && (a.role == roleWitness || a.role == roleBootstrap) && timeout < minFirstDialTimeout {
 		a.isDialExtended, timeout = true, minFirstDialTimeout
+	}
+	if o.IsConfined() { // A whole cell may be dialing.
+		roundTrip, timeout = confinedRoundTrip, confinedDialTimeout
 	}
 	o.reachability.markContacted(a.address)
 	err := o.config.Endpoint.Dial(now, session.DialRequest{

@@ -49,6 +49,8 @@ type Config struct {
 	KnowsOrder func(prefix uint64) bool
 	// HasListedOrder reports whether a link has listed a missing order that proved real.
 	HasListedOrder func(*link.Link) bool
+	// GetAirTime, if not nil, confines the peer, and is the source of Overlay.GetAirTime.
+	GetAirTime func(now time.Duration) time.Duration
 	// SaveState persists the address book. It may retain its argument.
 	SaveState func(encoded []byte)
 }
@@ -229,7 +231,10 @@ func (o *Overlay) HandleTimer(now time.Duration) {
 
 // maintainLinks runs every step that depends on time or on the set of links. Each step requests its next run.
 func (o *Overlay) maintainLinks(now time.Duration) {
-	o.maintainAt = wire.Never
+	if o.maintainAt = wire.Never; o.IsConfined() {
+		o.maintainConfinedLinks(now)
+		return
+	}
 	o.advanceAttempts(now)
 	o.shedInboundLinks(now)
 	o.probeSilentDependents(now)

@@ -12,7 +12,7 @@ import (
 // SetLocalNetwork tells the peer the interfaces on which it listens. Without it, the peer searches no LAN.
 func (p *Peer) SetLocalNetwork(now time.Duration, local overlay.LocalNetwork) {
 	p.setTime(now)
-	p.overlay.SetLocalNetwork(now, local)
+	p.overlay.SetLocalNetwork(now, p.excludeChannel(local))
 }
 
 // SetContactEntries replaces the configured addresses, for host names that resolve after the start.
@@ -33,4 +33,6 @@ func (p *Peer) ListFailingContacts() (addresses []netip.AddrPort) {
 }
 
 // HasNeighbors reports whether any link carries broadcast.
-func (p *Peer) HasNeighbors() bool { return p.overlay.NeighborCount() > 0 }
+func (p *Peer) HasNeighbors() bool {
+	return p.overlay.NeighborCount() > 0 || p.cell.station != nil && p.cell.station.GetLink() != nil
+}

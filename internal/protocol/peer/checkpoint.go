@@ -16,6 +16,6 @@ func (p *Peer) newCheckpointService(now time.Duration, config *Config) *checkpoi
 		Reconciler: p.reconciler, Witnesses: p.witnesses, Certificate: config.Certificate, DeviceKey: config.DeviceKey,
 		Random: random, Logger: config.Logger, PublicKeyCost: config.PublicKeyCost, VerifySignature: config.VerifySignature,
 		WallClock: config.WallClock, OnSend: config.OnSend,
-		CanVouch: p.canVouch,
+		CanVouch: p.canVouch, IsCellBase: config.Cell.IsBase(), IsCellStation: config.Cell.IsStation(),
 	})
 }

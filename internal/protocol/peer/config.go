@@ -79,6 +79,8 @@ type Config struct {
 	Interceptor         Interceptor
 	// IsInHistory is that of actuator.Config.
 	IsInHistory func(record.OrderID) bool
+	// IsBroadcastSuppressed makes a base withhold an order from its cell.
+	IsBroadcastSuppressed func(record.OrderID) bool
 	// OnBan observes each ban and its proof.
 	OnBan func(*record.Certificate, error)
 	// OnHeaderVerified observes each header from the network whose signatures are valid.

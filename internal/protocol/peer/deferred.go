@@ -80,6 +80,9 @@ func (p *Peer) handleChainChanged(now time.Duration) {
 	p.checkpoints.HandleChainChanged(now)
 	p.reconciler.HandleChainChanged(now)
 	p.transfer.HandleChainChanged(now)
+	if p.cell.role != nil {
+		p.cell.role.HandleChainChanged(now)
+	}
 }
 
 // handlePagesServed makes the confirmation of a rotation wait while its pages spread.

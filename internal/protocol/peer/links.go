@@ -30,6 +30,7 @@ const (
 type linkHandler Peer
 
 func (p *linkHandler) SendDatagram(to netip.AddrPort, datagram []byte) {
+	(*Peer)(p).chargeAirTime(to, datagram, true)
 	p.packetTarget.addPacket(to, datagram)
 }
 
@@ -43,7 +44,9 @@ func (p *linkHandler) AuthorizeCertificate(now time.Duration, certificate *recor
 func (p *linkHandler) BuildHello(byte) []byte { return p.chain.BuildHello() }
 
 func (p *linkHandler) HandleDialFailed(now time.Duration, request session.DialRequest, err error) {
-	p.overlay.HandleDialFailed(now, request, err)
+	if p.overlay.HandleDialFailed(now, request, err); p.cell.station != nil {
+		p.cell.station.HandleDialFailed(now, request, err)
+	}
 }
 
 func (p *linkHandler) HandleSignal(now time.Duration, from netip.AddrPort, payload []byte) {
@@ -84,14 +87,16 @@ func (p *linkHandler) failDial(now time.Duration, l *link.Link) {
 // handleVerifiedLink passes a link whose certificate is valid to the other protocol packages.
 func (p *linkHandler) handleVerifiedLink(now time.Duration, l *link.Link) {
 	l.SetRestricted(false)
-	interceptor := p.config.Interceptor
-	if interceptor == nil || !interceptor.ClaimLink(now, l) {
+	interceptor, isCellLink := p.config.Interceptor, (*Peer)(p).claimCellLink(now, l)
+	if !isCellLink && (interceptor == nil || !interceptor.ClaimLink(now, l)) {
 		p.overlay.HandleLinkUp(now, l)
 	}
 	if l.IsOpen() {
 		(*Peer)(p).reportWitnessLink(now, l)
 		p.transfer.HandleLinkUp(now, l)
-		p.reconciler.HandleLinkUp(now, l)
+		if !isCellLink { // The station decides when.
+			p.reconciler.HandleLinkUp(now, l)
+		}
 		p.witnesses.HandleLinkUp(now, l)
 		p.checkpoints.HandleLinkUp(now, l)
 		(*Peer)(p).offerWitnessList(now, l)
@@ -127,6 +132,8 @@ func (p *linkHandler) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 		if p.chain.IsProvisional(l) {
 			p.deferred.add(l, kind, body)
 		}
+		return nil
+	case p.cell.role != nil && !p.cell.role.FilterIncoming(now, l, kind):
 		return nil
 	case p.checkpoints.IsUnsolicited(now, l, kind):
 		l.ChargeWaste(len(body))
@@ -166,6 +173,9 @@ func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire
 // isWithheld keeps the messages that offer or carry an order from a certificate that a retirement may exclude.
 // A digest would make the remote peer request those orders, and then back off.
 func (p *Peer) isWithheld(l *link.Link, kind wire.Kind) bool {
+	if p.cell.role != nil && p.cell.role.IsWithheld(p.now, l, kind) {
+		return true
+	}
 	switch kind {
 	case transfer.KindOffer, transfer.KindEnvelope, transfer.KindPiece, successor.KindHeader, reconcile.KindDigest:
 		return p.chain.IsPageAwaited(l)

@@ -77,6 +77,7 @@ type Peer struct {
 	heads       *heads.Comparer
 	witnesses   *witness.Service
 	checkpoints *checkpoint.Service
+	cell        cellState
 	protocols   []protocol // in the order of their kinds
 	timers      []timer
 
@@ -102,6 +103,9 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	config.Certificate = new(*system.SelectCertificate(config.Certificate, config.State[system.CertificateStateName]))
 	if config.Link == (record.LinkClass{}) {
 		config.Link = config.Certificate.Link
+	}
+	if err := applyCellSettings(&config); err != nil {
+		return nil, fmt.Errorf("create peer: %w", err)
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
@@ -166,6 +170,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		GetBusyTime:      func() time.Duration { return p.witnesses.GetBusyTime() },
 		IsBusy:           p.isBusy, IsWitnessing: p.isWitnessing, IsSubscribed: p.transfer.IsSubscribed,
 		GetLatestOrder: p.getLatestOrder, KnowsOrder: p.knowsOrder,
+		GetAirTime:     p.getAirTimeSource(),
 		HasListedOrder: func(l *link.Link) bool { return p.transfer.CountProven(l) > 0 },
 		SaveState:      func(encoded []byte) { p.saveState(addressBookName, encoded) },
 	})
@@ -178,6 +183,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.requireSeals()
 	p.protocols = []protocol{p.overlay, p.chain, p.transfer, p.reconciler, p.surveyor, p.witnesses, p.successors, p.checkpoints, p.heads}
 	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.heads, p.transfer, p.reconciler, (*publisher)(p), p.witnesses, p.checkpoints, p.surveyor, p.actuators, p.system}
+	p.startCell(now)
 	if config.Interceptor != nil {
 		p.timers = append(p.timers, config.Interceptor)
 		config.Interceptor.Attach(now, p)
@@ -202,7 +208,9 @@ func (p *Peer) isResuming(now time.Duration) bool { return now < p.resumedUntil 
 func (p *Peer) HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte) {
 	p.setTime(now)
 	wasInOutage := p.chain.BeginPacket(now, p.isResuming(now))
-	p.endpoint.HandleDatagram(now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), datagram)
+	if from = netip.AddrPortFrom(from.Addr().Unmap(), from.Port()); p.filterCellPacket(now, from, datagram) {
+		p.endpoint.HandleDatagram(now, from, datagram)
+	}
 	if wasInOutage && !p.chain.IsInOutage(now, p.isResuming(now)) {
 		p.endpoint.HandleOutageEnded(now)
 		p.chain.HandleOutageEnded(now)

@@ -93,7 +93,7 @@ func (p *Peer) Status(now time.Duration) Status {
 	}
 	status.Access, status.NAT, status.CloneReporters = p.endpoint.GetAccessStatus(), p.overlay.GetNATKind(), p.overlay.ListCloneReporters(now)
 	for l := range p.endpoint.Links() {
-		if !p.overlay.IsNeighbor(l) {
+		if !p.isNeighbor(l) {
 			continue
 		}
 		status.Neighbors = append(status.Neighbors, NeighborStatus{
@@ -108,6 +108,10 @@ func (p *Peer) Status(now time.Duration) Status {
 	status.UnappliedSystemOrders = p.system.ListUnapplied()
 	status.ArePagesOverdue = p.chain.ArePagesOverdue(now)
 	status.IsConfinedToLAN = p.overlay.HasOnlyDiscoveredLANNeighbors()
+	if p.cell.role != nil {
+		status.Cell = p.cell.role.GetStatus(now)
+		status.IsConfinedToLAN = status.IsConfinedToLAN && !status.Cell.Base.IsValid()
+	}
 	status.Checkpoint = p.checkpoints.GetStatus(now)
 	status.Synchronized = status.Checkpoint.IsCurrent && status.NeighborCount > 0 && status.CatchUp.Synchronized && p.isChainCurrent(now) && !p.IsRecovering()
 	return status

@@ -59,7 +59,7 @@ func (p *Peer) buildSurveyConfig(random *rand.Rand) survey.Config {
 			return slices.ContainsFunc(bootstrap, func(contact overlay.Contact) bool { return contact.Link == l })
 		},
 		IsNeighbor: func(l *link.Link) bool {
-			return l.Purpose()&overlay.PurposeNeighbor != 0 && !p.chain.IsChainOnly(l)
+			return (l.Purpose()&overlay.PurposeNeighbor != 0 || p.isCellLink(l)) && !p.chain.IsChainOnly(l)
 		},
 		IsWitnessLink: func(l *link.Link) bool { return p.isWitnessing(p.now, l) && !p.chain.IsChainOnly(l) },
 	}

@@ -64,7 +64,12 @@ func (p *Peer) readOrder(now time.Duration, id record.OrderID, callback orderset
 	p.orderSet.Read(now, id, callback)
 }
 
-func (p *Peer) isBusy(l *link.Link) bool { return p.reconciler.IsBusy(p.now, l) }
+func (p *Peer) isBusy(l *link.Link) bool {
+	if p.cell.station != nil && !p.cell.station.MayCatchUp(p.now, l) {
+		return p.transfer.IsBusy(p.now, l)
+	}
+	return p.reconciler.IsBusy(p.now, l)
+}
 
 // CheckInvariants returns an error if the state of the scheduler contradicts itself. It is valid after Flush.
 func (p *Peer) CheckInvariants() error {

@@ -57,6 +57,9 @@ func (p *Peer) handleCertificatesChanged(now time.Duration) {
 		p.checkpoints.HandleChainChanged(now)
 		p.wakeSystemOrders()
 	}
+	if p.cell.base != nil {
+		p.cell.base.HandleCertificatesChanged(now)
+	}
 }
 
 func (p *Peer) isChainCurrent(now time.Duration) bool {

@@ -27,8 +27,10 @@ func computeLayout(body *record.BodyCommitment, form Form) layout {
 	return layout{body.DataShardCount(), body.ShardCount(), body.ShardLength()}
 }
 
-func computeCompactLayout(size int) layout {
-	dataCount := divideRoundingUp(size, compactSize)
+func computeCompactLayout(size int) layout { return computeLayoutWithin(size, compactSize) }
+
+func computeLayoutWithin(size, maxShardLength int) layout {
+	dataCount := divideRoundingUp(size, maxShardLength)
 	totalCount := min(max(compactExpansion*dataCount, minCompactShardCount), maxShardCount)
 	return layout{dataCount, totalCount, divideRoundingUp(size, dataCount)}
 }
@@ -58,7 +60,7 @@ func (l layout) joinDataShards(shards [][]byte, size int) []byte {
 	return payload[:size]
 }
 
-// compactCoders caches one coder for each number of data shards, of which there are at most 139.
+// compactCoders caches one coder for each number of data shards, of which there are at most 161.
 var compactCoders sync.Map
 
 func (l layout) getCompactCoder() (reedsolomon.Encoder, error) {
@@ -75,30 +77,12 @@ func (l layout) getCompactCoder() (reedsolomon.Encoder, error) {
 
 // EncodeCompactShards returns all shards of the compact code of payload. No signature covers them.
 func EncodeCompactShards(payload []byte) ([][]byte, error) {
-	l := computeCompactLayout(len(payload))
-	coder, err := l.getCompactCoder()
-	if err != nil {
-		return nil, err
-	}
-	shards := make([][]byte, l.totalCount)
-	for index := range shards {
-		shards[index] = l.getDataShard(payload, index) // zeros for a parity shard
-	}
-	return shards, coder.Encode(shards)
+	return NewCompactCode(len(payload), compactSize).Encode(payload)
 }
 
 // DecodeCompactShards restores a payload of size bytes, without checking it. It does not modify shards.
 func DecodeCompactShards(shards [][]byte, size int) ([]byte, error) {
-	l := computeCompactLayout(size)
-	coder, err := l.getCompactCoder()
-	if err != nil {
-		return nil, err
-	}
-	shards = slices.Clone(shards)
-	if err := coder.ReconstructData(shards); err != nil {
-		return nil, err
-	}
-	return l.joinDataShards(shards, size), nil
+	return NewCompactCode(size, compactSize).Decode(shards)
 }
 
 // SplitEnvelope returns the parts in which an envelope travels if it does not fit one packet.

@@ -29,6 +29,7 @@ const (
 	KindSuccessor  Kind = 0x70
 	KindCheckpoint Kind = 0x80
 	KindHeads      Kind = 0x90
+	KindCell       Kind = 0xa0
 )
 
 // Protocol returns the first kind of the package that owns k.

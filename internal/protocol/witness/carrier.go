@@ -168,6 +168,10 @@ func (s *Service) recordSilence(now time.Duration, w *contact) {
 // takeDatagramTurn reports whether a datagram is due, and visits a witness that cannot be asked by one.
 func (s *Service) takeDatagramTurn(now time.Duration, w *contact) bool {
 	e, access := &w.exchange, s.config.Endpoint.GetAccessEstimate()
+	if airTime := s.config.Overlay.GetAirTime(now); airTime > now {
+		s.wakeAt(airTime)
+		return false
+	}
 	if e.needsLink || s.contacts.usesNeighbors() {
 		s.visit(now, w, s.start.maxRetryDelay)
 		return false
@@ -178,7 +182,7 @@ func (s *Service) takeDatagramTurn(now time.Duration, w *contact) bool {
 	switch {
 	case isDue:
 		silenceLimit := registeredSilenceCount
-		if !s.start.registrar.HasToken() {
+		if !s.start.registrar.HasToken() && !s.config.Overlay.IsConfined() {
 			silenceLimit = unregisteredSilenceCount
 		}
 		if e.silenceCount++; e.silenceCount > silenceLimit && !s.areWitnessesBusy(now) {

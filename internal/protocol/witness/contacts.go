@@ -262,6 +262,8 @@ func (s *Service) visit(now time.Duration, w *contact, maxRetryDelay time.Durati
 	case w.Link != nil, s.contacts.usesNeighbors():
 	case w.IsConnecting:
 		s.wakeAt(now + minEscalationDelay)
+	case now < s.config.Overlay.GetAirTime(now):
+		s.wakeAt(s.config.Overlay.GetAirTime(now))
 	case now < w.visits.getRetryTime(maxRetryDelay):
 		s.wakeAt(w.visits.getRetryTime(maxRetryDelay))
 	default:

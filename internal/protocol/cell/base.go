@@ -1,0 +1,332 @@
+package cell
+
+import (
+	"cmp"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// MaxStationCount limits the stations of a base, and maxApplicantCount its links that have yet to join.
+	MaxStationCount   = 255
+	maxApplicantCount = 256
+	// applicantTimeout ends a link that has not joined.
+	applicantTimeout = 2 * time.Minute
+	// maxTagAge limits the age of the broadcast that a join names, and maxTagCount the broadcasts that are remembered.
+	maxTagAge   = time.Minute
+	maxTagCount = 4096
+
+	// channelShare of the air time is for broadcasts. The rest is for requests and for questions to witnesses.
+	channelShare = 0.88
+	// unicastWeight is the part of the air time of the stations' links that broadcasts yield.
+	unicastWeight = 0.5
+	maxAirDebt    = time.Second
+
+	// keyLifetime limits what a key that is stolen later can decrypt.
+	keyLifetime = 24 * time.Hour
+	// welcomeBytes is the cost of a welcome and its acknowledgement at 20% loss.
+	welcomeBytes = 320
+	// comparisonDuration after a station's last digest, the base sends it no more.
+	comparisonDuration = 30 * time.Second
+
+	// For announcementDuration after its start, a base sends beacons even without a link, so that its stations dial again.
+	announcementDuration = 3 * beaconInterval
+	// A checkpoint is in its first fullProofCount beacons, and then in one of each fullProofPeriod. The others have a tick.
+	fullProofCount  = 3
+	fullProofPeriod = 4
+	// tailBeaconDelay after the last shard, a beacon tells the stations that have lost a whole block.
+	tailBeaconDelay = time.Second
+)
+
+// member is the state of a link of the cell.
+type member struct {
+	isAdmitted bool
+	// digestAt is the arrival of its last digest, or wire.Past.
+	digestAt time.Duration
+	// joinBudget limits its replays, each of which costs a pass over the newest orders.
+	joinBudget wire.Budget
+}
+
+type sentTag struct {
+	tag    uint64
+	sentAt time.Duration
+}
+
+// Base broadcasts orders and checkpoints to the stations that have joined it. Without any, it is silent.
+type Base struct {
+	alarm
+	config       Config
+	rate         link.Rate
+	members      link.Table[member]
+	stationCount int
+	// targets is the union of the stations' targets.
+	targets []string
+
+	key     cellKey
+	cipher  noise.Cipher
+	keyedAt time.Duration
+	// formerHolders have had the key, and have no link now.
+	formerHolders []*record.Certificate
+	// packetNumber follows the milliseconds since startedAt, so that stations can see a queue.
+	packetNumber uint64
+	startedAt    time.Duration
+	recentTags   []sentTag // oldest first
+
+	// No packet is sent before freeAt, and no shard before pausedUntil.
+	freeAt, pausedUntil, beaconAt time.Duration
+	// proofTag names the checkpoint of the last beacon, which proofCount beacons have had.
+	proofTag   uint32
+	proofCount int
+
+	queue    queue
+	blocks   blockStore
+	counters Counters
+}
+
+// NewBase returns a Base without stations, and subscribes it to config.OrderSet.
+func NewBase(now time.Duration, config Config) *Base {
+	b := &Base{
+		alarm: alarm{now}, config: config, rate: link.ConvertKbit(cmp.Or(config.Kbit, DefaultKbit)),
+		startedAt: now, freeAt: now, pausedUntil: now, beaconAt: now, blocks: blockStore{lossRate: initialLossRate},
+		queue: queue{generation: config.Chain.Chain().Generation(), replayAt: wire.Never},
+	}
+	b.replaceKey(now)
+	config.OrderSet.Subscribe(b.handleAccepted)
+	return b
+}
+
+// HandleLinkUp takes a verified link for which IsCellLink is true.
+func (b *Base) HandleLinkUp(now time.Duration, l *link.Link) {
+	if b.members.Len()-b.stationCount >= maxApplicantCount {
+		b.findOldestApplicant().Close(link.ReasonFull)
+	}
+	*b.members.Add(l) = member{digestAt: wire.Past, joinBudget: wire.NewBudget(0.1, 8)}
+	if b.stationCount == 0 { // It has heard no broadcast yet.
+		b.beaconAt = min(b.beaconAt, now+transitTime)
+	}
+	b.postponeReplay(now)
+	b.wakeAt(now)
+}
+
+func (b *Base) findOldestApplicant() (oldest *link.Link) {
+	for l, m := range b.members.All() {
+		if !m.isAdmitted && (oldest == nil || l.IsOpen() && (!oldest.IsOpen() || l.OpenedAt() < oldest.OpenedAt())) {
+			oldest = l
+		}
+	}
+	return oldest
+}
+
+// HandleLinkDown forgets l.
+func (b *Base) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReason) {
+	m := b.members.Get(l)
+	if m == nil {
+		return
+	}
+	if b.members.Delete(l); !m.isAdmitted {
+		return
+	}
+	b.countStations()
+	isSame := func(c *record.Certificate) bool { return slices.Equal(c.Signature, l.Certificate().Signature) }
+	if !slices.ContainsFunc(b.formerHolders, isSame) {
+		b.formerHolders = append(b.formerHolders, l.Certificate())
+	}
+	if len(b.formerHolders) > MaxStationCount || b.isInvalid(l.Certificate()) {
+		b.replaceKey(now)
+	}
+}
+
+func (b *Base) countStations() {
+	b.stationCount, b.targets = 0, nil
+	for l, m := range b.members.All() {
+		if m.isAdmitted {
+			b.stationCount, b.targets = b.stationCount+1, append(b.targets, l.Certificate().ListTargets()...)
+		}
+	}
+	slices.Sort(b.targets)
+	if b.targets = slices.Compact(b.targets); b.stationCount == 0 {
+		b.queue.clear()
+		b.blocks.retained, b.blocks.byteCount = nil, 0
+	}
+}
+
+// HandleMessage processes one message. It ignores unknown kinds.
+func (b *Base) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
+	switch m := b.members.Get(l); {
+	case m != nil && kind == KindJoin:
+		request, err := decodeJoin(body)
+		if err == nil && m.joinBudget.Take(now, 1) {
+			b.admitStation(now, l, m, request)
+		}
+		return err
+	case m != nil && m.isAdmitted && kind == KindRepair:
+		repairs, err := decodeRepairs(body)
+		if err == nil {
+			b.scheduleRepairs(now, repairs)
+		}
+		return err
+	}
+	return nil
+}
+
+func (b *Base) admitStation(now time.Duration, l *link.Link, m *member, request join) {
+	if !m.isAdmitted {
+		if !slices.ContainsFunc(b.recentTags, func(t sentTag) bool { return t.tag == request.packetTag }) {
+			return
+		} else if b.stationCount == MaxStationCount {
+			l.Close(link.ReasonFull)
+			return
+		}
+		m.isAdmitted = true
+		b.counters.Joins++
+		b.countStations()
+	}
+	b.queueReplay(now, l.Certificate().ListTargets(), request.completeUntil)
+	b.sendWelcome(l)
+}
+
+func (b *Base) sendWelcome(l *link.Link) {
+	b.packetNumber++
+	sendReliably(l, KindWelcome, (&welcome{b.key, b.packetNumber, b.blocks.nextNumber, b.rate, b.hasReplay()}).encode())
+}
+
+func (b *Base) isInvalid(certificate *record.Certificate) bool {
+	return b.config.Chain.RecheckCertificate(certificate) != nil
+}
+
+// HandleCertificatesChanged replaces a key that an excluded device has had. The chain has closed that device's link.
+func (b *Base) HandleCertificatesChanged(now time.Duration) {
+	isExposed := slices.ContainsFunc(b.formerHolders, b.isInvalid)
+	for l, m := range b.members.All() {
+		if m.isAdmitted && !l.IsOpen() && b.isInvalid(l.Certificate()) {
+			m.isAdmitted, isExposed = false, true
+		}
+	}
+	if isExposed {
+		b.countStations()
+		b.replaceKey(now)
+	}
+}
+
+// replaceKey pauses the shards for about as long as the stations need to get the new key.
+func (b *Base) replaceKey(now time.Duration) {
+	if b.cipher != nil {
+		b.counters.Rekeys++
+	}
+	for offset := 0; offset < len(b.key); offset += 8 {
+		binary.BigEndian.PutUint64(b.key[offset:], b.config.Random.Uint64())
+	}
+	b.cipher, b.keyedAt, b.formerHolders = noise.CipherChaChaPoly.Cipher(b.key), now, nil
+	for l, m := range b.members.All() {
+		if m.isAdmitted && l.IsOpen() {
+			b.sendWelcome(l)
+		}
+	}
+	b.pausedUntil = now + time.Duration(b.stationCount)*computeAirTime(b.rate, welcomeBytes)
+}
+
+// FilterIncoming starts to reconcile with a station at its first digest, since the station decides when the channel has room.
+func (b *Base) FilterIncoming(now time.Duration, l *link.Link, kind wire.Kind) bool {
+	if m := b.members.Get(l); m != nil && kind == reconcile.KindDigest {
+		isFirst := m.digestAt == wire.Past
+		if m.digestAt = now; isFirst {
+			b.config.Reconciler.HandleLinkUp(now, l)
+		}
+	}
+	return true
+}
+
+// IsWithheld reports whether a message must not be sent on l. A digest would make each station fetch what is about to be broadcast.
+func (b *Base) IsWithheld(now time.Duration, l *link.Link, kind wire.Kind) bool {
+	m := b.members.Get(l)
+	return kind == reconcile.KindDigest && m != nil && now > m.digestAt+comparisonDuration
+}
+
+// ObserveDatagram takes each unicast datagram that the peer sends to address, or receives from it.
+func (b *Base) ObserveDatagram(now time.Duration, address netip.AddrPort, datagram []byte, _ bool) {
+	for l := range b.members.All() {
+		if l.Address() == address {
+			b.freeAt = min(max(b.freeAt, now)+time.Duration(unicastWeight*float64(computeAirTime(b.rate, len(datagram)))), max(b.freeAt, now+maxAirDebt))
+			return
+		}
+	}
+}
+
+// HandleTimer sends the next packet once the channel is free.
+func (b *Base) HandleTimer(now time.Duration) {
+	b.deadline = wire.Never
+	if b.members.Len() == 0 && now > b.startedAt+announcementDuration || !b.isDue(now, b.freeAt) {
+		return
+	}
+	if now > b.keyedAt+keyLifetime {
+		b.replaceKey(now)
+	}
+	isPaused := !b.isDue(now, b.pausedUntil)
+	for l, m := range b.members.All() {
+		if !m.isAdmitted && now > l.OpenedAt()+applicantTimeout {
+			l.Close(link.ReasonFinished)
+		}
+		// A retirement may exclude that station, and it has the key.
+		if m.isAdmitted && b.config.Chain.IsPageAwaited(l) {
+			isPaused = true
+			b.wakeAt(now + transitTime)
+		}
+	}
+	if b.isDue(now, b.beaconAt) {
+		b.beaconAt = now + beaconInterval
+		b.sendFrame(now, b.buildBeacon(now))
+	} else if !isPaused {
+		b.sendNextShard(now)
+	}
+}
+
+func (b *Base) buildBeacon(now time.Duration) *frame {
+	beacon := &frame{isBeacon: true, number: b.blocks.getOldestNumber()}
+	proof, hasProof := b.config.Checkpoints.SelectBroadcastProof(now)
+	if !hasProof {
+		return beacon
+	}
+	if proof.GetTag() != b.proofTag {
+		b.proofTag, b.proofCount = proof.GetTag(), 0
+	}
+	if b.proofCount++; b.proofCount <= fullProofCount || b.proofCount%fullProofPeriod == 0 {
+		beacon.proofKind, beacon.data = checkpoint.KindProof, proof.Encode()
+	} else {
+		beacon.proofKind, beacon.data = checkpoint.KindTick, proof.GetTick().Encode()
+	}
+	return beacon
+}
+
+func (b *Base) sendFrame(now time.Duration, f *frame) {
+	f.nextNumber, f.hasBacklog, f.hasReplay = b.blocks.nextNumber, b.hasBacklog(), b.hasReplay()
+	b.packetNumber = max(b.packetNumber+1, uint64((now - b.startedAt).Milliseconds()))
+	packet := sealPacket(b.config.Chain.Chain().NetworkID(), b.cipher, b.config.DeviceKey, packetHeader{b.stationCount, b.packetNumber}, f.encode())
+	b.config.SendBroadcast(b.config.Broadcast, packet)
+	for len(b.recentTags) == maxTagCount || len(b.recentTags) > 0 && now > b.recentTags[0].sentAt+maxTagAge {
+		b.recentTags = b.recentTags[1:]
+	}
+	b.recentTags = append(b.recentTags, sentTag{getPacketTag(packet), now})
+	b.counters.Broadcasts++
+	b.counters.BroadcastBytes += uint64(len(packet))
+	b.freeAt = now + time.Duration(float64(computeAirTime(b.rate, len(packet)))/channelShare)
+	b.wakeAt(b.freeAt)
+}
+
+// GetStatus returns a snapshot.
+func (b *Base) GetStatus(time.Duration) Status {
+	status := Status{State: StateStandby, Kbit: b.rate.Kbit(), StationCount: b.stationCount, BacklogCount: len(b.queue.isQueued), Counters: b.counters}
+	if b.stationCount > 0 {
+		status.State = StateBroadcasting
+	}
+	return status
+}

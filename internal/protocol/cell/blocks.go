@@ -1,0 +1,178 @@
+package cell
+
+import (
+	"time"
+)
+
+const (
+	// maxRetainedBytes limits the blocks that can be repaired.
+	maxRetainedBytes = 1 << 20
+
+	// The first shards of a block reach all its stations with the probability firstSuccess. A further shard for all costs
+	// more than a request and a repair for the few. A repair reaches those that have asked with repairSuccess,
+	// and one of a live block that has had a repair with urgentSuccess.
+	firstSuccess  = 0.6
+	repairSuccess = 0.9
+	urgentSuccess = 0.98
+	// The assumed loss rate moves by lossStep so that repairedShare of the blocks need a repair.
+	initialLossRate, minLossRate, maxLossRate = 0.2, 0.01, 0.35
+	lossStep                                  = 0.02
+	repairedShare                             = 0.35
+	// A live block that has been sent maxRepairFactor times over yields to the new ones, so that one station cannot starve them.
+	maxRepairFactor = 6
+)
+
+// block is an erasure-coded list of items.
+type block struct {
+	lane
+	number  uint32
+	encoded []byte
+	// shards is nil unless pendingCount is positive.
+	shards                              [][]byte
+	firstCount, pendingCount, sentCount int
+	// requestCount counts the requests since its last shard. isAnnounced means that its next shard goes ahead of all classes.
+	requestCount             int
+	isAnnounced, wasRepaired bool
+	createdAt, sentAt        time.Duration
+}
+
+// blockStore holds the latest blocks of a base.
+type blockStore struct {
+	retained   []*block // by ascending number, without gaps
+	byteCount  int
+	nextNumber uint32
+	lossRate   float64
+}
+
+func (s *blockStore) getOldestNumber() uint32 { return s.nextNumber - uint32(len(s.retained)) }
+
+// selectBlock returns the block whose shard is next, or nil.
+func (s *blockStore) selectBlock() (best *block) {
+	for _, candidate := range s.retained {
+		if candidate.pendingCount > 0 && candidate.isAnnounced {
+			return candidate
+		} else if candidate.pendingCount > 0 && (best == nil || candidate.class < best.class) {
+			best = candidate
+		}
+	}
+	return best
+}
+
+// computeShardCount returns the least number of shards of which each of stationCount stations gets neededCount with the
+// probability success, if they lose packets independently.
+func computeShardCount(neededCount, stationCount int, lossRate, success float64) (shardCount int) {
+	// lacking[index] is the probability that a station has exactly index shards.
+	lacking := make([]float64, neededCount)
+	lacking[0] = 1
+	for probability := 0.0; probability < success; shardCount++ {
+		complete := 1.0
+		for index := neededCount - 1; index >= 0; index-- {
+			if lacking[index] *= lossRate; index > 0 {
+				lacking[index] += lacking[index-1] * (1 - lossRate)
+			}
+			complete -= lacking[index]
+		}
+		probability = 1
+		for range max(stationCount, 1) {
+			probability *= complete
+		}
+	}
+	return shardCount
+}
+
+func (b *Base) addBlock(now time.Duration, l lane, items []*item) {
+	b.wakeAt(now)
+	s := &b.blocks
+	for len(items) > 0 {
+		added := &block{lane: l, number: s.nextNumber, createdAt: now, sentAt: now}
+		for count := 0; len(items) > 0 && count < maxBlockItemCount; items, count = items[1:], count+1 {
+			extended := appendItem(added.encoded, items[0])
+			if len(extended) > maxBlockSize && count > 0 {
+				break
+			}
+			added.encoded = extended
+		}
+		stationCount := b.stationCount
+		if l.isReplay {
+			stationCount = min(stationCount, b.queue.replayerCount)
+		} else {
+			s.lossRate = max(s.lossRate-lossStep*repairedShare, minLossRate)
+		}
+		added.firstCount = computeShardCount(selectCode(len(added.encoded)).DataCount(), stationCount, s.lossRate, firstSuccess)
+		added.pendingCount = added.firstCount
+		s.retained, s.nextNumber, s.byteCount = append(s.retained, added), s.nextNumber+1, s.byteCount+len(added.encoded)
+	}
+	for len(s.retained) > maxBlockCount || s.byteCount > maxRetainedBytes {
+		s.byteCount -= len(s.retained[0].encoded)
+		s.retained[0], s.retained = nil, s.retained[1:]
+	}
+}
+
+// scheduleRepairs ignores a request that has crossed the last shards of its block.
+func (b *Base) scheduleRepairs(now time.Duration, repairs []repair) {
+	s := &b.blocks
+	b.counters.RepairRequests++
+	for _, r := range repairs {
+		index := r.number - s.getOldestNumber()
+		if index >= uint32(len(s.retained)) {
+			continue
+		}
+		requested := s.retained[index]
+		if requested.pendingCount == 0 && now < requested.sentAt+transitTime+computeAirTime(b.rate, maxPacketSize) {
+			continue
+		}
+		if requested.class == classLive && (now > requested.createdAt+liveDuration || requested.sentCount > maxRepairFactor*requested.firstCount) {
+			requested.class = classBacklog
+		}
+		if !requested.wasRepaired && !requested.isReplay && requested.pendingCount == 0 && now < requested.createdAt+liveDuration {
+			requested.wasRepaired, s.lossRate = true, min(s.lossRate+lossStep, maxLossRate)
+		}
+		dataCount := selectCode(len(requested.encoded)).DataCount()
+		missingCount := min(r.missingCount, dataCount)
+		if missingCount == 0 && requested.class == classLive {
+			missingCount = dataCount
+		} else if missingCount == 0 { // One shard tells the station the block's class, and whether it needs the block.
+			missingCount, requested.isAnnounced = 1, now > requested.sentAt+beaconInterval/2
+		}
+		requested.requestCount = min(requested.requestCount+1, b.stationCount)
+		success := repairSuccess
+		if requested.class == classLive && requested.sentCount > requested.firstCount {
+			success = urgentSuccess
+		}
+		requested.pendingCount = max(requested.pendingCount, computeShardCount(missingCount, requested.requestCount, s.lossRate, success))
+	}
+	b.wakeAt(now)
+}
+
+// sendNextShard makes a new block only when no shard of its class is pending, so that blocks grow with the load.
+func (b *Base) sendNextShard(now time.Duration) {
+	limit := classCount
+	if next := b.blocks.selectBlock(); next != nil {
+		limit = next.class
+	}
+	b.buildBlock(now, limit)
+	next := b.blocks.selectBlock()
+	if next == nil {
+		return
+	}
+	if next.shards == nil {
+		var err error
+		if next.shards, err = selectCode(len(next.encoded)).Encode(next.encoded); err != nil {
+			b.config.Logger.Error("block cannot be encoded", "size", len(next.encoded), "error", err)
+			next.pendingCount = 0
+			return
+		}
+	}
+	index := next.sentCount % len(next.shards)
+	next.pendingCount, next.sentCount, next.sentAt = next.pendingCount-1, next.sentCount+1, now
+	b.sendFrame(now, &frame{
+		number: next.number, class: next.class, isReplay: next.isReplay,
+		size: len(next.encoded), index: index, remainingCount: min(next.pendingCount, 255), data: next.shards[index],
+	})
+	if next.isAnnounced = false; next.pendingCount == 0 {
+		next.shards, next.requestCount = nil, 0
+	}
+	if !b.hasBacklog() {
+		b.beaconAt = min(b.beaconAt, b.freeAt+tailBeaconDelay)
+	}
+}

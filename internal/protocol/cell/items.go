@@ -1,0 +1,140 @@
+package cell
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// maxHeldCount and maxHeldBytes limit the items that wait. Beyond them the oldest is dropped, and a comparison finds it.
+	maxHeldCount = 512
+	maxHeldBytes = 1 << 20
+	// An item that still waits after the channel has been idle for holdTimeout is dropped too.
+	holdTimeout = 10 * time.Second
+	// lowerOrderTimeout is how long a live command waits for the repair of its lower orders. Then its actuators do.
+	lowerOrderTimeout = 5 * time.Second
+	retryInterval     = time.Second
+)
+
+// heldItem is a decoded item that waits for the chain, the disk, or the orders that it names.
+type heldItem struct {
+	*item
+	// order is nil until the envelope is verified.
+	order      *record.VerifiedOrder
+	receivedAt time.Duration
+}
+
+// heldItems lists those items, oldest first.
+type heldItems struct {
+	items     []*heldItem
+	byteCount int
+	retryAt   time.Duration
+}
+
+func (it *item) getSize() int { return len(it.data) + len(it.payload) }
+
+func (s *Station) holdItems(now time.Duration, items []*item) {
+	h := &s.held
+	for _, it := range items {
+		h.items, h.byteCount = append(h.items, &heldItem{item: it, receivedAt: now}), h.byteCount+it.getSize()
+	}
+	for len(h.items) > maxHeldCount || h.byteCount > maxHeldBytes {
+		h.items, h.byteCount, s.needsComparison = h.items[1:], h.byteCount-h.items[0].getSize(), true
+	}
+	s.wakeHeldItems(now)
+}
+
+func (s *Station) wakeHeldItems(now time.Duration) {
+	if len(s.held.items) > 0 {
+		s.held.retryAt = now
+		s.wakeAt(now)
+	}
+}
+
+// HandleChainChanged retries the items that have waited for the chain.
+func (s *Station) HandleChainChanged(now time.Duration) { s.wakeHeldItems(now) }
+
+// processItems verifies all headers before it accepts an order, so that the items of one block can name each other.
+func (s *Station) processItems(now time.Duration) {
+	h, l := &s.held, s.link
+	if len(h.items) == 0 || !s.isDue(now, h.retryAt) {
+		return
+	}
+	h.retryAt = now + retryInterval
+	isTimedOut := s.isIdle() && now > s.shardAt+holdTimeout
+	for _, step := range []func(time.Duration, *heldItem) (bool, error){s.verifyItem, s.acceptItem} {
+		h.items = slices.DeleteFunc(h.items, func(it *heldItem) bool {
+			if !l.IsOpen() {
+				return false
+			}
+			isDone, err := step(now, it)
+			switch {
+			case errors.Is(err, wire.ErrMisbehavior):
+				s.config.OnMisbehavior(now, l, err)
+			case errors.Is(err, record.ErrUnknownGeneration), errors.Is(err, orderset.ErrSealPending), errors.Is(err, orderset.ErrWriteBacklog):
+				isDone = false
+			}
+			if isDone {
+				h.byteCount -= it.getSize()
+			}
+			return isDone
+		})
+	}
+	if isTimedOut && len(h.items) > 0 {
+		*h, s.needsComparison = heldItems{}, true
+	}
+	if len(h.items) > 0 {
+		s.wakeAt(h.retryAt)
+	}
+}
+
+// verifyItem reports whether it needs no further step.
+func (s *Station) verifyItem(now time.Duration, it *heldItem) (isDone bool, err error) {
+	if it.kind == itemRotation {
+		if !s.config.Chain.IsNextRotation(it.key) { // Its parent may be in a block that is being repaired.
+			return s.config.Chain.FindData(it.key) != nil || now > it.receivedAt+liveDuration, nil
+		}
+		_, err = s.config.Chain.AcceptData(now, s.link, it.key, it.data)
+		return true, err
+	}
+	if it.order != nil || s.config.Chain.IsBlocked(s.link) {
+		return false, nil
+	}
+	if it.order, _, err = s.config.OrderSet.Verify(it.data); err == nil && it.kind == itemHeader {
+		s.extendTrust(now, it.order.Header().PayloadSize, wire.Never/4)
+	}
+	return err != nil || it.kind == itemHeader, err
+}
+
+// acceptItem applies the rules of package successor to the names of it.
+func (s *Station) acceptItem(now time.Duration, it *heldItem) (isDone bool, err error) {
+	if it.order == nil || s.config.Chain.IsBlocked(s.link) {
+		return false, nil
+	}
+	id, successors := it.order.ID(), s.config.Successors
+	if orderset.NewTargetSet(it.order.Header().TargetGroups).Matches(s.config.Certificate.ListTargets()) {
+		isUnknown := func(prefix uint64) bool { return !successors.IsHeaderKnown(prefix) }
+		mayWait := !s.isIdle() && (!it.isLive || now < it.receivedAt+lowerOrderTimeout)
+		if slices.ContainsFunc(it.successors, isUnknown) || mayWait && slices.ContainsFunc(it.lowerOrders, isUnknown) {
+			return s.config.OrderSet.Contains(id), nil
+		}
+	}
+	write := orderset.Write{Order: it.order, Origin: orderset.OriginCatchUp}
+	if it.isLive {
+		write.Origin = orderset.OriginLive
+	}
+	if it.payload != nil {
+		write.Payload = s.config.OrderSet.Intern(it.payload)
+	}
+	if err = s.config.OrderSet.Accept(now, write); err == nil {
+		s.extendTrust(now, len(it.payload), maxTrust)
+		successors.AddLowerOrders(now, s.link, id.Prefix(), it.lowerOrders)
+		s.config.OnAccepted(now, id)
+	}
+	return true, err
+}

@@ -1,0 +1,160 @@
+package peer
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/cell"
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// cellRole is what cell.Base and cell.Station share.
+type cellRole interface {
+	protocol
+	HandleLinkUp(now time.Duration, l *link.Link)
+	HandleChainChanged(now time.Duration)
+	FilterIncoming(now time.Duration, l *link.Link, kind wire.Kind) bool
+	IsWithheld(now time.Duration, l *link.Link, kind wire.Kind) bool
+	ObserveDatagram(now time.Duration, address netip.AddrPort, datagram []byte, isSent bool)
+	GetStatus(now time.Duration) cell.Status
+}
+
+// cellState is the zero value unless the peer is in a radio cell. Then role is base or station.
+type cellState struct {
+	role    cellRole
+	base    *cell.Base
+	station *cell.Station
+}
+
+// applyCellSettings gives a station whose rates are not stated those of the slowest channel, since it measures none.
+func applyCellSettings(config *Config) error {
+	if config.Cell.IsStation() {
+		stated, defaults := &config.Link, record.LinkClass{}.WithDefaults()
+		if stated.UplinkKbit == defaults.UplinkKbit && stated.DownlinkKbit == defaults.DownlinkKbit {
+			stated.UplinkKbit, stated.DownlinkKbit = cell.DefaultKbit, cell.DefaultKbit
+		}
+	}
+	return config.Cell.Validate(config.Bootstrap)
+}
+
+// getAirTimeSource returns overlay.Config.GetAirTime.
+func (p *Peer) getAirTimeSource() func(time.Duration) time.Duration {
+	if !p.config.Cell.IsStation() {
+		return nil
+	}
+	return func(now time.Duration) time.Duration { return p.cell.station.GetAirTime(now) }
+}
+
+// startCell must follow the creation of the other packages.
+func (p *Peer) startCell(now time.Duration) {
+	config := cell.Config{
+		Settings: p.config.Cell, Endpoint: p.endpoint, Chain: p.chain, OrderSet: p.orderSet, Successors: p.successors,
+		Reconciler: p.reconciler, Checkpoints: p.checkpoints, Certificate: p.config.Certificate, DeviceKey: p.config.DeviceKey,
+		Random: rand.New(rand.NewChaCha8(sha256.Sum256(append([]byte("cell"), p.config.Seed[:]...)))),
+		Logger: p.config.Logger, VerifySignature: p.config.VerifySignature, IsSuppressed: p.config.IsBroadcastSuppressed,
+		SendBroadcast: func(to netip.AddrPort, packet []byte) { p.packetTarget.addPacket(to, packet) },
+		IsOnSite:      p.overlay.IsOnLAN, IsWitnessAddress: p.overlay.IsBootstrapAddress,
+		OnMisbehavior: p.banSender, OnAccepted: p.offerOnSite,
+	}
+	if config.VerifySignature == nil {
+		config.VerifySignature = ed25519.Verify
+	}
+	switch {
+	case config.IsBase():
+		p.cell.base = cell.NewBase(now, config)
+		p.cell.role = p.cell.base
+	case config.IsStation():
+		p.cell.station = cell.NewStation(now, config)
+		p.cell.role = p.cell.station
+		p.chain.SetScheduler(stationScheduler{p.transfer, p.chain})
+	default:
+		return
+	}
+	p.protocols, p.timers = append(p.protocols, p.cell.role), append(p.timers, p.cell.role)
+}
+
+// stationScheduler leaves the latest rotation to the base's broadcast. If that fails, the chain fetches it on the link.
+type stationScheduler struct {
+	*transfer.Transfer
+	chain *chain.Synchronizer
+}
+
+func (s stationScheduler) AddChainOffer(now time.Duration, l *link.Link, key uint64, size int) {
+	if !cell.IsCellLink(l) || !s.chain.IsNextRotation(key) {
+		s.Transfer.AddChainOffer(now, l, key, size)
+	}
+}
+
+// offerOnSite passes an order from a broadcast on to a station's neighbors, which are all on its site.
+func (p *Peer) offerOnSite(now time.Duration, id record.OrderID) {
+	for l := range p.endpoint.Links() {
+		if p.overlay.IsNeighbor(l) {
+			p.transfer.Offer(now, l, id)
+		}
+	}
+}
+
+// isCellLink reports whether l joins a base and a station. The overlay does not know such a link.
+func (p *Peer) isCellLink(l *link.Link) bool {
+	return cell.IsCellLink(l) && (p.cell.base != nil && !l.IsInitiator() || p.cell.station != nil && l.IsInitiator())
+}
+
+// claimCellLink reports whether it has taken l. A link on a shared channel measures nothing, and seldom sends a keep-alive.
+func (p *Peer) claimCellLink(now time.Duration, l *link.Link) bool {
+	isCellLink := p.isCellLink(l)
+	if isCellLink || p.cell.station != nil && p.cell.station.IsOnChannel(l) {
+		l.SetRestricted(true)
+	}
+	if isCellLink {
+		l.SetDormant(true)
+		p.cell.role.HandleLinkUp(now, l)
+	}
+	return isCellLink
+}
+
+// isNeighbor reports whether l carries live orders, directly or by a cell's broadcast.
+func (p *Peer) isNeighbor(l *link.Link) bool {
+	return p.overlay.IsNeighbor(l) || p.cell.station != nil && l == p.cell.station.GetLink()
+}
+
+// filterCellPacket reports whether a received datagram is for the links.
+func (p *Peer) filterCellPacket(now time.Duration, from netip.AddrPort, datagram []byte) bool {
+	if !cell.IsBroadcast(datagram) {
+		p.chargeAirTime(from, datagram, false)
+		return true
+	}
+	if p.cell.station != nil {
+		p.cell.station.HandleBroadcast(now, from, datagram)
+	}
+	return false
+}
+
+func (p *Peer) chargeAirTime(address netip.AddrPort, datagram []byte, isSent bool) {
+	if p.cell.role != nil {
+		p.cell.role.ObserveDatagram(p.now, address, datagram, isSent)
+	}
+}
+
+// excludeChannel removes the subnet of a station's bases from local. It is the radio channel, and no site.
+func (p *Peer) excludeChannel(local overlay.LocalNetwork) overlay.LocalNetwork {
+	for _, base := range p.config.Cell.Bases {
+		for _, subnet := range local.LANs {
+			if subnet.Contains(base.Addr().Unmap()) {
+				local.LANs = slices.DeleteFunc(slices.Clone(local.LANs), func(other netip.Prefix) bool { return other == subnet })
+				local.BroadcastAddresses = slices.DeleteFunc(slices.Clone(local.BroadcastAddresses), func(address netip.AddrPort) bool {
+					return subnet.Contains(address.Addr())
+				})
+			}
+		}
+	}
+	return local
+}

@@ -71,6 +71,22 @@ With 8 hubs and 8 metered stations, the idle use is 212 MB at 20% loss, 89 at 2%
 Three wiped stations that fetch 600 orders of 2.5 MB miss the catch-up deadline on 3 of 4 runs, and all 12 starts time out; by UDP they take 4.7 s, and none does (R131, R132).
 With 36 orders of 64 KiB no start times out, so the cause is probably the number of heads.
 
+**The window of a tunnel.** The link took TCP's stalls for losses, and kept a window far above the tunnel's queue of 16 KiB. One listener wrote 390 kB in 8 s into a connection that carried about a third of that.
+The rest was dropped, and the station's scheduler then avoided the source. Simulated, three wiped 4G stations on 8 listeners; ranges are the last station of 4 to 12 seeds:
+
+| Rule | 3.8 MB at 20% loss | 3.8 MB at 2% | 35 MB without loss |
+|---|---|---|---|
+| None | over 120 s on all 10 seeds | 27–46 s | 43–47 s |
+| Only a least timeout of 1.5 or 4 s | over 120 s on all 6 | | |
+| Only a fixed window of 6, 12, 16 or 32 kB | 91 to over 120, 88–115, 69–119, over 120 s | | |
+| 12 KiB and 1.5 s | 68–111 s | 18–21 s | 106–109 s |
+| The same, for 30 s after a stall | 80 to over 120 s | 20–24 s | |
+| **The same, until 128 KiB have passed without a stall** | 68–111 s | 21–27 s | 56–66 s |
+
+Eight connections of Reno could carry about 96 kB/s at 20% loss, and get 45, since the scheduler leaves several idle (R131).
+A start's wait of 20 s instead of 10 cut the timeouts of R132 from about 16 to 2 in 18 starts, but held live orders for up to 23 s, and was not kept. Each witness sends a list of 9.7 kB, and again for each replaced link.
+R130 cannot be met by keep-alives alone: a checkpoint every 12 s costs 158 bytes with its TCP acknowledgement, which is 34 MB a month without loss.
+
 Late small orders on NB-IoT need no tunnel (R133). In a fleet without `udp_blocked`, with 10 honest and 16 hostile hubs, they show on 0 of 8 seeds if 3 honest hubs lose power, 1 of 8 if 6 do, and 3 of 6 if 7 do.
 These runs were not traced, so their cause may differ from that of seed 2 above.
 

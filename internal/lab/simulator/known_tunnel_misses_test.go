@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"marrowbasin.example/quorumcast/internal/lab/checker"
+	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
@@ -24,26 +25,37 @@ func TestIdleMeteredPeersWithoutUDPStayWithinTheirBudget(t *testing.T) {
 	knownbug.ExpectFailure(t, "R130", violation)
 }
 
-// The history has about 3.4 MB.
-func TestWipedStationsWithoutUDPStartAndCatchUpInTime(t *testing.T) {
-	t.Parallel()
+// runWipeWithoutUDP wipes 4G stations whose history has about 4.2 kB for each order.
+func runWipeWithoutUDP(t *testing.T, stationCount, orderCount int) *report.Report {
 	events := append(newRestart(0, 5, scenario.StopKill, scenario.DiskEmpty), newBurst(0, 10, 128, 512, 4096, 65536))
-	description := buildStationFleet(3, scenario.NewLink(2000, 8000, 35), events...)
-	description.History = &scenario.History{Stream: scenario.NewStream(800, 128, 128, 512, 4096, 16384), Days: 3}
+	description := buildStationFleet(stationCount, scenario.NewLink(2000, 8000, 35), events...)
+	description.History = &scenario.History{Stream: scenario.NewStream(orderCount, 128, 128, 512, 4096, 16384), Days: 3}
 	description.Groups[1].UDPBlocked, description.Groups[1].Link.JitterMilliseconds = true, 20
-	result := finishRun(t, newSimulation(t, description, Options{WorkerCount: 1}))
-	stations := &result.Groups[1]
+	return finishRun(t, newSimulation(t, description, Options{WorkerCount: 1}))
+}
+
+func TestWipedStationWithoutUDPFetchesALongBacklogInTime(t *testing.T) {
+	t.Parallel()
+	result := runWipeWithoutUDP(t, 1, 2000)
 	lateCount := result.Misses[checker.MissCatchUpAfterReturn.String()].Count
-	if result.Violations != (checker.Violations{}) || lateCount != stations.Missed || result.Groups[0].Missed > 0 {
+	if result.Violations != (checker.Violations{}) || lateCount != result.Groups[1].Missed || result.Groups[0].Missed > 0 {
 		requirePass(t, result)
 	}
-	var catchUpViolation, startViolation error
+	var violation error
 	if lateCount > 0 {
-		catchUpViolation = fmt.Errorf("%d deliveries missed the catch-up deadline", lateCount)
+		violation = fmt.Errorf("%d deliveries missed the catch-up deadline", lateCount)
 	}
+	knownbug.ExpectFailure(t, "R131", violation)
+}
+
+func TestWipedStationsWithoutUDPStartAndCatchUpInTime(t *testing.T) {
+	t.Parallel()
+	result := runWipeWithoutUDP(t, 3, 800)
+	requirePass(t, result)
+	stations := &result.Groups[1]
+	var startViolation error
 	if stations.StartTimeouts > 0 {
 		startViolation = fmt.Errorf("%d of %d starts timed out", stations.StartTimeouts, stations.PeerCount)
 	}
-	knownbug.ExpectFailure(t, "R131", catchUpViolation)
 	knownbug.ExpectFailure(t, "R132", startViolation)
 }

@@ -133,7 +133,7 @@ func (e *Endpoint) computeAccess() AccessEstimate {
 	// The configuration may state more than the certificate, but neighbors grant only the roles of the latter.
 	granted := encodeClaim(estimate).decode(certified)
 	estimate.IsRelay, estimate.IsHub = granted.IsRelay, granted.IsHub
-	if a.isTunneled {
+	if estimate.IsTunneled = a.isTunneled; a.isTunneled {
 		estimate.IsPublic, estimate.IsRelay, estimate.IsHub = false, false, false
 	}
 	return estimate

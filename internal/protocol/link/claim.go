@@ -18,6 +18,7 @@ const (
 	// claimRanks and claimMarks describe the program rather than the access link.
 	claimRanks
 	claimMarks
+	claimTunneled
 )
 
 const (
@@ -43,6 +44,9 @@ func encodeClaim(access AccessEstimate) claim {
 		if isSet {
 			flags |= 1 << index
 		}
+	}
+	if access.IsTunneled {
+		flags |= claimTunneled
 	}
 	mtu := min((access.MTU-baseMTU)/mtuUnit, math.MaxUint8)
 	return claim{flags, encodeRate(access.Uplink), encodeRate(access.Downlink), byte(mtu)}
@@ -70,7 +74,7 @@ func (c claim) decode(stated record.LinkClass) AccessEstimate {
 	}
 	access := AccessEstimate{
 		Uplink: decodeRate(c[1], stated.UplinkKbit), Downlink: decodeRate(c[2], stated.DownlinkKbit), MTU: getMTULimit(stated),
-		IsRelay: c[0]&claimRelay != 0, IsHub: c[0]&claimHub != 0,
+		IsRelay: c[0]&claimRelay != 0, IsHub: c[0]&claimHub != 0, IsTunneled: c[0]&claimTunneled != 0,
 		IsPublic: c[0]&claimPublic != 0 && !stated.NAT, IsMetered: c[0]&claimMetered != 0 || stated.Metered,
 	}
 	if c[3] < math.MaxUint8 {

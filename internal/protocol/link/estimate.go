@@ -60,6 +60,8 @@ type AccessEstimate struct {
 	// IsPublic says that the peer is known to receive packets from peers that it has not contacted.
 	IsPublic  bool
 	IsMetered bool
+	// IsTunneled says that the peer's datagrams leave its site through TCP connections.
+	IsTunneled bool
 }
 
 // IsSlow reports whether a burst fills the downlink for so long that deadlines depend on how it is used.

@@ -83,6 +83,8 @@ type sender struct {
 	requestedAt, expectedAt time.Duration
 	// Frames with pacedLossCount losses wait until pausedUntil. One was last acknowledged at recoveredAt.
 	pausedUntil, recoveredAt time.Duration
+	// steadyBytes have been acknowledged since the last stall of a tunnel, up to minSteadyBytes.
+	steadyBytes int32
 }
 
 // Probe tests the link with a packet that is retransmitted until it is acknowledged or the link times out.
@@ -124,7 +126,7 @@ func (l *Link) canSend(now time.Duration, priority Priority) bool {
 	case priority < PriorityBody:
 		return s.inFlightBytes < 2*l.path.getMaxWindow() && (priority == PriorityControl || l.path.pacer.Available(now) >= 0)
 	default:
-		return s.inFlightBytes < l.path.window && l.path.pacer.Available(now) >= l.path.bulkReserve
+		return s.inFlightBytes < l.getWindow() && l.path.pacer.Available(now) >= l.path.bulkReserve
 	}
 }
 
@@ -295,6 +297,7 @@ func (l *Link) handleAcknowledgement(now time.Duration, a *acknowledgement) {
 				l.endpoint.recordUplinkDelay(now, l, packet.sentAt, l.path.addDelaySample(now, packet.sentAt, a))
 			}
 			largestSize = max(largestSize, packet.size)
+			l.recordTunnelDelivery(now-packet.sentAt, packet.size)
 			l.handlePacketAcknowledged(&packet, inFlight)
 		case inFlight && packet.number+reorderPacketCount > a.largest:
 			start--
@@ -394,6 +397,9 @@ func (l *Link) getLossDeadline() time.Duration {
 	timeout += time.Duration(min(s.timeoutCount, 4)) * 2 * l.path.packetTime
 	if !l.IsResponsive() {
 		timeout = max(timeout*3/2, min(timeout<<min(s.timeoutCount-unresponsiveTimeoutCount+1, 10), maxBackoff))
+	}
+	if l.isTunneled() {
+		timeout = max(timeout, minTunnelTimeout)
 	}
 	// This link's own samples lag behind the queues that all links share.
 	timeout = max(timeout, l.path.minRoundTrip+l.endpoint.GetFadeDelay())

@@ -26,7 +26,7 @@ const (
 	// StallTimeout without an acknowledgement ends a TCP connection, whose backoff would otherwise grow to minutes.
 	StallTimeout = 10 * time.Second
 	// MaxQueuedBytes may wait for TCP. Further datagrams are dropped, and the core repeats what it still needs.
-	MaxQueuedBytes = 16 << 10
+	MaxQueuedBytes = link.TunnelQueueSize
 )
 
 const (

@@ -230,6 +230,22 @@ func TestModbusSupersedingOrderEndsTheWait(t *testing.T) {
 	})
 }
 
+func TestModbusSerialLineKeepsRepliesWithTheirRequests(t *testing.T) {
+	t.Parallel()
+	p, c := newPLC(t, true).start(), startCluster(t, 2)
+	bridge := c.startModbusBridge(p)
+	c.publishCurrentSetpoint("gate", "40")
+	c.publishCurrentSetpoint("slow", "70")
+	c.waitForResults(2, 0)
+	p.runCommand("delay-read 4")
+	p.waitForOutput("recovered")
+	if log := bridge.errorOutput.String(); strings.Contains(log, "not at its setpoint") {
+		t.Errorf("a late reply was taken for that of another address")
+	}
+	second := startProcess(t, exec.Command(executable, "consumer", "modbus", "--data", c.Peers[1].Directory, "--name", "second", "--map", p.mapPath))
+	second.waitForOutput("another process uses the serial line")
+}
+
 func TestValveMovedByHandShowsAsDrifted(t *testing.T) {
 	t.Parallel()
 	var notifications lockedBuffer

@@ -65,12 +65,12 @@ func Parse(content []byte) (*Map, error) {
 	rows, err := sheet.Open(bytes.NewReader(content), schema)
 	if err != nil {
 		return nil, err
-	} else if len(rows.IgnoredColumns) > 0 {
+	} else if unknown := slices.DeleteFunc(rows.IgnoredColumns, descriptiveColumn.Matches); len(unknown) > 0 {
 		var names []string
 		for _, column := range columns {
 			names = append(names, column[0])
 		}
-		return nil, fmt.Errorf("line %d: the column %.40q is unknown; delete it, or rename it to one of %s", rows.GetHeaderLine(), rows.IgnoredColumns[0], strings.Join(names, ", "))
+		return nil, fmt.Errorf("line %d: the column %.40q is unknown; delete it, or rename it to one of %s", rows.GetHeaderLine(), unknown[0], strings.Join(names, ", "))
 	}
 	type location struct {
 		url     string

@@ -61,6 +61,7 @@ func TestSavedFormsGiveTheSameMap(t *testing.T) {
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(sampleMap, ",", "\t"))
 	for name, content := range map[string]string{
 		"Windows":        "\ufeff" + strings.ReplaceAll(sampleMap, "\n", "\r\n"),
+		"descriptions":   strings.Replace(strings.ReplaceAll(sampleMap, "\n", ",a,b\n"), "a,b", "Tag,Remarks", 1),
 		"UTF-16":         utf16,
 		"decimal commas": "Point list\n\n" + strings.NewReplacer(",", ";", ".", ",").Replace(sampleMap),
 		"typed": strings.NewReplacer("read_back,", "Read-Back,", "holding ", "Holding Register ", "low_first", "CDAB", "90s", "1.5 min", "tcp://plc", "TCP://PLC:502",

@@ -47,8 +47,11 @@ const (
 var columns = []sheet.Column{
 	{"subject"}, {"device", "station"}, {"connection"}, {"unit", "unit_id", "slave", "slave_id"}, {"write"}, {"read_back"}, {"type", "data_type"},
 	{"word_order"}, {"scale"}, {"min", "minimum"}, {"max", "maximum"}, {"values"}, {"read_back_values"}, {"tolerance"}, {"timeout"}, {"settle"},
-	{"notes", "note", "comment", "comments", "description"},
+	{"notes"},
 }
+
+// descriptiveColumn has the other headers whose cells certainly do not affect a write.
+var descriptiveColumn = sheet.Column{"note", "comment", "comments", "description", "remark", "remarks", "tag", "tag_name", "name", "label", "location"}
 
 var schema = &sheet.Schema{
 	Name: "map", Columns: columns, Required: []sheet.Column{columns[subjectColumn], columns[connectionColumn], columns[writeColumn]},

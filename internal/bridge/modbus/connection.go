@@ -6,12 +6,17 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"os"
+	"runtime"
 	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/simonvetter/modbus"
 
 	"marrowbasin.example/quorumcast/internal/admin/pointmap"
+	"marrowbasin.example/quorumcast/internal/osutil/filelock"
 )
 
 // RTU has no transaction number, so a late reply would pass for that of the next request, and each later one for that of its
@@ -35,6 +40,8 @@ type connection struct {
 	lock, readLock chan struct{}
 	client         *modbus.ModbusClient
 	isOpen         bool
+	// lockedLine is nil unless this process has locked the serial line.
+	lockedLine *os.File
 	// timedOutAt is the time of the last timeout on a serial line.
 	timedOutAt time.Time
 	// failures has the last read of each unit, if that got no reply. The reads that have waited behind it share its result.
@@ -137,13 +144,11 @@ func (c *connection) writeWords(point *pointmap.Point, words []uint16) error {
 func (c *connection) sendRequest(unit uint8, request func() error) error {
 	if age := time.Since(c.timedOutAt); age < lateReplyFactor*c.settings.ResponseTimeout {
 		time.Sleep(c.settings.ResponseTimeout - age)
-		c.close() // The library discards the input when it opens the line.
+		c.closeClient() // The library discards the input when it opens the line.
 	}
-	if !c.isOpen {
-		if err := c.client.Open(); err != nil {
-			return fmt.Errorf("open %s: %w", c.settings.URL, err)
-		}
-		c.isOpen = true
+	if err := c.open(); err != nil {
+		c.close()
+		return fmt.Errorf("open %s: %w", c.settings.URL, err)
 	}
 	_ = c.client.SetUnitId(unit) // It never fails.
 	err := request()
@@ -152,13 +157,39 @@ func (c *connection) sendRequest(unit uint8, request func() error) error {
 	}
 	if isException(err) {
 		return fmt.Errorf("exception: %w", err)
-	} else if err != nil {
+	} else if _, isProtocolError := errors.AsType[modbus.Error](err); isProtocolError {
+		c.closeClient()
+	} else if err != nil { // The path may now name another device.
 		c.close()
 	}
 	return err
 }
 
+func (c *connection) open() (err error) {
+	// Two processes on one line would take each other's replies. Windows itself opens a port only once.
+	if c.settings.IsSerial() && c.lockedLine == nil && runtime.GOOS != "windows" {
+		c.lockedLine, err = os.OpenFile(strings.TrimPrefix(c.settings.URL, "rtu://"), os.O_RDONLY|syscall.O_NOCTTY|syscall.O_NONBLOCK, 0)
+		if err != nil {
+			return errors.Unwrap(err) // The caller names the path.
+		} else if errors.Is(filelock.TryLock(c.lockedLine), filelock.ErrHeld) {
+			return errors.New("another process uses the serial line")
+		}
+	}
+	if !c.isOpen {
+		err = c.client.Open()
+		c.isOpen = err == nil
+	}
+	return err
+}
+
 func (c *connection) close() {
+	if c.closeClient(); c.lockedLine != nil {
+		_ = c.lockedLine.Close() // Nothing was written to it.
+		c.lockedLine = nil
+	}
+}
+
+func (c *connection) closeClient() {
 	if c.isOpen {
 		c.isOpen = false
 		_ = c.client.Close() // No request is in progress.

@@ -10,6 +10,7 @@ A line of standard input is "set TABLE ADDRESS VALUE", or "FAULT ADDRESS" for th
   delay      the reply to the next one takes 1.5 s
   jam        the input keeps its value
   oscillate  the input alternates between the written value and 0
+"delay-read ADDRESS" makes the reply to the next read of that input take 1.5 s. "recovered" is printed 20 reads later.
 """
 import asyncio
 import os
@@ -30,7 +31,7 @@ FUNCTION_CODES = {"coil": 1, "discrete": 2, "holding": 3, "input": READ_INPUT_RE
 class FaultyUnit(ModbusSlaveContext):
     def __init__(self):
         super().__init__(zero_mode=True, **{name: ModbusSequentialDataBlock(0, [0] * 1024) for name in ("co", "di", "hr", "ir")})
-        self.faults, self.reply_fault, self.read_count = {}, None, 0
+        self.faults, self.reply_fault, self.read_count, self.reads_until_recovery = {}, None, 0, 0
 
     def setValues(self, function_code, address, values):
         is_coil, fault = self.decode(function_code) == "c", self.faults.get(address)
@@ -45,6 +46,11 @@ class FaultyUnit(ModbusSlaveContext):
             super().setValues(FUNCTION_CODES["discrete" if is_coil else "input"], address, values)
 
     def getValues(self, function_code, address, count=1):
+        self.reads_until_recovery -= 1
+        if self.reads_until_recovery == 0:
+            print("recovered", flush=True)
+        if function_code == READ_INPUT_REGISTERS and self.faults.get(address) == "delay-read":
+            self.faults[address], self.reply_fault, self.reads_until_recovery = None, "delay", 20
         if function_code == READ_INPUT_REGISTERS and self.faults.get(address) == "oscillate":
             self.read_count += 1
             if self.read_count % 2:

@@ -57,7 +57,7 @@ func TestSubscriberReportsAValueAndItsDrift(t *testing.T) {
 
 func TestHistorianGetsEveryOrder(t *testing.T) {
 	t.Parallel()
-	b, c := startPersistentBroker(t), startCluster(t, 2)
+	b, c := startPersistentBroker(t), startCluster(t, 1) // A lone peer does not know the time, so an actuator would get no command.
 	elsewhere := []string{record.FormatDeviceTarget("elsewhere")}
 	c.publishCurrentOrder(record.Header{Subject: "gate", TargetGroups: elsewhere}, "open", 0)
 	c.publishCurrentOrder(record.Header{Subject: "gate", TargetGroups: elsewhere, OneShot: true}, "flush", time.Millisecond)

@@ -166,7 +166,7 @@ func (r *observerRequest) takeNext(busySubjects []string, onDone func(*actuator.
 			case r.isFinished(&r.Pending[index], &order, &evidence):
 				r.finishEntry(index, &entry, actuator.ResponseNone)
 				index--
-			case order.Held != "" || entry.State == store.StateDamaged || r.awaitsFenceDate(&order, &evidence):
+			case r.isHeld(&order) || entry.State == store.StateDamaged || r.awaitsFenceDate(&order, &evidence):
 			case r.now < r.Pending[index].retryAt:
 				r.reviewAt = min(r.reviewAt, r.Pending[index].retryAt)
 			default:
@@ -218,6 +218,11 @@ func (r *observerRequest) describeEntry(entry *store.Entry) client.Order {
 		order.Unavailable = client.PayloadPruned
 	}
 	return order
+}
+
+// isHeld lets a historian wait only for the order's validity and payload, since the other holds protect equipment.
+func (r *observerRequest) isHeld(order *client.Order) bool {
+	return order.Held != "" && (!r.options.AllTargets || order.Held == client.HeldUnsealed || order.Held == client.HeldRepair)
 }
 
 // isBacklog selects the orders from before a fence that only include_recovered admits.
@@ -333,8 +338,8 @@ func (r *observerRequest) addCounts(status *actuator.Status, heldCounts map[stri
 	status.UnreadCount = len(r.Pending) + int(r.log.store.LastSequence()-r.position)
 	for _, pending := range r.Pending {
 		entry, _ := r.log.store.GetEntry(pending.Sequence)
-		if held := r.describeEntry(&entry).Held; held != "" && !pending.IsOutstanding {
-			heldCounts[held]++
+		if order := r.describeEntry(&entry); r.isHeld(&order) && !pending.IsOutstanding {
+			heldCounts[order.Held]++
 			continue
 		}
 		status.WaitingCount++

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/console"
@@ -283,6 +284,37 @@ func TestValveMovedByHandShowsAsDrifted(t *testing.T) {
 	p.runCommand("set input 0 410")
 	waitForState(`"40" +applied .* reports 41\n`)
 	p.requireWrites("holding 0 400")
+}
+
+func TestConsoleAndSignerCheckPayloadsAgainstTheMap(t *testing.T) {
+	t.Parallel()
+	c, mapPath := startConsoleCluster(t), newPLC(t, false).mapPath
+	server := c.startConsole(0, "--map", mapPath)
+	requestDraft := func(payload string) (draft console.Draft, err error) {
+		request := console.DraftRequest{Order: &console.OrderRequest{Subject: "gate", Payload: payload, Groups: []string{"*"}}}
+		err = server.operator.Call(t.Context(), http.MethodPost, "/v1/drafts", request, &draft)
+		return draft, err
+	}
+	_, draftErr := requestDraft("clsoe")
+	unchecked := c.Network.NewOrder("gate", time.Now().UnixMilli(), []byte("clsoe")).File
+	proposalErr := server.operator.Call(t.Context(), http.MethodPost, "/v1/proposals", console.ProposalRequest{Record: string(unchecked.Armor())}, new(any))
+	for _, err := range []error{draftErr, proposalErr} {
+		if !strings.Contains(fmt.Sprint(err), `the payload is "clsoe"`) {
+			t.Errorf("error %v, expected a refusal of the payload", err)
+		}
+	}
+
+	signerMapPath := writeTemporaryFile(t, "subject,connection,write,min,max\ngate,tcp://127.0.0.1,holding 0,0,50\n")
+	server.proposeText("gate", "80")
+	startSigner(t, c.Network.Chain, c.Network.Administrators[0], "--follow", "--console", server.url, "--map", signerMapPath).waitForOutput("expected a number from 0 to 50")
+
+	requireSuccess(t, os.WriteFile(mapPath, []byte("subject,connection,write,values\ngate,tcp://127.0.0.1,holding 0,clsoe=0\n"), 0o600))
+	_, err := requestDraft("clsoe")
+	requireSuccess(t, err)
+	requireSuccess(t, os.WriteFile(mapPath, []byte("subject"), 0o600))
+	if draft, err := requestDraft("clsoe"); err != nil || !strings.Contains(fmt.Sprint(draft.Warnings), "earlier map") {
+		t.Errorf("warnings %q and error %v, expected the last valid map to apply", draft.Warnings, err)
+	}
 }
 
 // TestModbusPageWorks runs the shell blocks of the page as one script, on unused ports.

@@ -113,10 +113,16 @@ func (d *drafter) draftOrders(ctx context.Context, body DraftRequest) (*record.D
 			return nil, fmt.Errorf("line %d: %w", drafts[index].Line, err)
 		}
 	}
-	if body.Order != nil && len(drafts) == 1 {
-		return record.NewDocument(document.Files()[0]), nil
+	warnings, err := d.checkPayloads(document, func(index int) string {
+		if body.Order != nil {
+			return "order"
+		}
+		return fmt.Sprint("line ", drafts[index].Line)
+	})
+	if d.warnings = append(d.warnings, warnings...); body.Order != nil && len(drafts) == 1 {
+		document = record.NewDocument(document.Files()[0])
 	}
-	return document, nil
+	return document, err
 }
 
 // outrankProposals makes the later decision prevail, also where versions are ahead of the clock.

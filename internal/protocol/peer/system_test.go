@@ -194,6 +194,38 @@ func TestImageFromBeforeTheReplacementRepeatsNoCommand(t *testing.T) {
 	}
 }
 
+// These new witnesses have known only each other, so their own copy has brought them nothing.
+func TestOldWitnessesHandOverTheRecordsOfAnOfflineStation(t *testing.T) {
+	runSystemTest(t, func(f *systemFleet) {
+		f.newWitnesses = f.addPeers(3, wiredClass)
+		for _, w := range f.newWitnesses {
+			w.config.Bootstrap = listAddresses(f.newWitnesses)
+			f.enrollAnew(w)
+		}
+		restoreImage, others := f.takeDiskImage(f.station), f.peers[:len(f.peers)-3]
+		command := f.signPlantOrder("dose", 0, record.Header{OneShot: true})
+		head := f.signPlantOrder("old head", 0, record.Header{
+			Subject: "weir", TargetGroups: []string{"south"}, IssuedAt: credentials.Epoch - 2*orderset.Retention.Milliseconds(),
+		})
+		f.publishAt(command, others...)
+		f.publishAt(head, f.oldWitnesses...)
+		f.Run(registrationDelay)
+		f.station.host.Offline = true
+		order := f.signList(buildWitnessList(f.newWitnesses))
+		f.publishAt(order, f.relays...)
+		f.waitForReceipt(order, survey.StateApplied, "", f.oldWitnesses...)
+		setOffline(true, f.oldWitnesses...)
+		if count := countHolders(head, f.newWitnesses...); count < 2 {
+			f.t.Errorf("%d new witnesses have the old head, expected a majority", count)
+		}
+		f.station.host.Offline = false
+		restoreImage(f.relays...)
+		f.waitForReceipt(order, survey.StateApplied, "", f.station)
+		f.settle()
+		f.requireOutcome([]string{"dose"}, "dose: fenced")
+	})
+}
+
 func TestWrongListLeavesTheOldWitnessesInForce(t *testing.T) {
 	runSystemTest(t, func(f *systemFleet) {
 		list := buildWitnessList(f.newWitnesses)

@@ -141,6 +141,8 @@ func ReadAnswer(reader *wire.Reader) Answer {
 // Page is a part of a witness's table, or the request for it.
 type Page struct {
 	IsRequest, IsLast bool
+	// IsHandover marks a page that nobody has requested, and the request that acknowledges it with its IsLast.
+	IsHandover bool
 	// FirstSerial is the lowest serial number that the page covers, and NextSerial that of the next page.
 	FirstSerial, NextSerial uint32
 	// SizeLimit is set in a request, and Tokens in its answer.
@@ -150,7 +152,7 @@ type Page struct {
 
 // Encode returns the body of a message of KindPage.
 func (p Page) Encode() []byte {
-	encoded := binary.BigEndian.AppendUint32([]byte{wire.EncodeFlags(p.IsRequest, p.IsLast)}, p.FirstSerial)
+	encoded := binary.BigEndian.AppendUint32([]byte{wire.EncodeFlags(p.IsRequest, p.IsLast, p.IsHandover)}, p.FirstSerial)
 	if p.IsRequest {
 		return binary.AppendUvarint(encoded, uint64(p.SizeLimit))
 	}
@@ -164,7 +166,7 @@ func (p Page) Encode() []byte {
 // DecodePage is the inverse of Page.Encode. The result aliases body.
 func DecodePage(body []byte) (p Page, err error) {
 	reader := wire.NewReader(body)
-	reader.Flags(&p.IsRequest, &p.IsLast)
+	reader.Flags(&p.IsRequest, &p.IsLast, &p.IsHandover)
 	if p.FirstSerial = reader.Uint32(); p.IsRequest {
 		p.SizeLimit = reader.Count(MaxPageSize)
 		return p, reader.Finish()

@@ -207,13 +207,14 @@ func (s *Service) updateAnswer(now time.Duration, w *contact) (answer fence.Answ
 
 func (s *Service) handlePage(now time.Duration, l *link.Link, body []byte) error {
 	page, err := registration.DecodePage(body)
-	if err != nil {
+	switch w := s.contacts.findByLink(l); {
+	case err != nil:
 		return err
-	} else if page.IsRequest {
+	case page.IsHandover:
+		s.handleHandoverPage(now, l, page, len(body))
+	case page.IsRequest:
 		s.servePage(now, l, page)
-		return nil
-	}
-	if w := s.contacts.findByLink(l); w != nil && w.exchange.pageRequest.sentCount > 0 && page.FirstSerial == w.exchange.nextSerial {
+	case w != nil && w.exchange.pageRequest.sentCount > 0 && page.FirstSerial == w.exchange.nextSerial:
 		s.server.tokens.MergePage(page)
 		w.exchange.nextSerial, w.exchange.hasTokens, w.exchange.pageRequest = page.NextSerial, page.IsLast, request{}
 		w.exchange.progressAt, s.start.headsProgressAt = now, now

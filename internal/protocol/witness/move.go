@@ -60,6 +60,7 @@ type candidate struct {
 	asked     registration.Request
 	nonce     uint64
 	keptUntil time.Duration
+	handover  handover
 }
 
 // SetCandidates begins the registration at the next list, or only updates its addresses. An empty list ends it.
@@ -205,6 +206,8 @@ func (s *Service) askCandidate(now time.Duration, c *candidate) {
 		c.request = request{}
 		c.attempts.addFailure(now, s.config.Random, 2, s.getMoveRetryDelay())
 		s.wakeAt(c.attempts.getRetryTime(s.getMoveRetryDelay()))
+		return
+	case question.Token != nil && !s.advanceHandover(now, c):
 		return
 	case question.Nonce != c.asked.Nonce || question.Seen != c.asked.Seen || c.request.sentCount == 0:
 		c.asked, c.nonce, c.request = question, s.config.Random.Uint64(), request{}

@@ -25,9 +25,9 @@ const (
 
 // server is the state of a peer as a witness.
 type server struct {
-	starts     *starts.Server
-	tokens     *registration.Table
-	pageBudget wire.Budget
+	starts                     *starts.Server
+	tokens                     *registration.Table
+	pageBudget, handoverBudget wire.Budget
 	// refusedName is the latest station that the disk cap has kept this peer from serving.
 	refusedName string
 	refusedAt   time.Duration

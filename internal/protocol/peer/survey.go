@@ -53,7 +53,7 @@ func (p *Peer) buildSurveyConfig(random *rand.Rand) survey.Config {
 		VerifyCertificate: p.chain.VerifyCertificate, IsRevoked: p.chain.IsRevoked, FindResult: p.actuators.GetReceipt, GetAlarms: p.getAlarms,
 		Version: cmp.Or(p.config.Version, "unknown"), GetSavedChain: p.chain.GetSavedChain,
 		GetOfferRate: p.transfer.GetOfferRate, GetWallTime: p.getSurveyWallTime, ListAbandonedOrders: p.chain.ListAbandonedOrders,
-		MayBeOnlyPath: p.transfer.MayBeOnlyPath, ListHeads: p.listOwnHeads,
+		MayBeOnlyPath: p.transfer.MayBeOnlyPath, ListHeads: p.listOwnHeads, Channel: p.describeSurveyChannel(),
 		IsBootstrapPeer: func(l *link.Link) bool {
 			bootstrap, _ := p.overlay.ListContacts()
 			return slices.ContainsFunc(bootstrap, func(contact overlay.Contact) bool { return contact.Link == l })
@@ -63,6 +63,18 @@ func (p *Peer) buildSurveyConfig(random *rand.Rand) survey.Config {
 		},
 		IsWitnessLink: func(l *link.Link) bool { return p.isWitnessing(p.now, l) && !p.chain.IsChainOnly(l) },
 	}
+}
+
+func (p *Peer) describeSurveyChannel() (channel survey.Channel) {
+	if p.config.Cell.IsBase() {
+		channel.ComputeExchangeTime = func(requestSize, replySize int) time.Duration {
+			return p.cell.base.ComputeExchangeTime(requestSize, replySize)
+		}
+	}
+	if p.config.Cell.IsBase() || p.config.Cell.IsStation() {
+		channel.IsCellLink = p.isCellLink
+	}
+	return channel
 }
 
 func (p *Peer) listOwnHeads(now time.Duration) (heads []survey.Head) {

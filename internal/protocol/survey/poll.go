@@ -2,6 +2,7 @@ package survey
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -63,9 +64,12 @@ func (s *Surveyor) handlePoll(now time.Duration, l *link.Link, p poll, pollSize 
 	if !isForwarder {
 		s.getLeafSurvey(p.nonce).wireBytes += l.ComputeWireSize(pollSize)
 	}
+	isOnChannel := s.config.Channel.contains(l)
 	if prefixes := s.resolveOrders(p); prefixes == nil {
-		s.sendMessage(l, link.Message{Kind: KindListRequest, Body: encodeNonce(p.nonce)})
-	} else if receipt := s.signReceipt(now, p.nonce, prefixes); isForwarder {
+		s.sendMessage(l, link.Message{Kind: KindListRequest, Body: encodeNonce(p.nonce), Unacknowledged: isOnChannel})
+	} else if receipt := s.signReceipt(now, p.nonce, prefixes); isOnChannel {
+		s.sendOnChannel(l, KindAnswer, append(encodeNonce(p.nonce), receipt.Encoded...))
+	} else if isForwarder {
 		s.sendMessage(l, link.Message{Kind: KindAnswer, Body: append(encodeNonce(p.nonce), receipt.Encoded...), Unacknowledged: isRelay && !p.isUrgent})
 	} else {
 		s.answerInBursts(now, l, p, receipt)
@@ -103,7 +107,10 @@ func (s *Surveyor) pollNeighbors(now time.Duration, current *session) {
 			continue
 		}
 		state := current.neighbors.Add(l)
-		if state.pollAt == 0 {
+		if s.config.Channel.leadsToStation(l) {
+			state.pollAt, s.channelAt = cmp.Or(state.pollAt, now), now
+			continue
+		} else if state.pollAt == 0 {
 			state.pollAt = s.drawFirstPollTime(now, current, l)
 		}
 		if now < state.pollAt || state.answer != nil || l.QueuedBytes(link.PrioritySurvey) > 0 {
@@ -131,7 +138,9 @@ func (v *session) startPoll(now time.Duration, l *link.Link, hasList bool) []byt
 
 // handleListRequest serves a station that lacks a surveyed order, or holds others in the same span.
 func (s *Surveyor) handleListRequest(now time.Duration, l *link.Link, current *session) {
-	if state := current.neighbors.Get(l); state != nil && state.mayRequestList {
+	if state := current.neighbors.Get(l); state != nil && s.config.Channel.leadsToStation(l) {
+		state.needsList = true
+	} else if state != nil && state.mayRequestList {
 		s.sendMessage(l, link.Message{Kind: KindPoll, Body: current.startPoll(now, l, true)})
 	}
 }
@@ -177,6 +186,9 @@ func (s *Surveyor) handleAnswer(now time.Duration, l *link.Link, current *sessio
 		return
 	}
 	state.answer, state.isAnswerEarly = receipt, !isPending && current.collection == nil
+	if s.config.Channel.leadsToStation(l) {
+		current.answerSize = len(encoded)
+	}
 	if current.collection != nil {
 		current.collection.addReceipt(device.Serial, device.DeviceKey, receipt)
 	} else if isPending {

@@ -66,7 +66,9 @@ type session struct {
 	isResumed, hasFirstRounds bool
 	// feedbackTime is the survey's age when a round first showed that this peer's receipt had arrived, or 0.
 	feedbackTime time.Duration
-	neighbors    link.Table[neighborState]
+	// answerSize is that of the latest receipt from a station of a cell.
+	answerSize int
+	neighbors  link.Table[neighborState]
 	// collection is nil except at the operator, which needs no forwarding.
 	collection *Collection
 	forwarding
@@ -93,7 +95,8 @@ type neighborState struct {
 	isPolled, isAnswerEarly bool
 	answer                  *Receipt
 	// mayRequestList is set while the latest poll, which had no list of orders, may be repeated with one.
-	mayRequestList bool
+	// needsList is set once a station of a cell has asked for that.
+	mayRequestList, needsList bool
 	// inbox is the unverified rest of a batch of inboxSize bytes.
 	inbox     []byte
 	inboxSize int
@@ -286,11 +289,11 @@ func (s *Surveyor) spreadRound(now time.Duration, current *session, next *round)
 		}
 		isPublicRelay := class.IsRelay && class.IsPublic
 		// A leaf next to the operator hears only of the first round, unless it fetches that.
-		isOperatorOffer := current.collection != nil && (class.IsRelay || next.number == 0)
+		isOperatorOffer := current.collection != nil && (class.IsRelay || next.number == 0 && !s.config.Channel.leadsToStation(l))
 		// A leaf that forwards loses its subscription with the link or the session, and is not polled once its own receipt is final.
 		mayHaveSubscribed := !class.IsRelay && !state.isIntroduced && (current.isResumed || l.OpenedAt() > current.startedAt) || s.probeLeaf(now, current, l)
 		state.isIntroduced, state.isProbed = true, state.isProbed || mayHaveSubscribed
-		if isPublicRelay || state.isSubscriber || mayHaveSubscribed || !isRelay || isOperatorOffer || includesNAT && class.IsRelay {
+		if isPublicRelay || state.isSubscriber || mayHaveSubscribed || !isRelay && !s.config.Channel.leadsToStation(l) || isOperatorOffer || includesNAT && class.IsRelay {
 			s.sendMessage(l, link.Message{Kind: KindAnnounce, Body: body, Unacknowledged: !isPublicRelay && current.collection == nil && !mayHaveSubscribed && (class.IsRelay || !state.isSubscriber)})
 		}
 	}
@@ -304,7 +307,7 @@ func (s *Surveyor) probeLeaf(now time.Duration, current *session, l *link.Link) 
 		return false
 	}
 	known := s.getLinkState(l)
-	if state.isProbed = known.isGateway || current.elapsed >= probeTime && current.hasFirstRounds && now >= known.nextProbeAt; state.isProbed {
+	if state.isProbed = known.isGateway || current.elapsed >= probeTime && current.hasFirstRounds && now >= known.nextProbeAt && s.takeProbeTurn(now, l); state.isProbed {
 		known.nextProbeAt = now + probeInterval
 	}
 	return state.isProbed

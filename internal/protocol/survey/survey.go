@@ -45,6 +45,7 @@ type Config struct {
 	PublicKeyCost time.Duration
 	// Version is that of the program.
 	Version string
+	Channel Channel
 
 	IsNeighbor        func(*link.Link) bool
 	IsBootstrapPeer   func(*link.Link) bool
@@ -106,6 +107,8 @@ type Surveyor struct {
 	turns                                  []turn
 
 	fetchAt, verifyAt, sendAt, tickAt, leafAt time.Duration
+	// At a base, channelAt is the time of the next pollNextStation, which is not before channelFreeAt.
+	channelAt, channelFreeAt time.Duration
 }
 
 // linkState exists only for links that have carried a poll or an announcement.
@@ -131,7 +134,7 @@ func New(config Config) *Surveyor {
 		config:   config, cpuBudget: wire.NewBudget(cpuShare, cpuSlice.Seconds()), startBudget: wire.NewBudget(1/StartInterval.Seconds(), StartBurst),
 		downlinkBudget: newDownlinkBudget(config.Endpoint.GetAccessEstimate()),
 		headsExpireAt:  wire.Past,
-		fetchAt:        wire.Never, verifyAt: wire.Never, sendAt: wire.Never, tickAt: wire.Never, leafAt: wire.Never,
+		fetchAt:        wire.Never, verifyAt: wire.Never, sendAt: wire.Never, tickAt: wire.Never, leafAt: wire.Never, channelAt: wire.Never,
 	}
 }
 
@@ -217,6 +220,9 @@ func (s *Surveyor) HandleTimer(now time.Duration) {
 	if now >= s.leafAt {
 		s.runLeafTimers(now)
 	}
+	if now >= max(s.channelAt, s.channelFreeAt) {
+		s.channelAt = s.pollNextStation(now)
+	}
 	if now >= s.sendAt {
 		s.sendBatches()
 	}
@@ -224,7 +230,7 @@ func (s *Surveyor) HandleTimer(now time.Duration) {
 
 // NextDeadline returns the time at which to call HandleTimer, or wire.Never.
 func (s *Surveyor) NextDeadline() time.Duration {
-	return min(s.fetchAt, s.tickAt, s.verifyAt, s.sendAt, s.leafAt)
+	return min(s.fetchAt, s.tickAt, s.verifyAt, s.sendAt, s.leafAt, max(s.channelAt, s.channelFreeAt))
 }
 
 func (s *Surveyor) findSession(nonce uint64) *session {
@@ -268,7 +274,7 @@ func (s *Surveyor) isForwarder() bool {
 	}
 	relayCount := 0
 	for l := range s.listNeighbors() {
-		if !s.config.IsNeighbor(l) {
+		if !s.config.IsNeighbor(l) || s.config.Channel.leadsToBase(l) {
 			continue
 		}
 		isRelay := l.GetRemoteAccess().IsRelay
@@ -279,7 +285,7 @@ func (s *Surveyor) isForwarder() bool {
 			relayCount++
 		}
 	}
-	return relayCount < minRelayLinkCount
+	return relayCount < minRelayLinkCount && !s.config.Channel.isAtStation()
 }
 
 // selectPriority returns the lowest priority, except for a station's reply to a poll. Receipts can be routed around

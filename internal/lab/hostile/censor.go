@@ -12,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // One in censoredDivisor orders is censored.
@@ -23,12 +24,19 @@ type censor struct {
 	*attacker
 	// admitted is the core's index without the censored orders. It is nil until getAdmittedIndex is called.
 	admitted *orderset.Index
+	// isActive is set at the first step of the attack.
+	isActive bool
 }
 
 // isCensored selects by ID prefix, so all censors agree, and adds the first order that is published.
 func (c *censor) isCensored(prefix uint64) bool {
 	published := c.workload.Orders[c.plan.HistoryCount:]
 	return prefix%censoredDivisor == 0 || len(published) > 0 && prefix == published[0].ID.Prefix()
+}
+
+// isSuppressed keeps a censored order from the broadcasts of a base.
+func (c *censor) isSuppressed(id record.OrderID) bool {
+	return c.isActive && c.isCensored(id.Prefix())
 }
 
 func (c *censor) getAdmittedIndex() *orderset.Index {
@@ -119,4 +127,7 @@ func (c *censor) nameAdmittedSuccessors(l *link.Link, message *link.Message) {
 	}
 }
 
-func (c *censor) runStep(time.Duration) time.Duration { return wire.Never }
+func (c *censor) runStep(time.Duration) time.Duration {
+	c.isActive = true
+	return wire.Never
+}

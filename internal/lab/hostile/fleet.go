@@ -173,7 +173,12 @@ func (v *fleetView) computeEnrolledRate(victim *scenario.Group) float64 {
 }
 
 func computeCapRate(victim *scenario.Group) float64 {
-	return maxDownlinkShare * link.ConvertToBytesPerSecond(victim.Link.DownKbit)
+	rate := link.ConvertToBytesPerSecond(victim.Link.DownKbit)
+	if cell := victim.Cell; cell != nil { // Its stations divide one cap, and the smallest packet pays the overhead too.
+		overheadBytes := rate * cell.OverheadMilliseconds / 1000
+		rate *= packetOverhead / (packetOverhead + overheadBytes) / float64(min(cell.Size, victim.Count))
+	}
+	return maxDownlinkShare * rate
 }
 
 // newVictimBudget returns the unrequested bytes that this attacker may send on one link to a peer of victim.

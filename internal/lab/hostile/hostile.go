@@ -63,7 +63,8 @@ func New(now time.Duration, config Config) (Peer, error) {
 	case scenario.BehaviorDelay:
 		a.behavior = newDelay(a)
 	case scenario.BehaviorCensor:
-		a.behavior = &censor{attacker: a}
+		c := &censor{attacker: a}
+		a.behavior, config.Core.IsBroadcastSuppressed = c, c.isSuppressed
 	case scenario.BehaviorLie:
 		a.behavior = newLie(a)
 	case scenario.BehaviorReplay:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -20,6 +21,10 @@ const (
 
 func describeLink(core *peer.Status) client.LinkStatus {
 	access := core.Access
+	if core.Cell.Base.IsValid() { // A station measures nothing, and has the rate of the channel from its base.
+		rate := link.ConvertKbit(core.Cell.Kbit)
+		access.Uplink, access.Downlink, access.IsUplinkMeasured, access.IsDownlinkMeasured = rate, rate, true, true
+	}
 	status := client.LinkStatus{NAT: string(core.NAT), NATTimeoutSeconds: math.Floor(access.NATTimeout.Seconds()), Role: "leaf", Metered: access.IsMetered}
 	if access.IsHub {
 		status.Role = "hub"

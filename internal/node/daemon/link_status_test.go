@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -28,5 +29,14 @@ func TestLinkStatusSaysWhichOrdersMeetTheDeadline(t *testing.T) {
 		if status.Deadline != test.expected || status.MaxOrderBytes != test.expectedBytes || (status.DownlinkKbit > 0) != test.isMeasured {
 			t.Errorf("%+v: status %+v", test, status)
 		}
+	}
+}
+
+func TestStationOfACellHasTheCapacityOfItsChannel(t *testing.T) {
+	core := peer.Status{Neighbors: []peer.NeighborStatus{{}}}
+	core.Neighbors[0].Responsive, core.Neighbors[0].RoundTrip = true, time.Second
+	core.Cell.Base, core.Cell.Kbit = netip.MustParseAddrPort("192.0.2.1:7450"), 9.6
+	if status := describeLink(&core); status.DownlinkKbit != 9.6 || status.Deadline != client.CapacitySmallOrders {
+		t.Errorf("status %+v, expected small orders at 9.6 kbit/s", status)
 	}
 }

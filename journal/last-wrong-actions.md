@@ -29,3 +29,9 @@ The fences of single actuators are now lowered too, which a corrected clock had 
 
 An observer counts an unread entry just before it is retired, and the count is saved after the retirement. A crash between the two loses that increment of the counter.
 Keeping such entries instead would let a dead observer stop retirement for good. The list of saved states now ends with the revoked keys, which replaces the time of a revocation at each station.
+
+## A postdated order after a wipe
+
+A harsh run of the promise check (seed 202) reported reversals at three stations. Each had run a setpoint that was dated 20 s ahead, and then a higher command. Each was wiped inside a partition before that date,
+so the setpoint looked new and ran again, up to 1.6 s before the command arrived. No witness could supply the command within the bounded wait, which is a documented exception that the checker lacked for this case.
+The stations did hold the setpoint 2 to 7 s before its issue time. Holding such an order for the fence would have prevented these three, but would let an urgent setpoint from a fast clock wait for the witnesses. It was not tried.

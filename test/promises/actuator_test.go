@@ -120,13 +120,26 @@ func (c *checker) reportEarlierActuation(rule string, observed event, actuations
 		}
 		found := newViolation(rule, observed, "%s order %.8s as attempt %d, after order %.8s on disk %d",
 			observed.Kind, observed.Entry.ID, observed.Entry.Attempt, previous.order.ID, previous.disk)
-		if !c.isOutsideAssumption(previous.order.ID, disk, previous.disk) && !c.isImageUndetectable(observed, disk, previous.disk) {
+		if !c.isOutsideAssumption(previous.order.ID, disk, previous.disk) && !c.isImageUndetectable(observed, disk, previous.disk) &&
+			!c.isUnsuppliedAbovePostdated(observed, disk, previous) {
 			c.violations = append(c.violations, found)
 			return
 		}
 		outside = []violation{found}
 	}
 	c.outsideAssumption = append(c.outsideAssumption, outside...)
+}
+
+// isUnsuppliedAbovePostdated reports whether a postdated order looks newer than disk, and so needs no fence, while no majority of
+// the witnesses could supply the higher order that a lost disk had run.
+func (c *checker) isUnsuppliedAbovePostdated(observed event, disk *diskHistory, previous actuation) bool {
+	id := observed.Entry.ID
+	seenAt, isInLog := disk.seenAt[previous.order.ID]
+	if previous.disk >= disk.disk || isInLog && seenAt < observed.Time || c.signedAt[id] > disk.startedAt || c.issuedAt[id] < disk.startedAt {
+		return false
+	}
+	end := min(observed.Time, disk.resumedAt+lowerOrderTimeout)
+	return !disk.isOnline(disk.resumedAt+overtakingMargin, end) || !c.hasServingMajority(disk.peer, disk.startedAt, end)
 }
 
 func (c *checker) checkExpiry(observed event, disk *diskHistory) {

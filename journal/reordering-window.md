@@ -9,7 +9,7 @@ Two runs were traced. In 56 of their 57 cases, the two orders were first logged 
 Neither desk knows the other order, and each relay passes on whichever it gets first, so nobody can name the lower one. A small lower order reached the log 10 to 110 ms after the handout.
 Shared syncs had shortened the time from a header to its handout, which had absorbed that gap. This last step is inferred: 0a6a2e76 was not run again.
 
-The goal was set for another load, in which the second desk follows within 3 s. `-loads staggered` now has that timing, but neither its 32 peers nor its slow links.
+The goal was set for another load, in which the second desk follows within 3 s. `-loads staggered` now has that timing, but no slow links and no faults at a desk.
 
 ## Options
 
@@ -24,7 +24,13 @@ The goal was set for another load, in which the second desk follows within 3 s. 
 |---|---|---|---:|---|---|
 | Ordinary | no | 71, 72 | 9,396 | 5.9, 6.3 | 0.07 / 0.36 |
 | Ordinary | yes | 71 to 73 | 18,417 | 0.7, 0, 0 | 0.17 / 0.34 |
+| Ordinary | yes | 202 | 6,222 | 3.2 | 0.18 / 0.34 |
+| Ordinary | yes, also for short lifetimes | 201 to 203 | 18,383 | 0 to 1.0; 0.3 in all | |
 | Staggered | no | 101 to 103 | 18,607 | 0, 0, 0.2 | |
+| Staggered, 32 peers | yes, also for short lifetimes | 301, 302 | 17,498 | 0, 0 | |
+| Harsh: wrong drafting clocks, faults at a desk | yes | 202 | 9,037 | 8.1, not traced | |
 
-So the staggered load met the goal without it. The window costs a command 0.1 s on these links, and nothing where its body or its sync takes longer.
+Seed 202's cases were two commands with a lifetime of 10 s, which never waited for a lower order. Such a command now waits for a tenth of what remains.
+
+The staggered load met the goal without it. The window costs a command 0.1 s on these links, and nothing where its body or its sync takes longer.
 Other lengths were not tried. An order that is published later than the window, or across a partition, is still overtaken and reported.

@@ -15,6 +15,9 @@ import (
 // LowerOrderTimeout is how long a command waits for a lower order of its subject that cannot run yet.
 const LowerOrderTimeout = 10 * time.Second
 
+// shortWaitDivisor gives a command with a short lifetime a wait for the orders that are already on their way.
+const shortWaitDivisor = 10
+
 // evaluation is the state of one call of DecideSubject.
 type evaluation struct {
 	Subject
@@ -93,11 +96,13 @@ func (e *evaluation) isCursorDue() bool {
 }
 
 // awaitsLowerOrder reports whether a command still waits for the orders below it. The wait begins when the command
-// could first run, and never lasts until it expires.
+// could first run. It leaves the command LowerOrderTimeout of its lifetime, or else all but 1/shortWaitDivisor of what remains.
 func (e *evaluation) awaitsLowerOrder(command *Order) bool {
-	endsAt := max(command.CompletedAt, e.StartWaitEndedAt, e.TimeKnownAt) + LowerOrderTimeout
+	beganAt := max(command.CompletedAt, e.StartWaitEndedAt, e.TimeKnownAt)
+	endsAt := beganAt + LowerOrderTimeout
 	if command.ExpiresAt != 0 && !e.IncludesExpired {
-		endsAt = min(endsAt, e.convertWallTime(command.ExpiresAt, e.Time.Latest)-LowerOrderTimeout)
+		remaining := e.convertWallTime(command.ExpiresAt, e.Time.Latest) - beganAt
+		endsAt = min(endsAt, beganAt+max(remaining-LowerOrderTimeout, remaining/shortWaitDivisor))
 	}
 	return e.isBefore(endsAt)
 }

@@ -78,6 +78,11 @@ var ruleCases = []ruleCase{
 	{name: "that wait ends before the command expires", kinds: "sc", statuses: []string{"awaits_body", "pending"}, rank: 2, attempt: 1, reviewDelay: 8 * time.Second,
 		prepare: func(s *decision.Subject, _ *decision.Evidence) {
 			s.Orders[0].IsComplete, s.Orders[1].ExpiresAt = false, 110_000
+			s.Orders[1].CompletedAt -= time.Second
+		}},
+	{name: "a short lifetime leaves a tenth for that wait", kinds: "sc", statuses: []string{"awaits_body", "awaits_lower_order"}, reviewDelay: 800 * time.Millisecond,
+		prepare: func(s *decision.Subject, _ *decision.Evidence) {
+			s.Orders[0].IsComplete, s.Orders[1].ExpiresAt = false, 110_000
 		}},
 	{name: "an expired lower order delays nothing", kinds: "sc", statuses: []string{"expired", "pending"}, rank: 2, attempt: 1,
 		prepare: func(s *decision.Subject, _ *decision.Evidence) {

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,12 +10,17 @@ import (
 
 // Neither desk knows the other's order, and the relay passes on the command before it has the setpoint.
 func TestCommandWaitsForALowerOrderThatIsPublishedAtTheSameTime(t *testing.T) {
-	runSite(t, func(_ *testing.T, s *site) {
-		s.LossRate = 0
-		lower, higher := s.signOrder("open", record.Header{}), s.signOrder("dose", record.Header{OneShot: true})
-		s.publishAt(higher, s.relay)
-		s.Run(60 * time.Millisecond)
-		s.publishAt(lower, s.witnesses[0])
-		s.expectActions(time.Second, "open", "dose")
-	})
+	t.Parallel()
+	for _, lifetime := range []time.Duration{0, 5 * time.Second} {
+		t.Run(fmt.Sprint("lifetime ", lifetime), func(t *testing.T) {
+			runSite(t, func(_ *testing.T, s *site) {
+				s.LossRate = 0
+				lower := s.signOrder("open", record.Header{})
+				s.publishAt(s.signOrder("dose", record.Header{OneShot: true, ExpiresAt: lifetime.Milliseconds()}), s.relay)
+				s.Run(60 * time.Millisecond)
+				s.publishAt(lower, s.witnesses[0])
+				s.expectActions(time.Second, "open", "dose")
+			})
+		})
+	}
 }

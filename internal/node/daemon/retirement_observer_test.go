@@ -1,14 +1,17 @@
 package daemon
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/record"
 )
 
-func TestObserverCountsARetiredOrderAsSkipped(t *testing.T) {
+func TestSkippedAndLostRetiredEntriesAreReported(t *testing.T) {
 	t.Parallel()
 	witness := enrollPeer(t, 1)
 	witness.LossPercent = 0
@@ -27,11 +30,15 @@ func TestObserverCountsARetiredOrderAsSkipped(t *testing.T) {
 		return !isFound
 	})
 	station.applyNext(observer, "close", 1)
-	for range 2 {
+	for _, isTruncated := range []bool{false, true} {
 		if count := station.consumers.List()[0].SkippedCount; count != 1 {
 			t.Errorf("skipped_count %d, expected 1", count)
 		}
-		station.stop()
-		station.start()
+		if station.stop(); isTruncated {
+			requireSuccess(t, os.Truncate(filepath.Join(station.Directory.StorePath(), store.LogDirectoryName, "retired"), 1))
+		}
+		if status := station.start().GetStatus(); hasProblem(status, client.ProblemLogDamaged) != isTruncated {
+			t.Errorf("problems %v, expected %s exactly if the file of retired records is truncated", status.Problems, client.ProblemLogDamaged)
+		}
 	}
 }

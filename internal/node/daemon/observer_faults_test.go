@@ -89,6 +89,10 @@ func TestObserverLosesNoCommandToAFailedWriteOrAnEarlyAcknowledgement(t *testing
 	if !client.HasCode(err, client.CodeInvalidRequest) {
 		t.Errorf("error %v, expected a refusal before the handout", err)
 	}
+	station.waitForStatus("the end of the command's wait for a lower order", func(client.Status) bool {
+		order, err := station.log.GetOrder(command.ID.String())
+		return err == nil && order.Held == ""
+	})
 	isFailing.Store(true)
 	if _, isFound, err := station.takeNext("logger"); isFound || err == nil {
 		t.Fatalf("order found %t, error %v, expected only the error of the disk", isFound, err)

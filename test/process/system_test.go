@@ -40,6 +40,8 @@ type systemCluster struct {
 	loadCount        atomic.Int64
 	expected         map[*localcluster.Peer]map[string]record.Header
 	attempts         map[*localcluster.Peer]map[string][]uint32
+	// maxLatency is the longest time from the issue of a command to its handout at a station that has stayed online.
+	maxLatency time.Duration
 }
 
 func startSystemCluster(t *testing.T) *systemCluster {
@@ -106,6 +108,9 @@ func (c *systemCluster) startActuator(ctx context.Context, station *localcluster
 			}
 			c.mutex.Lock()
 			c.attempts[station][delivery.ID] = append(c.attempts[station][delivery.ID], delivery.Attempt)
+			if delivery.OneShot && station != c.stations[0] {
+				c.maxLatency = max(c.maxLatency, time.Since(delivery.IssuedAt.Time))
+			}
 			c.mutex.Unlock()
 			_ = consumer.Acknowledge(ctx, client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}) // A failure shows as a repetition.
 		}
@@ -307,7 +312,7 @@ func (c *systemCluster) checkHandouts(wiped *localcluster.Peer) {
 			}
 		}
 	}
-	c.t.Logf("%d stations got %d orders in all", len(c.stations), handoutCount)
+	c.t.Logf("%d stations got %d orders in all; the slowest command took %v", len(c.stations), handoutCount, c.maxLatency)
 }
 
 // The witnesses are replaced by the page's commands and files. The change of groups is then repeated through a console.

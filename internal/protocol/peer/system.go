@@ -29,11 +29,20 @@ func (p *Peer) startSystemOrders(now time.Duration, state map[string][]byte) {
 		Device: actuatorDevice{p}, Network: p.Chain().NetworkID(), Certificate: p.config.Certificate, State: state, Logger: p.config.Logger,
 		SaveState: p.saveState, ReadOrder: p.orderSet.Read, FetchBody: p.fetchPrunedOrder, VerifyCertificate: p.chain.VerifyCertificate,
 		DescribeListWait: p.witnesses.DescribeMove, OnListsChanged: p.handleListsChanged, OnCertificate: p.replaceCertificate,
-		GetEvidence: p.GetEvidence, OnHoldEnded: p.handleEvidenceChanged,
+		GetEvidence: p.GetEvidence, OnHoldEnded: p.handleEvidenceChanged, CheckList: p.checkWitnessList,
 	})
 	if current, _ := p.system.GetWitnessLists(); current != nil {
 		p.updateContacts(now)
 	}
+}
+
+// checkWitnessList applies the rules of a radio cell.
+func (p *Peer) checkWitnessList(list system.WitnessList) error {
+	addresses := make([]netip.AddrPort, len(list))
+	for index, w := range list {
+		addresses[index], _ = netip.ParseAddrPort(w.Address) // A host name is not the address of a base.
+	}
+	return p.config.Cell.Validate(addresses)
 }
 
 func (p *Peer) wakeSystemOrders() {

@@ -226,6 +226,26 @@ func TestOldWitnessesHandOverTheRecordsOfAnOfflineStation(t *testing.T) {
 	})
 }
 
+// Regression: each command began a round of the registration, which the distant list never finished in time.
+func TestStationMovesWhileItKeepsRunningCommands(t *testing.T) {
+	runSystemTest(t, func(f *systemFleet) {
+		f.restart(f.station, f.oldWitnesses...)
+		for index, w := range f.newWitnesses {
+			w.host.Delay = time.Duration(index+1) * 60 * time.Millisecond
+		}
+		f.settle()
+		order := f.signList(buildWitnessList(f.newWitnesses), "north")
+		f.publishAt(order, f.relays...)
+		for range 30 {
+			f.publishAt(f.signPlantOrder("dose", 0, record.Header{OneShot: true}), f.oldWitnesses...)
+			f.Run(500 * time.Millisecond)
+		}
+		if state, reason := f.station.Actuators().GetReceipt(f.Now(), order.ID); state != survey.StateApplied {
+			f.t.Errorf("receipt state %d with reason %q after 30 commands, expected applied", state, reason)
+		}
+	})
+}
+
 func TestWrongListLeavesTheOldWitnessesInForce(t *testing.T) {
 	runSystemTest(t, func(f *systemFleet) {
 		list := buildWitnessList(f.newWitnesses)
@@ -377,4 +397,53 @@ func TestCertificateTakesEffectOnlyOnceSavedAndYieldsToAnInstalledOne(t *testing
 			f.t.Errorf("groups %q, expected those of the installed certificate", f.station.GetCertificate().Groups)
 		}
 	})
+}
+
+func TestSpareAtAWitnessAddressTakesOverByAList(t *testing.T) {
+	runSystemTest(t, func(f *systemFleet) {
+		w := f.oldWitnesses[0]
+		spare := f.keys.Enroll(record.Certificate{Serial: 50, Link: wiredClass})
+		w.config.Certificate, w.config.DeviceKey = spare.Certificate, spare.Key
+		f.restore(w, nil, f.relays...)
+		f.settle()
+		f.waitForReceipt(f.spread(f.signList(buildWitnessList(f.oldWitnesses))), survey.StateApplied, "", f.station)
+		f.oldWitnesses[1].host.Offline = true
+		f.restartAsEnrolled()
+		if !f.runUntilConfirmed(liveDeadline, f.station) || len(f.station.Status(f.Now()).Witnesses.Conflicts) > 0 {
+			f.t.Fatalf("witnesses %+v, expected a confirmation that needs the spare, and no conflict", f.station.Status(f.Now()).Witnesses)
+		}
+	})
+}
+
+func TestCertificateOfALaterEnrollmentKeySurvivesAWipe(t *testing.T) {
+	runSystemTest(t, func(f *systemFleet) {
+		draft := record.RotationDraft{}
+		for _, p := range f.peers {
+			draft.IssuedCertificates = append(draft.IssuedCertificates, p.GetCertificate())
+		}
+		var rotation *record.File
+		f.keys, rotation = f.keys.Rotate(credentials.RotationOptions{RetireEnrollmentKey: true, Draft: draft})
+		f.requirePublication(f.relays[0], rotation, nil)
+		f.waitForReceipt(f.spread(f.signCertificate(f.issueCertificate("south"))), survey.StateApplied, "", f.station)
+		f.issue("open", record.Header{TargetGroups: []string{"south"}})
+		f.wipeStore()
+		f.requireEndOfRecovery(moveDeadline, f.station)
+		f.requireOutcome([]string{"open again"})
+	})
+}
+
+func TestOrderOfAnAbandonedBranchOutranksNoGenuineOne(t *testing.T) {
+	t.Parallel()
+	f := &systemFleet{plantFleet: &plantFleet{testFleet: newTestFleet(t, 1), labels: map[record.OrderID]string{}}}
+	misled, falseKeys := f.addMisledPeer()
+	f.station, f.enrolled = misled, misled.GetCertificate()
+	trueKeys, genuine := f.keys, f.signCertificate(f.issueCertificate("south"))
+	f.keys = falseKeys
+	forged := f.signCertificate(f.issueCertificate("west"))
+	f.publishAt(forged, misled)
+	f.waitForReceipt(forged, survey.StateApplied, "", misled)
+	f.keys = trueKeys
+	f.pinTrueChain(misled)
+	f.publishAt(genuine, misled)
+	f.waitForReceipt(genuine, survey.StateApplied, "", misled)
 }

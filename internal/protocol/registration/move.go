@@ -11,12 +11,14 @@ type candidates struct {
 	keys [][32]byte
 	// hasMajority means that a majority of that list has answered in this round.
 	hasMajority bool
+	// isStoring postpones the next round, which would void their answers.
+	isStoring bool
 }
 
 // SetCandidates takes the devices that only the next list has. hasMajority lets the round choose its token without the
 // present witnesses, which may be gone. Each of those is still read before it gets that token.
-func (r *Registrar) SetCandidates(keys [][32]byte, hasMajority bool) {
-	r.candidates = candidates{keys, hasMajority}
+func (r *Registrar) SetCandidates(keys [][32]byte, hasMajority, isStoring bool) {
+	r.candidates = candidates{keys, hasMajority, isStoring}
 }
 
 func (r *Registrar) isCandidate(witness [32]byte) bool {

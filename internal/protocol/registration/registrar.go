@@ -148,7 +148,7 @@ func (r *Registrar) Advance(now time.Duration, majority int, minValue int64) (de
 	if r.phase == phaseStoring && r.countStatus(StatusStored) >= majority {
 		r.isStored, r.isConfirmed = true, true
 	}
-	if r.isStored && now >= r.dueAt {
+	if r.isStored && now >= r.dueAt && !r.candidates.isStoring {
 		slot := time.Duration(r.config.Certificate.Serial%slotCount) * slotTime
 		r.beginRound(now, r.roundBudget.ReadyAt(now, 1)+slot)
 	}
@@ -158,9 +158,9 @@ func (r *Registrar) Advance(now time.Duration, majority int, minValue int64) (de
 		}
 		r.writeToken(min(max(minValue, r.latestValue+1), maxValue))
 	}
-	if r.isStored {
+	if r.isStored && !r.candidates.isStoring {
 		return r.dueAt
-	} else if now < r.visitAt {
+	} else if !r.isStored && now < r.visitAt {
 		return r.visitAt
 	}
 	return wire.Never

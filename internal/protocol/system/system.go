@@ -7,6 +7,7 @@ package system
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -47,6 +48,8 @@ type Config struct {
 	ReadOrder         func(now time.Duration, id record.OrderID, callback orderset.ReadCallback)
 	FetchBody         func(record.OrderID)
 	VerifyCertificate func(*record.Certificate) error
+	// CheckList refuses a list that does not suit this device.
+	CheckList func(WitnessList) error
 	// DescribeListWait returns what the second result of GetWitnessLists waits for, or "" if it may replace the first.
 	DescribeListWait func() string
 
@@ -199,7 +202,7 @@ func (s *Service) handleRead(now time.Duration, sub *subject, result orderset.Re
 }
 
 // applyOrder takes the next step for the due order. It runs again after a change of the chain, which may know more issuers.
-func (s *Service) applyOrder(now time.Duration, sub *subject) (err error) {
+func (s *Service) applyOrder(now time.Duration, sub *subject) error {
 	order := saved{rank: sub.due.rank, payload: sub.due.payload}
 	switch {
 	case !sub.due.header.System:
@@ -212,7 +215,9 @@ func (s *Service) applyOrder(now time.Duration, sub *subject) (err error) {
 			order.installedHash = hashCertificate(s.config.Certificate)
 		}
 	case s.nextList == nil:
-		if s.nextList, err = DecodeWitnessList(order.payload); err == nil {
+		list, err := DecodeWitnessList(order.payload)
+		if err = cmp.Or(err, s.config.CheckList(list)); err == nil {
+			s.nextList = list
 			s.config.OnListsChanged(now, false)
 		}
 		return err

@@ -69,7 +69,7 @@ func (s *Service) SetCandidates(now time.Duration, list []Candidate) {
 	s.wakeAt(now)
 	if len(list) == 0 {
 		s.move = nil
-		s.start.registrar.SetCandidates(nil, false)
+		s.start.registrar.SetCandidates(nil, false, false)
 		return
 	} else if s.move == nil {
 		s.beginMove(now)
@@ -109,14 +109,14 @@ func (s *Service) omitCandidates(configured []overlay.Contact) []overlay.Contact
 }
 
 // advanceMove must precede registration.Registrar.Advance.
-func (s *Service) advanceMove(distinct []*contact) {
+func (s *Service) advanceMove(now time.Duration, distinct []*contact) {
 	m, registrar := s.move, s.start.registrar
 	if m == nil {
 		return
 	}
 	configured, _ := s.config.Overlay.ListContacts()
 	var keys []linkKey
-	readCount := 0
+	readCount, isStoring := 0, false
 	for _, c := range m.candidates {
 		if s.findCandidateLink(c, configured); !slices.ContainsFunc(distinct, func(w *contact) bool { return w.key == c.key }) {
 			keys = append(keys, c.key)
@@ -124,8 +124,11 @@ func (s *Service) advanceMove(distinct []*contact) {
 		if registrar.HasRead(c.key) {
 			readCount++
 		}
+		isDue := now >= max(m.askAt, c.attempts.getRetryTime(s.getMoveRetryDelay()))
+		isStoring = isStoring || c.link != nil && isDue && !registrar.HasStored(c.key)
 	}
-	registrar.SetCandidates(keys, readCount >= fence.CountMajority(len(m.candidates)))
+	majority := fence.CountMajority(len(m.candidates))
+	registrar.SetCandidates(keys, readCount >= majority, !m.isComplete && (isStoring || s.countStoringCandidates() >= majority))
 }
 
 // findCandidateLink accepts only a link to the listed device that has answered at one of its listed addresses.
@@ -167,6 +170,7 @@ func (s *Service) askCandidates(now time.Duration) {
 	hasMajority := s.countStoringCandidates() >= fence.CountMajority(len(m.candidates)) || len(m.candidates) == 0 && s.CanServe()
 	if m.isComplete = hasMajority && (registrar.IsStored() || now >= m.oldListDeadline); m.isComplete {
 		s.config.OnMoveCompleted()
+		s.wakeAt(now)
 	} else if hasMajority {
 		s.wakeAt(m.oldListDeadline)
 	}
@@ -205,7 +209,7 @@ func (s *Service) askCandidate(now time.Duration, c *candidate) {
 		}
 		c.request = request{}
 		c.attempts.addFailure(now, s.config.Random, 2, s.getMoveRetryDelay())
-		s.wakeAt(c.attempts.getRetryTime(s.getMoveRetryDelay()))
+		s.wakeAt(now)
 		return
 	case question.Token != nil && !s.advanceHandover(now, c):
 		return
@@ -246,11 +250,14 @@ func (s *Service) handleCandidateAnswer(now time.Duration, l *link.Link, answer 
 		return true, nil
 	}
 	isCurrent, err := s.start.registrar.HandleAnswer(now, c.key, &c.asked, answer.Token)
-	if c.request = (request{}); err != nil || answer.Token.Status.IsRefusal() {
+	isUnstored := isCurrent && c.asked.Token != nil && !s.start.registrar.HasStored(c.key)
+	if c.request = (request{}); err != nil || answer.Token.Status.IsRefusal() || isUnstored {
 		c.obstacle = cmp.Or(refusalTexts[answer.Token.Status], "cannot store it")
 		c.attempts.addRefusal(now, s.config.Random, s.getMoveRetryDelay())
 	} else if isCurrent {
-		c.obstacle, c.attempts = "has answered", backoff{}
+		if c.obstacle = "has answered"; c.asked.Token != nil {
+			c.attempts = backoff{}
+		}
 	}
 	if errors.Is(err, wire.ErrMisbehavior) {
 		return true, err

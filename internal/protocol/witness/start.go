@@ -250,7 +250,7 @@ func (s *Service) advanceStart(now time.Duration) {
 	st.clock.SetWitnesses(now, knowntime.Witnesses{
 		Count: s.contacts.count(), AreNeighbors: witnesses.AreNeighbors, AreCostly: s.isLinkCostly(),
 	})
-	s.advanceMove(distinct)
+	s.advanceMove(now, distinct)
 	st.registrar.RetainAnswers(func(key linkKey) bool {
 		return slices.ContainsFunc(distinct, func(w *contact) bool { return w.key == key })
 	})

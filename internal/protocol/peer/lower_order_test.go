@@ -100,6 +100,32 @@ func TestInventedLowerOrderDelaysACommandOnlyUntilItsSenderIsFoundOut(t *testing
 	f.requireActions(station, "dose 1", "dose 2")
 }
 
+// The body takes over 10 s, during which the sender of the name fails to serve it and its other offers.
+func TestInventedLowerOrderAddsNoWaitAfterALongBody(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	relay := f.addPeer(wiredClass)
+	liar := f.addPeer(wiredClass, relay)
+	station := f.addStation(narrowbandClass, relay, liar)
+	f.settle()
+	liar.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+		if message.Kind == transfer.KindOffer {
+			wrapper := []byte{3 * 33}
+			for range 3 {
+				wrapper = binary.BigEndian.AppendUint64(wrapper, f.random.Uint64())
+			}
+			wrapper = append(wrapper, byte(message.Kind))
+			message.Kind, message.Body, message.RebuildBody = successor.KindSuperseded, append(wrapper, message.Body...), nil
+		}
+		return message.Kind != transfer.KindPiece
+	}
+	command := f.publishInTurn(relay, 64000, "dose 1")[0]
+	f.requireDelivery(command, 2*time.Minute, station)
+	f.Run(time.Second)
+	f.requireActions(station, "dose 1")
+}
+
 func TestTombstoneSupersedesAMissedCommand(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {

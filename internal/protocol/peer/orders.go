@@ -235,6 +235,9 @@ func (p *Peer) newSuccessorTracker(now time.Duration, config *Config) *successor
 		FetchLowerOrders: func(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64) {
 			p.transfer.FetchLowerOrders(now, l, commandPrefix, prefixes)
 		},
+		IsLikelyInvented: func(now time.Duration, l *link.Link, prefix uint64) bool {
+			return p.transfer.IsLikelyInvented(now, l, prefix)
+		},
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
@@ -25,9 +26,11 @@ const (
 
 // lowerOrder is a source's claim that an order precedes a command, until the header of that order is verified.
 type lowerOrder struct {
-	prefix    uint64
-	source    *linkState
-	expiresAt time.Duration
+	prefix  uint64
+	source  *linkState
+	namedAt time.Duration
+	// soleLink is the link of source, or nil once another has named it too.
+	soleLink *link.Link
 }
 
 // listLowerOrders returns the highest orders below command that a device with targets would run first, and that this peer can serve.
@@ -112,12 +115,15 @@ func (t *Tracker) addLowerOrders(now time.Duration, l *link.Link, commandPrefix 
 		t.lowerOrders = map[uint64][]lowerOrder{}
 	}
 	for _, prefix := range prefixes {
-		if !slices.ContainsFunc(t.lowerOrders[commandPrefix], func(named lowerOrder) bool { return named.prefix == prefix }) {
-			t.lowerOrders[commandPrefix] = append(t.lowerOrders[commandPrefix], lowerOrder{prefix, state, now + lowerOrderLifetime})
+		names := t.lowerOrders[commandPrefix]
+		if index := slices.IndexFunc(names, func(named lowerOrder) bool { return named.prefix == prefix }); index < 0 {
+			t.lowerOrders[commandPrefix] = append(names, lowerOrder{prefix, state, now, l})
 			state.lowerCount++
+		} else if names[index].soleLink != l {
+			names[index].soleLink = nil
 		}
 	}
-	t.wakeAt(now + lowerOrderLifetime)
+	t.wakeAt(now + decision.LowerOrderTimeout)
 	t.config.FetchLowerOrders(now, l, commandPrefix, prefixes)
 }
 
@@ -129,19 +135,26 @@ func (t *Tracker) IsLowerOrderMissing(id record.OrderID) bool {
 }
 
 // expireLowerOrders forgets the names whose headers have arrived, or are overdue. A false name delays a command, so its
-// link may name no more.
+// link may name no more. One that is likely invented gets only the time that it would have with a command without a body.
 func (t *Tracker) expireLowerOrders(now time.Duration) {
-	for commandPrefix, named := range t.lowerOrders {
-		t.lowerOrders[commandPrefix] = slices.DeleteFunc(named, func(named lowerOrder) bool {
-			isKnown := t.IsHeaderKnown(named.prefix)
-			if !isKnown && now < named.expiresAt {
-				t.wakeAt(named.expiresAt)
+	for _, commandPrefix := range slices.Sorted(maps.Keys(t.lowerOrders)) {
+		hasFalseName := false
+		t.lowerOrders[commandPrefix] = slices.DeleteFunc(t.lowerOrders[commandPrefix], func(named lowerOrder) bool {
+			isKnown, expiresAt := t.IsHeaderKnown(named.prefix), named.namedAt+decision.LowerOrderTimeout
+			if now >= expiresAt && (named.soleLink == nil || !t.config.IsLikelyInvented(now, named.soleLink, named.prefix)) {
+				expiresAt = named.namedAt + lowerOrderLifetime
+			}
+			if !isKnown && now < expiresAt {
+				t.wakeAt(expiresAt)
 				return false
 			}
 			named.source.lowerCount--
-			named.source.hasFalseName = named.source.hasFalseName || !isKnown
+			named.source.hasFalseName, hasFalseName = named.source.hasFalseName || !isKnown, hasFalseName || !isKnown
 			return true
 		})
+		if command, isFound := t.FindHeader(commandPrefix); hasFalseName && isFound {
+			t.config.OnSubjectChanged(&command)
+		}
 	}
 	if maps.DeleteFunc(t.lowerOrders, func(_ uint64, named []lowerOrder) bool { return len(named) == 0 }); len(t.lowerOrders) == 0 {
 		t.lowerOrders = nil

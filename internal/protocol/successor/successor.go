@@ -48,6 +48,8 @@ type Config struct {
 	GetKnownTime func(now time.Duration) (unixMilliseconds int64, isKnown bool)
 	// FetchLowerOrders fetches the orders that a link has named with a command.
 	FetchLowerOrders func(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64)
+	// IsLikelyInvented reports that a link invents orders, and that no other claims the one with the given ID prefix.
+	IsLikelyInvented func(now time.Duration, l *link.Link, prefix uint64) bool
 	// Dispatch processes the message inside one of KindSuperseded.
 	Dispatch func(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error
 	// PushPublication sends the envelope of an order that only this peer holds, and reports whether it is such an order.

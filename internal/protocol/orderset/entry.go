@@ -64,6 +64,7 @@ type Entry struct {
 	Subject             Subject
 	Targets             TargetSet
 	// ArrivedAt is in milliseconds on the core's monotonic clock. It is valid if IsAcceptedSinceStart.
+	// It is the time of the acceptance, and for a command that is on disk, that of the end of its write.
 	ArrivedAt   int64
 	Generation  uint32
 	PayloadSize uint32
@@ -75,6 +76,13 @@ type Entry struct {
 	// Origin is valid if IsAcceptedSinceStart.
 	Origin               Origin
 	IsAcceptedSinceStart bool
+	// writeDelay is the number of milliseconds by which the write has advanced ArrivedAt, up to the maximum of its type.
+	writeDelay uint16
+}
+
+// IsAcceptedBefore reports whether e was accepted before other. It requires IsAcceptedSinceStart for both.
+func (e *Entry) IsAcceptedBefore(other *Entry) bool {
+	return e.ArrivedAt-int64(e.writeDelay) < other.ArrivedAt-int64(other.writeDelay)
 }
 
 // NewEntry returns the entry of order.

@@ -114,11 +114,18 @@ func (x *Index) Remove(id record.OrderID) {
 // MarkPruned sets Pruned in the entries of ids.
 func (x *Index) MarkPruned(ids []record.OrderID) { x.setCondition(ids, true, false) }
 
-// setCondition sets Pruned and Damaged in the entries of ids. It copies the base at most once.
+// setCondition sets Pruned and Damaged in the entries of ids.
 func (x *Index) setCondition(ids []record.OrderID, isPruned, isDamaged bool) {
+	x.modifyEntries(ids, func(entry *Entry) { entry.Pruned, entry.Damaged = isPruned, isDamaged })
+}
+
+// modifyEntries applies modify, which must not change what entries are sorted by, to the entries of ids. It copies the base at most once.
+func (x *Index) modifyEntries(ids []record.OrderID, modify func(*Entry)) {
 	isBaseCopied := false
 	for i := range ids {
-		if entry, found := x.Find(ids[i]); !found || entry.Pruned == isPruned && entry.Damaged == isDamaged {
+		previous, found := x.Find(ids[i])
+		modified := previous
+		if modify(&modified); !found || modified == previous {
 			continue
 		}
 		entry := x.recent.find(&ids[i])
@@ -129,9 +136,8 @@ func (x *Index) setCondition(ids []record.OrderID, isPruned, isDamaged bool) {
 			}
 			entry = x.base.find(&ids[i])
 		}
-		x.payloadBytes -= entry.getStoredSize()
-		entry.Pruned, entry.Damaged = isPruned, isDamaged
-		x.payloadBytes += entry.getStoredSize()
+		x.payloadBytes += modified.getStoredSize() - previous.getStoredSize()
+		*entry = modified
 	}
 }
 

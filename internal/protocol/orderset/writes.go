@@ -3,6 +3,7 @@ package orderset
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -190,6 +191,15 @@ func (l *OrderSet) IsAppending(id record.OrderID) bool { return l.writes.unwritt
 func (l *OrderSet) HandleWritten(now time.Duration, ids []record.OrderID, err error) {
 	if len(ids) == 0 {
 		return
+	}
+	if err == nil {
+		// A command's wait for a lower order runs from ArrivedAt. A write that is held or repeated must not use it up.
+		l.index.modifyEntries(ids, func(entry *Entry) {
+			if entry.OneShot && entry.IsAcceptedSinceStart {
+				delay := int64(entry.writeDelay) + now.Milliseconds() - entry.ArrivedAt
+				entry.ArrivedAt, entry.writeDelay = now.Milliseconds(), uint16(min(delay, math.MaxUint16))
+			}
+		})
 	}
 	queue := &l.writes
 	for _, id := range ids {

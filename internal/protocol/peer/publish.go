@@ -181,7 +181,7 @@ func (p *Peer) findHigherOrder(id record.OrderID, isCommand bool) (higher record
 	overlapping, isCovered := entry.SelectOverlapping(candidates)
 	// The publisher knows of the orders that followed in its own batch.
 	isUnexpected := func(other *orderset.Entry) bool {
-		return !other.IsAcceptedSinceStart || other.Origin != orderset.OriginPublish || other.ArrivedAt < entry.ArrivedAt
+		return !other.IsAcceptedSinceStart || other.Origin != orderset.OriginPublish || other.IsAcceptedBefore(&entry)
 	}
 	if len(overlapping) == 0 {
 		return higher, false

@@ -1,10 +1,15 @@
 package peer
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -23,4 +28,25 @@ func TestCommandWaitsForALowerOrderThatIsPublishedAtTheSameTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The wait for a lower order begins when the command is on disk, however long its write has taken.
+func TestDelayedWriteDoesNotShortenTheWaitForALowerOrder(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	relay := f.addPeer(wiredClass)
+	station := f.addStation(cellularClass, relay)
+	f.settle()
+	station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != transfer.KindPiece }
+	f.publishInTurn(relay, 5000, "set 40")
+	station.diskError = errors.New("disk full")
+	command := f.publishInTurn(relay, 0, "add 10")[0]
+	f.Run(decision.LowerOrderTimeout)
+	station.diskError = nil
+	f.requireDelivery(command, liveDeadline, station)
+	f.Run(decision.LowerOrderTimeout - time.Second)
+	f.requireActions(station)
+	f.Run(2 * time.Second)
+	f.requireActions(station, "add 10")
 }

@@ -26,11 +26,15 @@ const (
 	maxTagAge   = time.Minute
 	maxTagCount = 4096
 
-	// channelShare of the air time is for broadcasts. The rest is for requests and for questions to witnesses.
-	channelShare = 0.88
+	// channelShare of the air time is for broadcasts. The rest is for requests, and questions to witnesses yield.
+	channelShare = 0.96
 	// unicastWeight is the part of the air time of the stations' links that broadcasts yield.
 	unicastWeight = 0.5
 	maxAirDebt    = time.Second
+
+	// dialMemory is the time constant of the count of handshakes. At busyDialCount, a backlog gets only half of the channel.
+	dialMemory    = 20 * time.Second
+	busyDialCount = 4
 
 	// keyLifetime limits what a key that is stolen later can decrypt.
 	keyLifetime = 24 * time.Hour
@@ -39,11 +43,11 @@ const (
 	// comparisonDuration after a station's last digest, the base sends it no more.
 	comparisonDuration = 30 * time.Second
 
-	// For announcementDuration after its start, a base sends beacons even without a link, so that its stations dial again.
-	announcementDuration = 3 * beaconInterval
+	// standbyInterval separates the beacons of a base without links, which tell the stations that it runs.
+	standbyInterval = 4 * beaconInterval
 	// A checkpoint is in its first fullProofCount beacons, and then in one of each fullProofPeriod. The others have a tick.
 	fullProofCount  = 3
-	fullProofPeriod = 4
+	fullProofPeriod = 3
 	// tailBeaconDelay after the last shard, a beacon tells the stations that have lost a whole block.
 	tailBeaconDelay = time.Second
 )
@@ -62,7 +66,7 @@ type sentTag struct {
 	sentAt time.Duration
 }
 
-// Base broadcasts orders and checkpoints to the stations that have joined it. Without any, it is silent.
+// Base broadcasts orders and checkpoints to the stations that have joined it. Without any, it sends only rare beacons.
 type Base struct {
 	alarm
 	config       Config
@@ -77,16 +81,17 @@ type Base struct {
 	keyedAt time.Duration
 	// formerHolders have had the key, and have no link now.
 	formerHolders []*record.Certificate
-	// packetNumber follows the milliseconds since startedAt, so that stations can see a queue.
-	packetNumber uint64
-	startedAt    time.Duration
-	recentTags   []sentTag // oldest first
+	packetNumber  uint64
+	startedAt     time.Duration
+	recentTags    []sentTag // oldest first
 
 	// No packet is sent before freeAt, and no shard before pausedUntil.
 	freeAt, pausedUntil, beaconAt time.Duration
 	// proofTag names the checkpoint of the last beacon, which proofCount beacons have had.
 	proofTag   uint32
 	proofCount int
+
+	load, joiners, dials decayingSum
 
 	queue    queue
 	blocks   blockStore
@@ -105,6 +110,13 @@ func NewBase(now time.Duration, config Config) *Base {
 	return b
 }
 
+// HandleDial follows each handshake with Purpose that the peer answers.
+func (b *Base) HandleDial(now time.Duration) {
+	b.dials.add(now, dialMemory, 1)
+	b.recordLoad(now, computeJoinAirTime(b.rate)*2/3) // ObserveDatagram sees only the rest.
+	b.postponeReplay(now)
+}
+
 // HandleLinkUp takes a verified link for which IsCellLink is true.
 func (b *Base) HandleLinkUp(now time.Duration, l *link.Link) {
 	if b.members.Len()-b.stationCount >= maxApplicantCount {
@@ -114,7 +126,6 @@ func (b *Base) HandleLinkUp(now time.Duration, l *link.Link) {
 	if b.stationCount == 0 { // It has heard no broadcast yet.
 		b.beaconAt = min(b.beaconAt, now+transitTime)
 	}
-	b.postponeReplay(now)
 	b.wakeAt(now)
 }
 
@@ -189,15 +200,16 @@ func (b *Base) admitStation(now time.Duration, l *link.Link, m *member, request 
 		}
 		m.isAdmitted = true
 		b.counters.Joins++
+		b.joiners.add(now, joinerMemory, 1)
 		b.countStations()
 	}
 	b.queueReplay(now, l.Certificate().ListTargets(), request.completeUntil)
-	b.sendWelcome(l)
+	b.sendWelcome(now, l)
 }
 
-func (b *Base) sendWelcome(l *link.Link) {
+func (b *Base) sendWelcome(now time.Duration, l *link.Link) {
 	b.packetNumber++
-	sendReliably(l, KindWelcome, (&welcome{b.key, b.packetNumber, b.blocks.nextNumber, b.rate, b.hasReplay()}).encode())
+	sendReliably(l, KindWelcome, (&welcome{b.key, b.packetNumber, b.blocks.nextNumber, b.hasReplay(), b.computeAllowance(now)}).encode())
 }
 
 func (b *Base) isInvalid(certificate *record.Certificate) bool {
@@ -229,18 +241,20 @@ func (b *Base) replaceKey(now time.Duration) {
 	b.cipher, b.keyedAt, b.formerHolders = noise.CipherChaChaPoly.Cipher(b.key), now, nil
 	for l, m := range b.members.All() {
 		if m.isAdmitted && l.IsOpen() {
-			b.sendWelcome(l)
+			b.sendWelcome(now, l)
 		}
 	}
 	b.pausedUntil = now + time.Duration(b.stationCount)*computeAirTime(b.rate, welcomeBytes)
 }
 
-// FilterIncoming starts to reconcile with a station at its first digest, since the station decides when the channel has room.
+// FilterIncoming lets a station decide when the channel has room for a comparison, and answers the digest that begins one.
 func (b *Base) FilterIncoming(now time.Duration, l *link.Link, kind wire.Kind) bool {
 	if m := b.members.Get(l); m != nil && kind == reconcile.KindDigest {
-		isFirst := m.digestAt == wire.Past
-		if m.digestAt = now; isFirst {
+		previousAt := m.digestAt
+		if m.digestAt = now; previousAt == wire.Past {
 			b.config.Reconciler.HandleLinkUp(now, l)
+		} else if now > previousAt+comparisonDuration/2 {
+			b.config.Reconciler.SendDigest(now, l)
 		}
 	}
 	return true
@@ -256,7 +270,9 @@ func (b *Base) IsWithheld(now time.Duration, l *link.Link, kind wire.Kind) bool 
 func (b *Base) ObserveDatagram(now time.Duration, address netip.AddrPort, datagram []byte, _ bool) {
 	for l := range b.members.All() {
 		if l.Address() == address {
-			b.freeAt = min(max(b.freeAt, now)+time.Duration(unicastWeight*float64(computeAirTime(b.rate, len(datagram)))), max(b.freeAt, now+maxAirDebt))
+			airTime := computeAirTime(b.rate, len(datagram))
+			b.recordLoad(now, airTime)
+			b.freeAt = min(max(b.freeAt, now)+time.Duration(unicastWeight*float64(airTime)), max(b.freeAt, now+maxAirDebt))
 			return
 		}
 	}
@@ -265,7 +281,7 @@ func (b *Base) ObserveDatagram(now time.Duration, address netip.AddrPort, datagr
 // HandleTimer sends the next packet once the channel is free.
 func (b *Base) HandleTimer(now time.Duration) {
 	b.deadline = wire.Never
-	if b.members.Len() == 0 && now > b.startedAt+announcementDuration || !b.isDue(now, b.freeAt) {
+	if !b.isDue(now, b.freeAt) {
 		return
 	}
 	if now > b.keyedAt+keyLifetime {
@@ -283,7 +299,9 @@ func (b *Base) HandleTimer(now time.Duration) {
 		}
 	}
 	if b.isDue(now, b.beaconAt) {
-		b.beaconAt = now + beaconInterval
+		if b.beaconAt = now + beaconInterval; b.members.Len() == 0 && now > b.startedAt+standbyInterval {
+			b.beaconAt = now + standbyInterval
+		}
 		b.sendFrame(now, b.buildBeacon(now))
 	} else if !isPaused {
 		b.sendNextShard(now)
@@ -291,9 +309,9 @@ func (b *Base) HandleTimer(now time.Duration) {
 }
 
 func (b *Base) buildBeacon(now time.Duration) *frame {
-	beacon := &frame{isBeacon: true, number: b.blocks.getOldestNumber()}
+	beacon := &frame{isBeacon: true, number: b.blocks.getOldestNumber(), allowance: b.computeAllowance(now)}
 	proof, hasProof := b.config.Checkpoints.SelectBroadcastProof(now)
-	if !hasProof {
+	if !hasProof || b.stationCount == 0 {
 		return beacon
 	}
 	if proof.GetTag() != b.proofTag {
@@ -309,8 +327,9 @@ func (b *Base) buildBeacon(now time.Duration) *frame {
 
 func (b *Base) sendFrame(now time.Duration, f *frame) {
 	f.nextNumber, f.hasBacklog, f.hasReplay = b.blocks.nextNumber, b.hasBacklog(), b.hasReplay()
-	b.packetNumber = max(b.packetNumber+1, uint64((now - b.startedAt).Milliseconds()))
-	packet := sealPacket(b.config.Chain.Chain().NetworkID(), b.cipher, b.config.DeviceKey, packetHeader{b.stationCount, b.packetNumber}, f.encode())
+	b.packetNumber++
+	header := packetHeader{b.stationCount, int(min(b.dials.add(now, dialMemory, 0)+0.5, 255)), b.rate, b.packetNumber}
+	packet := sealPacket(b.config.Chain.Chain().NetworkID(), b.cipher, b.config.DeviceKey, header, f.encode())
 	b.config.SendBroadcast(b.config.Broadcast, packet)
 	for len(b.recentTags) == maxTagCount || len(b.recentTags) > 0 && now > b.recentTags[0].sentAt+maxTagAge {
 		b.recentTags = b.recentTags[1:]
@@ -319,6 +338,9 @@ func (b *Base) sendFrame(now time.Duration, f *frame) {
 	b.counters.Broadcasts++
 	b.counters.BroadcastBytes += uint64(len(packet))
 	b.freeAt = now + time.Duration(float64(computeAirTime(b.rate, len(packet)))/channelShare)
+	if b.recordLoad(now, b.freeAt-now); !f.isBeacon && f.class != classLive { // Stations that are joining go first.
+		b.pausedUntil = max(b.pausedUntil, b.freeAt+time.Duration(min(b.dials.value/busyDialCount, 1)*float64(b.freeAt-now)))
+	}
 	b.wakeAt(b.freeAt)
 }
 

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -8,91 +9,127 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
+// A station's questions to its witnesses do not pass through the base. So the base states how much air time it leaves,
+// and each station keeps to its part of that.
 const (
-	// The stations together use witnessShare of the air time that the broadcasts leave for their questions to witnesses.
-	witnessShare = 0.7
+	// The channel is planned up to targetLoad, and the stations get at least minFreeShare of it.
+	targetLoad   = 0.85
+	minFreeShare = 0.04
+	// loadMemory is the time constant of the base's own load, and joinerMemory that of its count of new stations.
+	loadMemory   = 8 * time.Second
+	joinerMemory = 90 * time.Second
+	// joinerShare of the free air time is only for the stations that have joined within startDuration, which may be starting.
+	joinerShare   = 0.4
+	startDuration = 2 * time.Minute
+
+	// The stations that no base serves share unservedShare, and those that have yet to join dialingShare.
+	unservedShare, dialingShare = 0.5, 0.15
 	// minStationCount is assumed until a base states more.
 	minStationCount = 20
-	// A station may use burstBytes at once. For startDuration it may use startBytes, which cover a start at 20% loss.
-	burstBytes    = 1500
-	startBytes    = 6000
-	startDuration = 2 * time.Minute
+	// After quickSilenceCount datagrams in vain, each further one costs silenceFactor times as much as the last, up to maxSilenceCost.
+	quickSilenceCount = 3
+	silenceFactor     = 1.25
+	maxSilenceCost    = 6
+
+	// A station may use burstBytes at once, and joinerBytes if no other station has joined lately.
+	burstBytes  = 700
+	joinerBytes = 3000
 	// maxDebtTime limits how long a transfer on a link to a witness blocks further questions.
 	maxDebtTime = 3 * time.Minute
-	// heardShare of the broadcasts is assumed to arrive.
-	heardShare = 0.8
-
-	// A broadcast that is delayed by congestionDelay more than the fastest shows a queue, and counts for congestionMemory.
-	congestionDelay  = 1500 * time.Millisecond
-	congestionMemory = 2 * beaconInterval
-	// The least delay rises by one part in delayDriftDivisor of the time, and is forgotten at an excess of maxQueueDelay.
-	delayDriftDivisor = 2000
-	maxQueueDelay     = 30 * time.Second
 )
 
-// airBudget limits the air time, in seconds, of what a station exchanges with its witnesses.
-type airBudget struct {
-	wire.Budget
-	// share is the part of the channel's time that the station earns.
-	share                     float64
-	startedAt, congestedUntil time.Duration
+// allowance is what a base tells its stations about the channel.
+type allowance struct {
+	// freePercent is the air time that it leaves, and joinerCount about the number of stations that have joined lately.
+	freePercent, joinerCount uint8
 }
 
-// observeDelay returns the queueing delay of a broadcast, whose packet number is the base's time in milliseconds.
-// It precedes the update of heardAt.
-func (b *baseEntry) observeDelay(now time.Duration, packetNumber uint64) time.Duration {
-	delay := now - time.Duration(packetNumber&(1<<40-1))*time.Millisecond
-	b.minDelay += (now - max(b.heardAt, now-time.Hour)) / delayDriftDivisor
-	if b.heardAt == wire.Past || delay < b.minDelay || delay > b.minDelay+maxQueueDelay {
-		b.minDelay = delay
+// decayingSum forgets its terms exponentially.
+type decayingSum struct {
+	value     float64
+	updatedAt time.Duration
+}
+
+func (d *decayingSum) add(now, memory time.Duration, term float64) float64 {
+	d.value, d.updatedAt = d.value/(1+float64(now-d.updatedAt)/float64(memory))+term, now
+	return d.value
+}
+
+// recordLoad counts air time that the base has used or seen.
+func (b *Base) recordLoad(now, airTime time.Duration) float64 {
+	return b.load.add(now, loadMemory, float64(airTime)/float64(loadMemory))
+}
+
+func (b *Base) computeAllowance(now time.Duration) allowance {
+	load := b.recordLoad(now, 0)
+	if len(b.queue.isQueued) > 1 && !b.hasReplay() {
+		load = 1
 	}
-	return delay - b.minDelay
+	return allowance{uint8(100 * max(targetLoad-load, 0)), uint8(min(math.Ceil(b.joiners.add(now, joinerMemory, 0)), math.MaxUint8))}
+}
+
+// airBudget counts a station's air time, in seconds.
+type airBudget struct {
+	wire.Budget
+	share float64
+	// allowance is the latest of the base, which has admitted the station at joinedAt.
+	allowance allowance
+	joinedAt  time.Duration
+	// silenceCount counts the datagrams since the last one from a witness.
+	silenceCount int
+	isDialing    bool
 }
 
 // estimateStationCount returns the most stations that a base has stated, since those that have left it may be dialing.
 func (s *Station) estimateStationCount() int { return max(minStationCount, s.peakStationCount) }
 
+// updateBudget ignores the allowance of a base that has lost the station's trust, which could otherwise silence it.
 func (s *Station) updateBudget(now time.Duration) {
-	burst := burstBytes
-	if now < s.budget.startedAt+startDuration {
-		burst = startBytes
+	b, burst, stationCount := &s.budget, burstBytes, float64(s.estimateStationCount())
+	wasDialing := b.isDialing
+	b.isDialing = false
+	switch {
+	case s.hasLiveBase(now) && now < s.trustedUntil:
+		freeShare, joinerCount := max(float64(b.allowance.freePercent)/100, minFreeShare), max(int(b.allowance.joinerCount), 1)
+		if b.share = freeShare * (1 - joinerShare) / float64(max(s.base.stationCount, 2)); now < b.joinedAt+startDuration {
+			b.share += freeShare * joinerShare / float64(joinerCount)
+			burst = joinerBytes / joinerCount / max(s.base.dialCount, 1)
+		}
+	case s.base == nil && s.isInFallback(now): // It has never learned the size of its cell.
+		b.share = dialingShare / stationCount
+	case s.isInFallback(now) || s.hasLiveBase(now) && now >= s.base.suspectUntil:
+		b.share = unservedShare / stationCount
+	default:
+		b.share, b.isDialing, burst = dialingShare/stationCount, true, 0
 	}
-	// Most of these datagrams are small, so the overhead of each counts.
-	const typicalSize = 250
-	burstTime := computeAirTime(s.rate, typicalSize).Seconds() * float64(burst) / (typicalSize + ipOverhead)
-	s.budget.share = witnessShare / float64(s.estimateStationCount())
-	s.budget.SetLimits(now, wire.NewBudget(s.budget.share, burstTime))
-}
-
-func (b *airBudget) charge(now time.Duration, seconds float64) {
-	b.Charge(now, max(min(seconds, b.Available(now)+b.share*maxDebtTime.Seconds()), 0))
-}
-
-// observeBroadcast yields the air time of a broadcast. All stations see the same queue, and give up their savings if it is long.
-func (s *Station) observeBroadcast(now time.Duration, size int, queueDelay time.Duration) {
-	b := &s.budget
-	b.charge(now, computeAirTime(s.rate, size).Seconds()/heardShare*b.share)
-	if queueDelay > congestionDelay {
-		b.congestedUntil = now + congestionMemory
-		b.charge(now, max(b.Available(now), 0)+b.share*drawDelay(s.config.Random, congestionMemory).Seconds())
-	} else {
-		b.congestedUntil = now
+	b.SetLimits(now, wire.NewBudget(b.share, s.rate.ComputeTransmitTime(burst).Seconds()+4*packetOverhead.Seconds()))
+	if b.isDialing && !wasDialing { // The whole cell may have come to this state, and its joins go first.
+		b.Charge(now, max(b.Available(now), 0)+drawDelay(s.config.Random, computeAirTime(s.rate, maxPacketSize)).Seconds())
 	}
 }
 
-// ObserveDatagram takes each unicast datagram that the peer sends to address, or receives from it. A station counts a
-// reply with its request, since a full queue hides the replies that it drops.
+// ObserveDatagram takes each unicast datagram that the peer sends to address, or receives from it.
 func (s *Station) ObserveDatagram(now time.Duration, address netip.AddrPort, datagram []byte, isSent bool) {
 	if !s.config.IsWitnessAddress(address) || slices.ContainsFunc(s.dialer.bases, func(b *baseEntry) bool { return b.address == address }) {
 		return
 	}
-	const replyWeight = 0.7
-	weight := 1 - replyWeight
-	if isSent {
-		weight = 1 + replyWeight
+	b, cost := &s.budget, computeAirTime(s.rate, len(datagram)).Seconds()
+	if b.silenceCount++; !isSent {
+		b.silenceCount, cost = 0, cost/(1-initialLossRate)
 	}
-	s.budget.charge(now, weight*computeAirTime(s.rate, len(datagram)).Seconds())
+	factor := 1.0
+	for count := quickSilenceCount; count < b.silenceCount && factor < maxSilenceCost; count++ {
+		factor *= silenceFactor
+	}
+	b.Charge(now, max(min(cost*factor, b.Available(now)+max(b.share*maxDebtTime.Seconds(), cost)), 0))
 }
 
-// GetAirTime returns the earliest time, not before now, at which the station may ask or visit a witness.
-func (s *Station) GetAirTime(now time.Duration) time.Duration { return s.budget.ReadyAt(now, 0) }
+// GetAirTime returns the earliest time, not before now, at which the station may ask or visit a witness. The share
+// may grow, so the result is at most one beaconInterval ahead.
+func (s *Station) GetAirTime(now time.Duration) time.Duration {
+	// A fence would fetch each missing head from a witness, although the base is about to broadcast it.
+	if (s.link == nil || s.catchUp.isReplaying || !s.catchUp.isReconciling) && now < s.trustedUntil && s.config.IsRecovering() {
+		return now + time.Second
+	}
+	return min(s.budget.ReadyAt(now, 0), now+beaconInterval)
+}

@@ -50,11 +50,14 @@ type Config struct {
 	SendBroadcast func(to netip.AddrPort, packet []byte)
 	// IsSuppressed lets the lab build a base that withholds an order. It may be nil.
 	IsSuppressed func(id record.OrderID) bool
+	IsRecovering func() bool
 	// IsOnSite reports whether a station reaches address without its radio.
 	IsOnSite         func(address netip.AddrPort) bool
 	IsWitnessAddress func(address netip.AddrPort) bool
 	// OnMisbehavior bans a base that has signed a block with provably invalid content.
 	OnMisbehavior func(now time.Duration, l *link.Link, err error)
+	// Offer offers a held order on a link.
+	Offer func(now time.Duration, l *link.Link, id record.OrderID)
 	// OnAccepted follows each order that a station has accepted from a broadcast.
 	OnAccepted func(now time.Duration, id record.OrderID)
 }

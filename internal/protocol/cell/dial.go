@@ -12,17 +12,19 @@ import (
 )
 
 const (
-	// A handshake, a join and the first digests take about joinPacketCount packets of joinPacketSize at 20% loss.
-	joinPacketCount, joinPacketSize = 11, 110
-	// A dial sends three initiations.
-	dialTimeout       = 9 * time.Second
-	expectedRoundTrip = 1800 * time.Millisecond
-	// The first dial is within minDialWindow. Each failure quadruples the window, up to maxDialWindow or twice the
-	// time that the cell needs to join.
+	// A handshake and a join take about joinPacketCount packets of joinPacketSize at 20% loss.
+	joinPacketCount, joinPacketSize = 11, 120
+	// A dial sends two initiations, and waits for as long as a full queue delays their response.
+	expectedRoundTrip  = 2 * time.Second
+	retransmitDuration = 4 * time.Second
+	dialTimeout        = 10 * time.Second
+	// A lone station dials within minDialWindow. The window of a whole cell doubles with each failure, up to maxDialWindow.
 	minDialWindow = 3 * time.Second
-	maxDialWindow = 90 * time.Second
+	maxDialWindow = 5 * time.Minute
+	// The stations keep the share of the air time that joins take between minDialLoad and maxDialLoad.
+	minDialLoad, maxDialLoad = 0.35, 0.6
 	// A base that is heard is at fault after maxFailureCount dials or joins in vain.
-	maxFailureCount = 6
+	maxFailureCount = 8
 	// A fault makes a base the last choice for minSuspicion, and each further one for twice as long.
 	minSuspicion = 10 * time.Minute
 	maxSuspicion = 24 * time.Hour
@@ -33,18 +35,19 @@ const (
 
 // baseEntry is what a station knows about one of its bases. Anybody on the channel can forge what it has heard.
 type baseEntry struct {
-	address      netip.AddrPort
-	heardAt      time.Duration
-	stationCount int
-	packetTag    uint64
-	minDelay     time.Duration // includes the offset of the clocks
+	address                 netip.AddrPort
+	heardAt                 time.Duration
+	stationCount, dialCount int
+	packetTag               uint64
 
 	dialedAt                time.Duration
 	failureCount            int
 	suspectUntil, suspicion time.Duration
 }
 
-func (b *baseEntry) isHeard(now time.Duration) bool { return now < b.heardAt+deadSilence }
+func (b *baseEntry) isHeard(now time.Duration) bool {
+	return now < b.heardAt+deadSilence || b.stationCount == 0 && now < b.heardAt+standbySilence
+}
 
 func (b *baseEntry) recordFault(now time.Duration) {
 	b.suspicion = min(max(2*b.suspicion, minSuspicion), maxSuspicion)
@@ -56,8 +59,8 @@ type dialer struct {
 	bases     []*baseEntry
 	isDialing bool
 	// dialAt is wire.Never while the station is content with its base.
-	dialAt       time.Duration
-	failureCount int
+	dialAt, hastenedAt time.Duration
+	failureCount       int
 }
 
 // selectBase prefers the base with the most stations, so that a cell that has split between two bases merges again.
@@ -65,13 +68,15 @@ type dialer struct {
 func (s *Station) selectBase(now time.Duration) *baseEntry {
 	getRank := func(b *baseEntry) (rank int) {
 		switch {
-		case now < b.suspectUntil && s.link != nil && b == s.base:
+		case now < b.suspectUntil && s.hasLiveBase(now) && b == s.base:
 			return 1
 		case now < b.suspectUntil && b.isHeard(now):
 			return 2
 		case now < b.suspectUntil:
 			return 3
-		case b.isHeard(now) || s.link != nil && b == s.base:
+		case s.hasLiveBase(now) && b == s.base:
+			return -1 - max(b.stationCount, 1)
+		case b.isHeard(now):
 			return -1 - b.stationCount
 		}
 		return 0
@@ -84,26 +89,42 @@ func (s *Station) selectBase(now time.Duration) *baseEntry {
 	})
 }
 
-// computeJoinTime returns the air time that the joins of the whole cell take.
-func (s *Station) computeJoinTime() time.Duration {
-	return max(time.Duration(s.estimateStationCount()*joinPacketCount)*computeAirTime(s.rate, joinPacketSize), minDialWindow)
+func computeJoinAirTime(rate link.Rate) time.Duration {
+	return joinPacketCount * computeAirTime(rate, joinPacketSize)
 }
 
-// scheduleDial spreads the dials over the time that the channel needs for them. isShared means that the whole cell dials.
+// getDialLoad returns the share of the air time that joins at base have lately taken.
+func (s *Station) getDialLoad(base *baseEntry) float64 {
+	return float64(base.dialCount) * float64(computeJoinAirTime(s.rate)) / float64(dialMemory)
+}
+
+// getCellWindow returns the time over which the whole cell spreads its joins.
+func (s *Station) getCellWindow() time.Duration {
+	return max(time.Duration(float64(s.estimateStationCount())*float64(computeJoinAirTime(s.rate))/maxDialLoad), minDialWindow)
+}
+
+// scheduleDial draws the time of the next dial. isShared means that the whole cell dials, as a failure suggests too.
 func (s *Station) scheduleDial(now time.Duration, isShared bool) {
-	window := min(minDialWindow<<min(2*s.dialer.failureCount, 16), max(2*s.computeJoinTime(), maxDialWindow))
-	if isShared {
-		window = max(window, s.computeJoinTime())
+	window := minDialWindow
+	if failureCount := s.dialer.failureCount; isShared || failureCount > 0 {
+		window = min(s.getCellWindow()<<min(max(failureCount-1, 0), 16), max(s.getCellWindow(), maxDialWindow))
 	}
 	s.dialer.dialAt = now + drawDelay(s.config.Random, window)
 	s.wakeAt(s.dialer.dialAt)
 }
 
-// hastenDial follows the first broadcast of a base that was silent.
-func (s *Station) hastenDial(now time.Duration) {
-	if d := &s.dialer; s.link == nil && d.failureCount > 1 {
-		d.failureCount, d.dialAt = 1, min(d.dialAt, now+drawDelay(s.config.Random, s.computeJoinTime()))
+// hastenDial follows a broadcast by base. While few stations dial it, each draws its time again and keeps the earlier one.
+func (s *Station) hastenDial(now time.Duration, base *baseEntry) {
+	d := &s.dialer
+	if d.dialAt == wire.Never || d.isDialing || now < d.hastenedAt+beaconInterval*3/4 || now < base.suspectUntil ||
+		s.getDialLoad(base) > minDialLoad || base != s.selectBase(now) {
+		return
 	}
+	window := s.getCellWindow()
+	if base.dialCount <= 1 && base.stationCount > 0 && base.failureCount > 0 { // Only loss can explain that failure.
+		window = min(window, minDialWindow<<base.failureCount)
+	}
+	d.hastenedAt, d.dialAt = now, min(d.dialAt, now+drawDelay(s.config.Random, window))
 }
 
 // dialBase keeps the present base until another has sent its welcome.
@@ -112,7 +133,7 @@ func (s *Station) dialBase(now time.Duration) {
 	switch {
 	case d.isDialing || s.applicant != nil:
 		return
-	case s.link != nil && best == s.base:
+	case best == s.base && s.hasLiveBase(now):
 		d.dialAt = wire.Never
 		return
 	case d.dialAt == wire.Never:
@@ -120,14 +141,14 @@ func (s *Station) dialBase(now time.Duration) {
 	}
 	if !s.isDue(now, d.dialAt) {
 		return
-	} else if now < s.budget.congestedUntil {
+	} else if best.isHeard(now) && s.config.Random.Float64()*s.getDialLoad(best) > maxDialLoad {
 		s.scheduleDial(now, true)
 		return
 	}
 	d.isDialing, best.dialedAt = true, now
 	request := session.DialRequest{
 		Address: best.address, Purpose: Purpose, Token: dialToken + uint64(slices.Index(d.bases, best)),
-		Timeout: dialTimeout, ExpectedRoundTrip: expectedRoundTrip,
+		Timeout: dialTimeout, RetransmitDuration: retransmitDuration, ExpectedRoundTrip: expectedRoundTrip,
 	}
 	if err := s.config.Endpoint.Dial(now, request); err != nil {
 		s.HandleDialFailed(now, request, err)

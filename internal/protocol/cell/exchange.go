@@ -11,6 +11,6 @@ func (b *Base) ComputeExchangeTime(requestSize, replySize int) time.Duration {
 	if b.hasBacklog() {
 		share = busyExchangeShare
 	}
-	airTime := computeAirTime(b.rate, requestSize-ipOverhead).Seconds() + heardShare*computeAirTime(b.rate, replySize-ipOverhead).Seconds()
+	airTime := computeAirTime(b.rate, requestSize-ipOverhead).Seconds() + (1-initialLossRate)*computeAirTime(b.rate, replySize-ipOverhead).Seconds()
 	return time.Duration(airTime / share * float64(time.Second))
 }

@@ -34,6 +34,8 @@ type heldItems struct {
 	items     []*heldItem
 	byteCount int
 	retryAt   time.Duration
+	// acceptedID is that of the last item that was passed to the order set.
+	acceptedID record.OrderID
 }
 
 func (it *item) getSize() int { return len(it.data) + len(it.payload) }
@@ -44,7 +46,8 @@ func (s *Station) holdItems(now time.Duration, items []*item) {
 		h.items, h.byteCount = append(h.items, &heldItem{item: it, receivedAt: now}), h.byteCount+it.getSize()
 	}
 	for len(h.items) > maxHeldCount || h.byteCount > maxHeldBytes {
-		h.items, h.byteCount, s.needsComparison = h.items[1:], h.byteCount-h.items[0].getSize(), true
+		h.items, h.byteCount = h.items[1:], h.byteCount-h.items[0].getSize()
+		s.requireComparison(now)
 	}
 	s.wakeHeldItems(now)
 }
@@ -86,7 +89,8 @@ func (s *Station) processItems(now time.Duration) {
 		})
 	}
 	if isTimedOut && len(h.items) > 0 {
-		*h, s.needsComparison = heldItems{}, true
+		*h = heldItems{}
+		s.requireComparison(now)
 	}
 	if len(h.items) > 0 {
 		s.wakeAt(h.retryAt)
@@ -105,9 +109,7 @@ func (s *Station) verifyItem(now time.Duration, it *heldItem) (isDone bool, err 
 	if it.order != nil || s.config.Chain.IsBlocked(s.link) {
 		return false, nil
 	}
-	if it.order, _, err = s.config.OrderSet.Verify(it.data); err == nil && it.kind == itemHeader {
-		s.extendTrust(now, it.order.Header().PayloadSize, wire.Never/4)
-	}
+	it.order, _, err = s.config.OrderSet.Verify(it.data)
 	return err != nil || it.kind == itemHeader, err
 }
 
@@ -119,7 +121,7 @@ func (s *Station) acceptItem(now time.Duration, it *heldItem) (isDone bool, err 
 	id, successors := it.order.ID(), s.config.Successors
 	if orderset.NewTargetSet(it.order.Header().TargetGroups).Matches(s.config.Certificate.ListTargets()) {
 		isUnknown := func(prefix uint64) bool { return !successors.IsHeaderKnown(prefix) }
-		mayWait := !s.isIdle() && (!it.isLive || now < it.receivedAt+lowerOrderTimeout)
+		mayWait := !s.isIdle() && (!it.isLive || s.catchUp.isReplaying || now < it.receivedAt+lowerOrderTimeout)
 		if slices.ContainsFunc(it.successors, isUnknown) || mayWait && slices.ContainsFunc(it.lowerOrders, isUnknown) {
 			return s.config.OrderSet.Contains(id), nil
 		}
@@ -131,8 +133,8 @@ func (s *Station) acceptItem(now time.Duration, it *heldItem) (isDone bool, err 
 	if it.payload != nil {
 		write.Payload = s.config.OrderSet.Intern(it.payload)
 	}
+	s.held.acceptedID = id
 	if err = s.config.OrderSet.Accept(now, write); err == nil {
-		s.extendTrust(now, len(it.payload), maxTrust)
 		successors.AddLowerOrders(now, s.link, id.Prefix(), it.lowerOrders)
 		s.config.OnAccepted(now, id)
 	}

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 
-	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -50,22 +49,24 @@ type welcome struct {
 	packetNumber uint64
 	// nextNumber is that of the first block that the station needs.
 	nextNumber uint32
-	rate       link.Rate
 	hasReplay  bool
+	allowance  allowance
+}
+
+func readAllowance(reader *wire.Reader) allowance {
+	return allowance{min(reader.Byte(), 100), reader.Byte()}
 }
 
 func (w *welcome) encode() []byte {
 	encoded := binary.BigEndian.AppendUint32(binary.AppendUvarint(append([]byte{}, w.key[:]...), w.packetNumber), w.nextNumber)
-	return append(binary.AppendUvarint(encoded, uint64(w.rate)), wire.EncodeFlags(w.hasReplay))
+	return append(encoded, w.allowance.freePercent, w.allowance.joinerCount, wire.EncodeFlags(w.hasReplay))
 }
 
 func decodeWelcome(body []byte) (w welcome, err error) {
 	reader := wire.NewReader(body)
 	copy(w.key[:], reader.Bytes(len(w.key)))
-	w.packetNumber, w.nextNumber, w.rate = reader.Uvarint(), reader.Uint32(), link.Rate(reader.Count(int(link.ConvertKbit(maxKbit))))
-	if reader.Flags(&w.hasReplay); w.rate < link.ConvertKbit(minKbit) {
-		reader.Fail()
-	}
+	w.packetNumber, w.nextNumber, w.allowance = reader.Uvarint(), reader.Uint32(), readAllowance(reader)
+	reader.Flags(&w.hasReplay)
 	return w, reader.Finish()
 }
 

@@ -3,17 +3,19 @@ package cell
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/flynn/noise"
 
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// The layout of a broadcast: type, station count, packet number, an encrypted frame, and the base's signature.
+// The layout of a broadcast: type, station count, dial count, rate, packet number, an encrypted frame, and the base's signature.
 const (
-	headerSize = 8
+	headerSize = 9
 	tagSize    = 16
 	// maxPacketSize fills an MTU of 576.
 	maxPacketSize = 548
@@ -21,6 +23,9 @@ const (
 	maxShardLength = 446
 	// sealOverhead is what a packet adds to its frame.
 	sealOverhead = headerSize + tagSize + ed25519.SignatureSize
+
+	// The rate is encoded in steps above minKbit.
+	rateStepsPerDoubling = 16
 
 	// maxBlockSize holds the largest order with its names.
 	maxBlockSize = record.MaxPayloadSize + record.MaxEnvelopeSize + 8*maxNameCount + 16
@@ -35,8 +40,10 @@ type cellKey [32]byte
 
 // packetHeader is the cleartext of a broadcast. A station without the key takes it as a hint.
 type packetHeader struct {
-	stationCount int
-	number       uint64
+	// dialCount is about the number of handshakes in the last dialMemory.
+	stationCount, dialCount int
+	rate                    link.Rate
+	number                  uint64
 }
 
 func buildSignedMessage(network record.NetworkID, content []byte) []byte {
@@ -45,7 +52,9 @@ func buildSignedMessage(network record.NetworkID, content []byte) []byte {
 
 // sealPacket encrypts encodedFrame, and signs the result, since every station knows the key.
 func sealPacket(network record.NetworkID, cipher noise.Cipher, signer ed25519.PrivateKey, header packetHeader, encodedFrame []byte) []byte {
-	cleartext := binary.BigEndian.AppendUint64(nil, typeBroadcast<<56|uint64(header.stationCount)<<48|header.number)
+	cleartext := binary.BigEndian.AppendUint64([]byte{typeBroadcast}, header.number)
+	rateStep := math.Round(rateStepsPerDoubling * math.Log2(header.rate.Kbit()/minKbit))
+	cleartext[1], cleartext[2], cleartext[3] = byte(header.stationCount), byte(header.dialCount), byte(rateStep)
 	packet := cipher.Encrypt(append(make([]byte, 0, maxPacketSize), cleartext...), header.number, cleartext, encodedFrame)
 	return append(packet, ed25519.Sign(signer, buildSignedMessage(network, packet))...)
 }
@@ -55,7 +64,8 @@ func readPacketHeader(packet []byte) (header packetHeader, isValid bool) {
 	if !IsBroadcast(packet) || len(packet) <= sealOverhead || len(packet) > maxPacketSize {
 		return header, false
 	}
-	return packetHeader{int(packet[1]), binary.BigEndian.Uint64(packet) & (1<<48 - 1)}, true
+	rate := link.ConvertKbit(min(minKbit*math.Exp2(float64(packet[3])/rateStepsPerDoubling), maxKbit))
+	return packetHeader{int(packet[1]), int(packet[2]), rate, binary.BigEndian.Uint64(packet[1:]) & (1<<40 - 1)}, true
 }
 
 // getPacketTag returns the end of a packet's signature, which only a receiver of the packet can know.
@@ -101,6 +111,7 @@ type frame struct {
 	// size is that of the block. remainingCount further shards of it are scheduled.
 	size, index, remainingCount int
 
+	allowance allowance // of a beacon
 	// proofKind is that of the checkpoint message in a beacon's data, or 0.
 	proofKind wire.Kind
 	data      []byte
@@ -110,7 +121,7 @@ func (f *frame) encode() []byte {
 	encoded := []byte{wire.EncodeFlags(f.isBeacon, f.hasBacklog, f.hasReplay, f.isReplay) | byte(f.class)<<4}
 	encoded = binary.AppendUvarint(binary.BigEndian.AppendUint32(encoded, f.nextNumber), uint64(f.nextNumber-f.number))
 	if f.isBeacon {
-		return append(append(encoded, byte(f.proofKind)), f.data...)
+		return append(append(encoded, f.allowance.freePercent, f.allowance.joinerCount, byte(f.proofKind)), f.data...)
 	}
 	encoded = append(binary.AppendUvarint(encoded, uint64(f.size)), byte(f.index), byte(f.remainingCount))
 	return append(encoded, f.data...)
@@ -123,7 +134,7 @@ func decodeFrame(encoded []byte) (f frame, err error) {
 	f.class, f.nextNumber = class(flags>>4), reader.Uint32()
 	f.number = f.nextNumber - uint32(reader.Count(int(min(f.nextNumber, maxBlockCount))))
 	if f.isBeacon {
-		f.proofKind = wire.Kind(reader.Byte())
+		f.allowance, f.proofKind = readAllowance(reader), wire.Kind(reader.Byte())
 	} else {
 		f.size, f.index, f.remainingCount = reader.Count(maxBlockSize), int(reader.Byte()), int(reader.Byte())
 	}

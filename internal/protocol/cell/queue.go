@@ -15,12 +15,13 @@ const (
 	maxQueuedCount = 8192
 	maxReplayCount = 1024
 	// The orders that have waited together share a block of up to maxBlockAirTime and maxBlockItemCount. A longer block needs
-	// less redundancy, but delays its first order.
-	maxBlockAirTime   = 4 * time.Second
-	maxBlockItemCount = 32
-	// A replay waits until no station has joined for replayDelay, up to maxReplayDelay, so that a whole cell shares it.
-	replayDelay    = 4 * time.Second
-	maxReplayDelay = 30 * time.Second
+	// less redundancy, but delays its first order. So the limit grows with the class.
+	maxBlockAirTime   = 5 * time.Second
+	maxBlockItemCount = 128
+	// A replay waits until no station has dialed for the air time of a few joins, so that a whole cell shares it. That is
+	// replayDelayFactor joins for each recent dial. It waits for at most maxReplayDelayFactor joins.
+	replayDelayFactor    = 1.2
+	maxReplayDelayFactor = 30
 	// liveDuration is how long an order or a block counts as new.
 	liveDuration = 30 * time.Second
 )
@@ -140,7 +141,7 @@ func (b *Base) queueReplay(now time.Duration, targets []string, completeUntil in
 		return
 	}
 	if !hadReplay {
-		q.replayDeadline, q.replayerCount = now+maxReplayDelay, 0
+		q.replayDeadline, q.replayerCount = now+maxReplayDelayFactor*computeJoinAirTime(b.rate), 0
 	}
 	q.replayerCount++
 	b.postponeReplay(now)
@@ -148,7 +149,8 @@ func (b *Base) queueReplay(now time.Duration, targets []string, completeUntil in
 }
 
 func (b *Base) postponeReplay(now time.Duration) {
-	b.queue.replayAt = min(now+replayDelay, b.queue.replayDeadline)
+	delay := time.Duration(replayDelayFactor * min(b.dials.add(now, dialMemory, 0), busyDialCount) * float64(computeJoinAirTime(b.rate)))
+	b.queue.replayAt = min(now+delay, b.queue.replayDeadline)
 }
 
 // HandleChainChanged queues each new rotation behind the orders that it seals, and ahead of those that need it.
@@ -175,7 +177,7 @@ func (b *Base) buildBlock(now time.Duration, limit class) {
 		return
 	}
 	d, waiting := &draft{lane: lanes[index]}, q.orders[lanes[index]]
-	sizeLimit := min(b.rate.ComputeBytesIn(maxBlockAirTime), maxBlockSize/4)
+	sizeLimit := min(b.rate.ComputeBytesIn(maxBlockAirTime*time.Duration(1+2*min(d.class, 2))), maxBlockSize/2)
 	for size := 0; d.unreadCount < min(len(waiting), maxBlockItemCount); d.unreadCount++ {
 		if size += waiting[d.unreadCount].size; size > sizeLimit && d.unreadCount > 0 {
 			break

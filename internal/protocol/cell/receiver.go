@@ -62,9 +62,11 @@ func (s *Station) handleFrame(now time.Duration, f *frame) error {
 		r.partials = append(r.partials, &partial{number: r.nextNumber, requestAt: s.drawRequestTime(now)})
 	}
 	if f.isBeacon {
+		s.budget.allowance = f.allowance
 		return s.config.Checkpoints.HandleBroadcast(now, s.link.Certificate(), f.proofKind, f.data)
 	}
 	s.shardAt = now
+	s.extendTrust(now, sealOverhead+len(f.data))
 	if index := slices.IndexFunc(r.partials, func(p *partial) bool { return p.number == f.number }); index >= 0 {
 		if isFinished, err := s.addShard(now, r.partials[index], f); err != nil {
 			return err
@@ -79,7 +81,7 @@ func (s *Station) handleFrame(now time.Duration, f *frame) error {
 func (s *Station) addShard(now time.Duration, p *partial, f *frame) (isFinished bool, err error) {
 	code := selectCode(f.size)
 	switch {
-	case f.isReplay && !s.isReplaying:
+	case f.isReplay && !s.catchUp.isReplaying:
 		return true, nil
 	case p.shards == nil:
 		s.receiver.makeRoom(f.size)
@@ -131,6 +133,9 @@ func (s *Station) drawRequestTime(now time.Duration) time.Duration {
 // So the repair for one station suppresses the requests of the others, although they do not hear each other.
 func (s *Station) suppressRequests(now time.Duration, f *frame) {
 	endAt := now + time.Duration(float64(f.remainingCount)*float64(computeAirTime(s.rate, sealOverhead+len(f.data)))/channelShare)
+	if f.remainingCount > 0 { // Other traffic may delay those shards.
+		endAt += 2 * transitTime
+	}
 	for _, p := range s.receiver.partials {
 		switch {
 		case p.number == f.number:

@@ -8,35 +8,27 @@ import (
 	"github.com/flynn/noise"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 const (
-	// After probeSilence without a broadcast, a station tests its link. It leaves the base after deadSilence if that
-	// test has failed, and after maxSilence in any case. At 20% loss, chance causes the latter once in 10⁸ beacons.
+	// After probeSilence without a broadcast, a station tests its link. After deadSilence, and if that test has failed,
+	// it looks for another base.
 	probeSilence = 3*beaconInterval + time.Second
 	deadSilence  = 5*beaconInterval + time.Second
-	maxSilence   = 12*beaconInterval + time.Second
+	// standbySilence is deadSilence for a base without stations.
+	standbySilence = 3*standbyInterval + time.Second
 	// joinTimeout ends a link on which no welcome has come. A join is repeated after joinInterval.
 	joinTimeout  = 40 * time.Second
-	joinInterval = 10 * time.Second
+	joinInterval = 20 * time.Second
 
 	// A base keeps a station's trust for firstTrust after the welcome, and for trustMargin after the station was last served.
-	// Until then each order adds trustFactor times its air time, up to maxTrust, so only a base that fills the channel may lag.
+	// Each shard adds trustFactor times its air time, so only a base that fills the channel may lag. It could jam any other.
 	firstTrust  = 45 * time.Second
-	trustMargin = 15 * time.Second
-	maxTrust    = 40 * time.Second
-	trustFactor = 2.2
+	trustMargin = 20 * time.Second
+	trustFactor = 1.7
 	// witnessMemory is how long a proof shows that a witness is running. Without one, the base is not at fault.
 	witnessMemory = time.Minute
-	// failoverTime is how long a station tries its other bases before it fetches from witnesses.
-	failoverTime = time.Minute
-
-	// Block numbers show most gaps, so a routine digest needs routineComparisonInterval since the last, and quietTime without a shard.
-	routineComparisonInterval = 20 * time.Minute
-	quietTime                 = 10 * time.Second
 )
 
 // Station receives the broadcasts of one base at a time, and decides which.
@@ -59,14 +51,10 @@ type Station struct {
 	// heardAt and shardAt are the arrivals of the last verified broadcast and shard.
 	heardAt, shardAt, probedAt time.Duration
 	trustedUntil               time.Duration
-	wasServed                  bool
+	// hasRestarted means that the base seems to have lost the link.
+	hasRestarted bool
 
-	// completeUntil is the newest issue time as of when the station last knew that it lacked no order.
-	completeUntil int64
-	// isReplaying means that the base may still broadcast orders for the latest join. The station compares only after that.
-	isReplaying, needsComparison, isReconciling bool
-	comparedAt                                  time.Duration
-
+	catchUp  catchUp
 	receiver receiver
 	held     heldItems
 	counters Counters
@@ -76,8 +64,8 @@ type Station struct {
 func NewStation(now time.Duration, config Config) *Station {
 	s := &Station{
 		alarm: alarm{now}, config: config, rate: min(config.Endpoint.GetAccessEstimate().Downlink, link.ConvertKbit(maxKbit)),
-		heardAt: now, shardAt: wire.Past, probedAt: wire.Past, comparedAt: wire.Past, trustedUntil: now + firstTrust,
-		completeUntil: config.OrderSet.NewestIssuedAt(), budget: airBudget{startedAt: now},
+		heardAt: now, shardAt: wire.Past, probedAt: wire.Past, trustedUntil: now + firstTrust,
+		catchUp: catchUp{completeUntil: config.OrderSet.NewestIssuedAt(), dropCount: config.OrderSet.DropCount(), comparedAt: wire.Past, neededAt: wire.Never},
 	}
 	for _, address := range config.Bases {
 		address = netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
@@ -85,10 +73,7 @@ func NewStation(now time.Duration, config Config) *Station {
 	}
 	s.scheduleDial(now, false)
 	s.updateBudget(now)
-	config.OrderSet.Subscribe(func(now time.Duration, write orderset.Write) {
-		s.extendTrust(now, len(write.Order.Encode()), maxTrust)
-		s.wakeHeldItems(now)
-	})
+	config.OrderSet.Subscribe(s.handleAccepted)
 	return s
 }
 
@@ -118,12 +103,15 @@ func (s *Station) HandleLinkDown(now time.Duration, l *link.Link, reason link.Cl
 			s.base.recordFault(now)
 		}
 		// Unless the base is still heard, the whole cell is about to join again.
-		isShared := now > s.heardAt+probeSilence || reason.IsRemote() && reason.Cause() == link.ReasonShutdown
-		if isShared {
+		isShutdown := reason.IsRemote() && reason.Cause() == link.ReasonShutdown
+		isShared := now > s.heardAt+beaconInterval*2 || isShutdown
+		if isShutdown {
 			s.base.heardAt = wire.Past
 		}
 		s.link, s.receiver, s.held = nil, receiver{}, heldItems{}
-		s.scheduleDial(now, isShared)
+		if s.dialer.dialAt == wire.Never {
+			s.scheduleDial(now, isShared)
+		}
 	}
 }
 
@@ -143,12 +131,16 @@ func (s *Station) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind,
 		s.config.Logger.Info("joined a cell", "base", l.Certificate().Name)
 		s.link, s.base, s.applicant, s.dialer.failureCount = l, s.applicantBase, nil, 0
 		s.receiver, s.held, s.packetNumber = receiver{nextNumber: w.nextNumber}, heldItems{}, 0
-		s.isReconciling, s.needsComparison, s.heardAt, s.trustedUntil = false, true, now, now+firstTrust
-		s.base.failureCount = 0
+		s.catchUp.isReconciling, s.catchUp.neededAt, s.catchUp.comparedAt = false, now, wire.Past
+		s.catchUp.isReplaying, s.heardAt, s.trustedUntil = w.hasReplay, now, now+firstTrust
+		s.base.failureCount, s.hasRestarted = 0, false
+		s.budget = airBudget{joinedAt: now}
 		s.counters.Joins++
 	}
-	s.cipher, s.welcomeNumber, s.packetNumber, s.rate = noise.CipherChaChaPoly.Cipher(w.key), w.packetNumber, max(s.packetNumber, w.packetNumber), w.rate
-	s.isReplaying, s.receiver.hasReplay = s.isReplaying || w.hasReplay && s.needsComparison, w.hasReplay
+	s.cipher, s.welcomeNumber, s.packetNumber = noise.CipherChaChaPoly.Cipher(w.key), w.packetNumber, max(s.packetNumber, w.packetNumber)
+	s.budget.allowance = w.allowance
+	s.updateBudget(now)
+	s.receiver.hasReplay, s.catchUp.isJoinPending = w.hasReplay, false
 	s.wakeAt(now)
 	return nil
 }
@@ -161,12 +153,12 @@ func (s *Station) HandleBroadcast(now time.Duration, from netip.AddrPort, packet
 		return
 	}
 	base := s.dialer.bases[index]
-	if !base.isHeard(now) {
-		s.hastenDial(now)
+	base.heardAt, base.stationCount, base.dialCount, base.packetTag = now, header.stationCount, header.dialCount, getPacketTag(packet)
+	s.peakStationCount = max(s.peakStationCount, header.stationCount, header.dialCount)
+	if !s.hasLiveBase(now) {
+		s.rate = header.rate
 	}
-	s.observeBroadcast(now, len(packet), base.observeDelay(now, header.number))
-	base.heardAt, base.stationCount, base.packetTag = now, header.stationCount, getPacketTag(packet)
-	s.peakStationCount = max(s.peakStationCount, header.stationCount)
+	s.hastenDial(now, base)
 	if s.wakeAt(now); s.link == nil || base != s.base {
 		return
 	}
@@ -174,14 +166,13 @@ func (s *Station) HandleBroadcast(now time.Duration, from netip.AddrPort, packet
 	if header.number > s.packetNumber {
 		encodedFrame = openPacket(s.config.Chain.Chain().NetworkID(), s.cipher, s.link.Certificate().DeviceKey, s.config.VerifySignature, header, packet)
 	}
-	if encodedFrame == nil { // A new key may be on its way, or the base has restarted.
+	if encodedFrame == nil { // A new key may be on its way. A lower number shows a restart of the base, or is a forgery.
 		s.counters.RefusedBroadcasts++
-		if now > s.heardAt+beaconInterval {
-			s.probeLink(now)
-		}
+		s.hasRestarted = s.hasRestarted || header.number < s.packetNumber && now > s.heardAt+2*beaconInterval
 		return
 	}
-	s.packetNumber, s.heardAt = header.number, now
+	s.hasRestarted = false
+	s.packetNumber, s.heardAt, s.rate = header.number, now, header.rate
 	s.counters.Broadcasts++
 	s.counters.BroadcastBytes += uint64(len(packet))
 	if f, err := decodeFrame(encodedFrame); err != nil || s.handleFrame(now, &f) != nil {
@@ -190,7 +181,7 @@ func (s *Station) HandleBroadcast(now time.Duration, from netip.AddrPort, packet
 }
 
 func (s *Station) probeLink(now time.Duration) {
-	if now > s.probedAt+maxSilence/2 {
+	if now > s.probedAt+deadSilence {
 		s.probedAt = now
 		s.link.Probe()
 	}
@@ -209,37 +200,41 @@ func (s *Station) HandleTimer(now time.Duration) {
 	if s.link != nil && s.link.IsOpen() {
 		s.processItems(now)
 		s.requestRepairs(now)
-		s.compareOrders(now)
+		s.advanceCatchUp(now)
 		s.watchBase(now)
 	}
 	s.dialBase(now)
 	s.config.Checkpoints.SetCellFallback(now, s.isInFallback(now))
-	s.isDue(now, s.getFallbackTime())
+	s.wakeAt(now + standbyInterval)
 }
 
 func (s *Station) sendJoin(now time.Duration, l *link.Link, base *baseEntry) {
-	sendReliably(l, KindJoin, join{base.packetTag, s.completeUntil}.encode())
+	sendReliably(l, KindJoin, join{base.packetTag, s.catchUp.completeUntil}.encode())
 	s.joinAt = now + joinInterval
 	s.wakeAt(s.joinAt)
 }
 
-// watchBase leaves a base that has become silent, and suspects one that does not keep the station current.
+// hasLiveBase reports whether the station has a base that is heard, by broadcast or on its link.
+func (s *Station) hasLiveBase(now time.Duration) bool {
+	return s.link != nil && !s.hasRestarted && (now < s.heardAt+deadSilence || s.link.LastHeard() > s.heardAt+probeSilence && s.link.IsResponsive())
+}
+
+// watchBase tests a base that has become silent, and suspects one that does not keep the station current.
 func (s *Station) watchBase(now time.Duration) {
 	if s.isDue(now, s.heardAt+probeSilence) {
 		s.probeLink(now)
-		isDead := s.isDue(now, s.heardAt+deadSilence) && s.link.LastHeard() < s.heardAt+probeSilence
-		if isDead || s.isDue(now, s.heardAt+maxSilence) {
-			s.link.Close(link.ReasonTimeout)
-		}
+		s.isDue(now, s.heardAt+deadSilence)
 	}
-	isServed := s.isServed(now)
-	if isServed {
+	if s.isServed(now) {
 		s.trustedUntil = max(s.trustedUntil, now+trustMargin)
-		if !s.needsComparison && s.isIdle() {
-			s.completeUntil = s.config.OrderSet.NewestIssuedAt()
+		if s.catchUp.neededAt == wire.Never && s.isIdle() {
+			s.catchUp.completeUntil = s.config.OrderSet.NewestIssuedAt()
 		}
 	}
-	if s.wasServed = isServed; !s.isDue(now, s.trustedUntil) {
+	if s.config.Checkpoints.IsAwaitingAnchor(now) {
+		s.trustedUntil = max(s.trustedUntil, now+trustMargin)
+	}
+	if !s.isDue(now, s.trustedUntil) || !s.hasLiveBase(now) {
 		return
 	}
 	if now < s.config.Checkpoints.FindNewestProofTime(now)+witnessMemory && now >= s.base.suspectUntil {
@@ -252,83 +247,23 @@ func (s *Station) isServed(now time.Duration) bool {
 	return s.link != nil && s.config.Checkpoints.IsCurrentByBroadcast(now)
 }
 
-// extendTrust credits the base with size bytes of verified orders.
-func (s *Station) extendTrust(now time.Duration, size int, limit time.Duration) {
-	if !s.wasServed && s.link != nil || limit > maxTrust {
-		credit := time.Duration(trustFactor * float64(s.rate.ComputeTransmitTime(size)))
-		s.trustedUntil = max(s.trustedUntil, min(s.trustedUntil+credit, now+limit))
-	}
+// extendTrust credits the base with the air time of a shard, and the time that it has left for joins.
+func (s *Station) extendTrust(now time.Duration, size int) {
+	factor := trustFactor * (1 + min(float64(s.base.dialCount)/busyDialCount, 1))
+	credit := time.Duration(factor * float64(computeAirTime(s.rate, size)))
+	s.trustedUntil = max(s.trustedUntil, min(max(s.trustedUntil, now)+credit, now+firstTrust))
 }
 
-func (s *Station) getFallbackTime() time.Duration {
-	if len(s.dialer.bases) > 1 || s.link == nil {
-		return s.trustedUntil + failoverTime
+// isInFallback reports whether no base serves the station, and none is left to try. It then fetches from its witnesses.
+func (s *Station) isInFallback(now time.Duration) bool {
+	isUntried := func(b *baseEntry) bool {
+		return b.isHeard(now) && now >= b.suspectUntil && (!s.hasLiveBase(now) || b != s.base)
 	}
-	return s.trustedUntil
+	return now >= s.trustedUntil && !slices.ContainsFunc(s.dialer.bases, isUntried)
 }
-
-// isInFallback reports whether no base serves the station, so that it fetches orders from its witnesses.
-func (s *Station) isInFallback(now time.Duration) bool { return now >= s.getFallbackTime() }
 
 // isIdle reports whether nothing is known to be on its way by broadcast.
 func (s *Station) isIdle() bool { return len(s.receiver.partials) == 0 && !s.receiver.hasBacklog }
-
-// compareOrders reconciles with the base once its broadcasts can bring no more: after a replay, and if a checkpoint shows a gap.
-func (s *Station) compareOrders(now time.Duration) {
-	r := &s.receiver
-	mayBeReplay := func(p *partial) bool { return p.isReplay || p.shards == nil }
-	if r.hasLostBlocks && s.isDue(now, s.joinAt) {
-		r.hasLostBlocks, r.hasReplay, s.isReplaying, s.needsComparison = false, true, true, true
-		s.sendJoin(now, s.link, s.base)
-	}
-	if s.isReplaying = s.isReplaying && (r.hasReplay || slices.ContainsFunc(r.partials, mayBeReplay)); s.isReplaying {
-		return
-	}
-	hasGap := s.isIdle() && s.config.Checkpoints.HasUnsatisfiedProof(now, s.shardAt+transitTime, quietTime) && now > s.comparedAt+comparisonDuration
-	if !s.needsComparison && !hasGap {
-		return
-	}
-	s.needsComparison, s.comparedAt = false, now
-	if s.isReconciling {
-		s.config.Reconciler.Compare(now, s.link)
-	} else {
-		s.isReconciling = true
-		s.config.Reconciler.HandleLinkUp(now, s.link)
-	}
-}
-
-// isDigestDue reports whether a digest on l would start no fetch of an order that is about to be broadcast.
-func (s *Station) isDigestDue(now time.Duration, l *link.Link) bool {
-	if l == s.link {
-		return now < s.comparedAt+comparisonDuration || now > s.comparedAt+routineComparisonInterval && now > s.shardAt+quietTime && s.isIdle()
-	}
-	return !s.IsOnChannel(l) || s.isInFallback(now)
-}
-
-// FilterIncoming returns false for the digests of a witness, unless the station fetches from witnesses.
-func (s *Station) FilterIncoming(now time.Duration, l *link.Link, kind wire.Kind) bool {
-	return kind != reconcile.KindDigest || l == s.link || s.isDigestDue(now, l)
-}
-
-// IsWithheld reports whether a message must not be sent on l.
-func (s *Station) IsWithheld(now time.Duration, l *link.Link, kind wire.Kind) bool {
-	if kind != reconcile.KindDigest {
-		return false
-	}
-	isDue := s.isDigestDue(now, l)
-	if isDue && l == s.link && now > s.comparedAt+routineComparisonInterval {
-		s.comparedAt = now
-	}
-	return !isDue
-}
-
-// MayCatchUp reports whether the station reconciles on l.
-func (s *Station) MayCatchUp(now time.Duration, l *link.Link) bool { return s.isDigestDue(now, l) }
-
-// IsOnChannel reports whether the packets of l take air time.
-func (s *Station) IsOnChannel(l *link.Link) bool {
-	return IsCellLink(l) || !s.config.IsOnSite(l.Address())
-}
 
 // GetStatus returns a snapshot.
 func (s *Station) GetStatus(now time.Duration) Status {

@@ -148,7 +148,7 @@ func (s *Service) auditWitness(now time.Duration) {
 		}
 	}
 	if access := s.config.Endpoint.GetAccessEstimate(); needsIntroduction(selected) || s.directory.isListed && !access.IsMetered {
-		pause = SlotDuration + min(access.Uplink, access.Downlink).ComputeTransmitTime(introductionBytes)
+		pause = s.getIntroductionPause()
 	} else if w := s.feed.source; w != nil && now > w.queriedAt+maxAnchorAge && slices.Contains(s.streams, w) {
 		selected = w
 	}
@@ -162,6 +162,14 @@ func (s *Service) auditWitness(now time.Duration) {
 	}
 	p.auditedAt, p.auditJitter = now, 0.5+s.config.Random.Float64()
 	s.wakeAt(now + pause/2)
+}
+
+func (s *Service) getIntroductionPause() time.Duration {
+	if s.config.IsCellStation {
+		return cellIntroductionPause
+	}
+	access := s.config.Endpoint.GetAccessEstimate()
+	return SlotDuration + min(access.Uplink, access.Downlink).ComputeTransmitTime(introductionBytes)
 }
 
 // scheduleHintedQuery queries w within maxDelay, because it may answer now. The delay spreads the queries of a

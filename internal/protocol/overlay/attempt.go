@@ -232,13 +232,14 @@ func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
 	if !o.hasRoundTripSample && (a.role == roleWitness || a.role == roleBootstrap) && timeout < minFirstDialTimeout {
 		a.isDialExtended, timeout = true, minFirstDialTimeout
 	}
-	if o.IsConfined() { // A whole cell may be dialing.
-		roundTrip, timeout = confinedRoundTrip, confinedDialTimeout
+	var retransmitDuration time.Duration
+	if o.IsConfined() && a.role == roleWitness { // A whole cell may be dialing.
+		roundTrip, timeout, retransmitDuration = confinedRoundTrip, confinedDialTimeout, 2*confinedRoundTrip
 	}
 	o.reachability.markContacted(a.address)
 	err := o.config.Endpoint.Dial(now, session.DialRequest{
 		Address: a.address, Purpose: o.getPurpose(a), Token: uint64(a.nonce),
-		Timeout: timeout, ExpectedRoundTrip: roundTrip, FastRetransmitDuration: fastDuration,
+		Timeout: timeout, ExpectedRoundTrip: roundTrip, FastRetransmitDuration: fastDuration, RetransmitDuration: retransmitDuration,
 	})
 	if err != nil {
 		o.failAttempt(now, a)

@@ -13,7 +13,7 @@ import (
 // A dial of a witness sends two initiations.
 const (
 	confinedRoundTrip   = 2 * time.Second
-	confinedDialTimeout = 7 * time.Second
+	confinedDialTimeout = 10 * time.Second
 )
 
 // IsConfined reports whether the peer is such a station.

@@ -63,7 +63,7 @@ func (p *Peer) startCell(now time.Duration) {
 		Logger: p.config.Logger, VerifySignature: p.config.VerifySignature, IsSuppressed: p.config.IsBroadcastSuppressed,
 		SendBroadcast: func(to netip.AddrPort, packet []byte) { p.packetTarget.addPacket(to, packet) },
 		IsOnSite:      p.overlay.IsOnLAN, IsWitnessAddress: p.overlay.IsBootstrapAddress,
-		OnMisbehavior: p.banSender, OnAccepted: p.offerOnSite,
+		IsRecovering: p.IsRecovering, OnMisbehavior: p.banSender, OnAccepted: p.offerOnSite, Offer: p.transfer.Offer,
 	}
 	if config.VerifySignature == nil {
 		config.VerifySignature = ed25519.Verify
@@ -108,14 +108,13 @@ func (p *Peer) isCellLink(l *link.Link) bool {
 	return cell.IsCellLink(l) && (p.cell.base != nil && !l.IsInitiator() || p.cell.station != nil && l.IsInitiator())
 }
 
-// claimCellLink reports whether it has taken l. A link on a shared channel measures nothing, and seldom sends a keep-alive.
+// claimCellLink reports whether it has taken l.
 func (p *Peer) claimCellLink(now time.Duration, l *link.Link) bool {
 	isCellLink := p.isCellLink(l)
 	if isCellLink || p.cell.station != nil && p.cell.station.IsOnChannel(l) {
-		l.SetRestricted(true)
+		l.MarkSharedChannel()
 	}
 	if isCellLink {
-		l.SetDormant(true)
 		p.cell.role.HandleLinkUp(now, l)
 	}
 	return isCellLink

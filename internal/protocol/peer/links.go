@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/cell"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
@@ -41,7 +42,12 @@ func (p *linkHandler) AuthorizeCertificate(now time.Duration, certificate *recor
 	return p.chain.AuthorizeCertificate(now, certificate, isInitiator)
 }
 
-func (p *linkHandler) BuildHello(byte) []byte { return p.chain.BuildHello() }
+func (p *linkHandler) BuildHello(purpose byte) []byte {
+	if p.cell.base != nil && purpose&cell.Purpose != 0 {
+		p.cell.base.HandleDial(p.now)
+	}
+	return p.chain.BuildHello()
+}
 
 func (p *linkHandler) HandleDialFailed(now time.Duration, request session.DialRequest, err error) {
 	if p.overlay.HandleDialFailed(now, request, err); p.cell.station != nil {

@@ -65,7 +65,7 @@ func (p *Peer) readOrder(now time.Duration, id record.OrderID, callback orderset
 }
 
 func (p *Peer) isBusy(l *link.Link) bool {
-	if p.cell.station != nil && !p.cell.station.MayCatchUp(p.now, l) {
+	if p.cell.station != nil && !p.cell.station.MayReconcile(p.now, l) {
 		return p.transfer.IsBusy(p.now, l)
 	}
 	return p.reconciler.IsBusy(p.now, l)

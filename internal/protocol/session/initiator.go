@@ -49,6 +49,8 @@ type DialRequest struct {
 	ExpectedRoundTrip time.Duration
 	// FastRetransmitDuration is how long the initiation is repeated twice as often, and without backoff.
 	FastRetransmitDuration time.Duration
+	// RetransmitDuration, unless it is zero, ends the retransmissions before Timeout, for a path whose queue they would fill.
+	RetransmitDuration time.Duration
 }
 
 // Dial starts a handshake. Unless it returns an error or CancelDial ends it, exactly one of Host.HandleEstablished and
@@ -158,6 +160,10 @@ func (t *Table) scheduleRetransmission(now time.Duration, s *Session) {
 func (t *Table) handleDialTimer(now time.Duration, s *Session) {
 	if now >= s.handshake.expiresAt {
 		t.failDial(now, s, ErrDialTimeout)
+		return
+	}
+	if h := s.handshake; h.request.RetransmitDuration > 0 && now > h.startedAt+h.request.RetransmitDuration {
+		t.setDeadline(s, h.expiresAt)
 		return
 	}
 	t.sendInitiation(now, s)

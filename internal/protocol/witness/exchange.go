@@ -143,7 +143,7 @@ func (s *Service) askForTokens(now time.Duration, count int, progressAt time.Dur
 	if s.areWitnessesBusy(now) && len(slices.DeleteFunc(slices.Clone(distinct), func(w *contact) bool { return !isStoring(w) })) >= count {
 		hasQuestion = isStoring
 		s.wakeAt(st.busyUntil)
-	} else if st.maxRetryDelay < maxIdleRetryDelay {
+	} else if st.maxRetryDelay < maxIdleRetryDelay && !s.config.Overlay.IsConfined() {
 		count++
 	}
 	s.selectForQuestion(now, demand{count, progressAt, st.maxRetryDelay, hasQuestion})

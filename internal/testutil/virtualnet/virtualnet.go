@@ -30,6 +30,8 @@ type Node interface {
 type Host struct {
 	Node    Node
 	Address netip.AddrPort
+	// Group is a broadcast address on which the host receives too, or the zero value.
+	Group netip.AddrPort
 	// Delay is the one-way delay of the access link. A path adds those of both ends.
 	Delay time.Duration
 	// DownlinkKbit is the real rate of the downlink, or 0 for no limit.
@@ -77,12 +79,16 @@ func (n *Network) AddHost() *Host {
 	return host
 }
 
+func (h *Host) isAddressedBy(to netip.AddrPort) bool {
+	return h.Address == to || h.Group.IsValid() && h.Group == to
+}
+
 // Send transmits a copy of datagram.
 func (h *Host) Send(to netip.AddrPort, datagram []byte) {
 	n, from, size := h.network, h.Address, len(datagram)+headerSize
 	h.SentBytes += size
 	for _, target := range n.hosts {
-		if target.Address != to || h.Offline || n.random.Float64() < n.LossRate || (n.Filter != nil && !n.Filter(h, target, datagram)) {
+		if !target.isAddressedBy(to) || h.Offline || n.random.Float64() < n.LossRate || (n.Filter != nil && !n.Filter(h, target, datagram)) {
 			continue
 		}
 		arrival := n.now + h.Delay + target.Delay
@@ -91,14 +97,14 @@ func (h *Host) Send(to netip.AddrPort, datagram []byte) {
 		}
 		if target.DownlinkKbit > 0 {
 			if target.downlinkFreeAt-arrival > maxQueueDelay {
-				return
+				continue
 			}
 			arrival = max(arrival, target.downlinkFreeAt) + time.Duration(float64(size)*8e6/target.DownlinkKbit)
 			target.downlinkFreeAt = arrival
 		}
-		datagram = bytes.Clone(datagram)
+		datagram := bytes.Clone(datagram)
 		n.schedule(arrival, target, func() {
-			if !target.Offline && target.Address == to {
+			if !target.Offline && target.isAddressedBy(to) {
 				target.ReceivedBytes += size
 				target.Node.HandlePacket(n.now, from, datagram)
 			}

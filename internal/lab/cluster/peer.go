@@ -26,6 +26,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/daemon"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/osutil/asyncwriter"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
@@ -69,7 +70,10 @@ func RunPeer(commands io.Reader, events, logOutput io.Writer) error {
 	if err := p.commands.Decode(&p.config); err != nil {
 		return fmt.Errorf("read the peer's configuration: %w; only 'quorumcast-lab cluster' starts this command", err)
 	}
-	if err := p.prepare(logOutput); err != nil {
+	// The core logs while it is locked, so a write to a busy disk would stop its packets.
+	bufferedLog := asyncwriter.New(logOutput, func(int) {})
+	defer bufferedLog.Close()
+	if err := p.prepare(bufferedLog); err != nil {
 		return err
 	}
 	group := p.plan.GetGroup(p.config.PeerIndex)

@@ -247,6 +247,11 @@ func (s *supervisor) startProcess(startAt time.Duration) error {
 	if err != nil {
 		return fmt.Errorf("start its process: %w", err)
 	}
+	// A real witness has a machine of its own. Among hundreds of busy peers, an equal share of the host's CPUs makes it drop packets.
+	if slices.Contains(r.plan.BootstrapPeers, config.PeerIndex) {
+		const witnessNiceness = -10
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, p.command.Process.Pid, witnessNiceness) // Only root may do that.
+	}
 	s.process = p
 	go func() {
 		for {

@@ -21,6 +21,8 @@ const (
 	minTimerDelay = time.Millisecond
 	// maxTimerDelay keeps wire.Never within the seconds of a 32-bit timespec.
 	maxTimerDelay = time.Hour
+	// maxDrainTime is for how long after a flush full batches are handled without another.
+	maxDrainTime = 2 * time.Millisecond
 	// maxDatagramAge bounds the effect of a step of the wall clock, on which the kernel records arrivals.
 	maxDatagramAge = 2 * link.MaxBatchDelay
 )
@@ -49,6 +51,8 @@ type eventLoop struct {
 	outgoing  []datagram
 	// flushedAt is the latest time that the core has been given, and deadline the time to which timer is set.
 	flushedAt, deadline time.Duration
+	// receivedAt replaces flushedAt after a batch without a flush, which is allowed until drainUntil.
+	receivedAt, drainUntil time.Duration
 	// isPolling leaves the core's timers to the socket's polls, which saves their own wake-ups.
 	isPolling      bool
 	lastToken      uint64
@@ -107,7 +111,7 @@ func (l *eventLoop) handleBatch(batch []datagram, responder *probe.Responder) ti
 	defer l.mutex.Unlock()
 	l.isPolling = l.socket.isPolling()
 	l.traffic.receivedPackets += uint64(len(batch))
-	now := l.flushedAt
+	now := max(l.flushedAt, l.receivedAt)
 	for _, received := range batch {
 		now = max(now, readAt-min(received.age, maxDatagramAge))
 		l.traffic.receivedBytes += uint64(len(received.data))
@@ -119,9 +123,15 @@ func (l *eventLoop) handleBatch(batch []datagram, responder *probe.Responder) ti
 			l.core.HandlePacket(now, received.address, received.data)
 		}
 	}
+	// A flush also runs the timers, such as those of a witness's queue. Milliseconds of those after each batch would overflow the socket.
+	if len(batch) == datagramBatchSize && readAt < l.drainUntil {
+		l.receivedAt = now
+		return 0
+	}
 	l.performEffects()
-	if l.setThreadCount != nil {
-		l.setThreadCount(selectThreadCount(l.core.Endpoint().GetAccessEstimate().IsHub, l.isOperator))
+	isHub := l.core.Endpoint().GetAccessEstimate().IsHub
+	if l.socket.setHub(isHub); l.setThreadCount != nil {
+		l.setThreadCount(selectThreadCount(isHub, l.isOperator))
 	}
 	return l.core.Endpoint().ComputeBatchDelay(l.socket.getMinBatchDelay())
 }
@@ -151,6 +161,7 @@ func (l *eventLoop) performEffects() {
 	l.flushedAt = time.Since(l.origin)
 	l.core.Flush(l.flushedAt, &l.effects)
 	defer l.effects.Reset()
+	l.drainUntil = time.Since(l.origin) + maxDrainTime
 	for _, result := range l.effects.PublishResults {
 		if waiter, isWaiting := l.publishWaiters[result.Token]; isWaiting {
 			delete(l.publishWaiters, result.Token)

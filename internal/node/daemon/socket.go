@@ -48,6 +48,8 @@ type batchSocket interface {
 	isPolling() bool
 	// getMinBatchDelay is 0 except under a flood. Only the goroutine that receives may call it.
 	getMinBatchDelay() time.Duration
+	// setHub selects the limits for a peer that a whole fleet contacts.
+	setHub(isHub bool)
 	// Close makes receiveBatch return net.ErrClosed.
 	Close() error
 }
@@ -93,6 +95,8 @@ func (s *portableSocket) sendBatch(batch []datagram) (failedCount int) {
 func (s *portableSocket) isPolling() bool { return false }
 
 func (s *portableSocket) getMinBatchDelay() time.Duration { return 0 }
+
+func (s *portableSocket) setHub(bool) {}
 
 func (s *portableSocket) Close() error { return s.socket.Close() }
 

@@ -97,6 +97,8 @@ func (s *linuxSocket) receiveBatch(batchDelay time.Duration) ([]datagram, error)
 	return s.received[:s.receivedCount], nil
 }
 
+func (s *linuxSocket) setHub(isHub bool) { s.sources.setHub(isHub) }
+
 func (s *linuxSocket) callReceive(descriptor uintptr) bool {
 	s.receivedCount, s.receiveError = s.incoming.transfer(unix.SYS_RECVMMSG, descriptor, 0, datagramBatchSize)
 	return s.receiveError != unix.EAGAIN

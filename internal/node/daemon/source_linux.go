@@ -9,16 +9,25 @@ import (
 	"golang.org/x/sys/unix"
 
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/session"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
 )
 
-// maxSourceCount remote addresses fill one generation of a recentMap. It exceeds the links of a hub.
-const maxSourceCount = 4096
+// maxSourceCount remote addresses fill one generation of a recentMap. A hub's also holds the stations of a fleet whose
+// starts it has queued.
+const (
+	maxSourceCount    = 4096
+	maxHubSourceCount = 1 << 17
+)
 
 // minRouteCheckInterval limits the lookups in the routing table that one remote's repeated dials cause.
 const minRouteCheckInterval = time.Second
 
 // recentMap keeps at least the maxSourceCount keys that were used last.
-type recentMap[V any] struct{ current, previous map[netip.AddrPort]V }
+type recentMap[V any] struct {
+	current, previous map[netip.AddrPort]V
+	isHub             bool
+}
 
 func (m *recentMap[V]) get(key netip.AddrPort) (value V, found bool) {
 	if value, found = m.current[key]; !found {
@@ -30,7 +39,7 @@ func (m *recentMap[V]) get(key netip.AddrPort) (value V, found bool) {
 }
 
 func (m *recentMap[V]) set(key netip.AddrPort, value V) {
-	if m.current == nil || len(m.current) >= maxSourceCount {
+	if m.current == nil || len(m.current) >= maxSourceCount && (!m.isHub || len(m.current) >= maxHubSourceCount) {
 		m.current, m.previous = map[netip.AddrPort]V{}, m.current
 	}
 	m.current[key] = value
@@ -62,6 +71,12 @@ type sourceRoute struct {
 	formerDefault netip.Addr
 }
 
+func (t *sourceTable) setHub(isHub bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.arrivals.isHub, t.routes.isHub = isHub, isHub
+}
+
 func (t *sourceTable) recordArrival(incoming datagram, local netip.Addr) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -76,6 +91,11 @@ func (t *sourceTable) selectSource(now time.Time, outgoing datagram) netip.Addr 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	remote := outgoing.address
+	// No link follows the answer to a start, so that needs no lookup in the routing table, which takes five system calls.
+	if session.IsSignal(outgoing.data, byte(starts.KindAnswer)) || session.IsSignal(outgoing.data, byte(starts.KindEscalation)) {
+		last, _ := t.arrivals.get(remote)
+		return last.local
+	}
 	route, _ := t.routes.get(remote)
 	if last, found := t.arrivals.get(remote); found && (last.local != route.local || last.isDial && now.Sub(route.checkedAt) >= minRouteCheckInterval) {
 		isLateReply := !last.isDial && last.local == route.formerDefault

@@ -4,6 +4,9 @@ import (
 	"net/netip"
 	"testing"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 func TestSourceAddressFollowsTheDefaultRouteUnlessTheRemoteHasDialed(t *testing.T) {
@@ -32,6 +35,25 @@ func TestSourceAddressFollowsTheDefaultRouteUnlessTheRemoteHasDialed(t *testing.
 		table.recordArrival(datagram{address: remote, data: step.received}, step.destination)
 		if source := table.selectSource(now, datagram{address: remote, data: step.sent}); source != step.expected {
 			t.Errorf("%s: source %v, expected %v", step.name, source, step.expected)
+		}
+	}
+}
+
+func TestHubAnswersQueuedStartsFromTheDialedAddressWithoutRouteLookups(t *testing.T) {
+	t.Parallel()
+	const stationCount = 60_000
+	dialed, lookupCount := netip.MustParseAddr("192.0.2.1"), 0
+	table := sourceTable{findDefaultSource: func(netip.AddrPort) netip.Addr { lookupCount++; return netip.MustParseAddr("192.0.2.2") }}
+	table.setHub(true)
+	newSignal := func(port uint16, kind wire.Kind) datagram {
+		return datagram{address: netip.AddrPortFrom(netip.MustParseAddr("203.0.113.1"), port), data: []byte{0x06, byte(kind)}}
+	}
+	for port := range uint16(stationCount) {
+		table.recordArrival(newSignal(port, starts.KindRequest), dialed)
+	}
+	for port := range uint16(stationCount) {
+		if source := table.selectSource(time.Now(), newSignal(port, starts.KindAnswer)); source != dialed || lookupCount > 0 {
+			t.Fatalf("station %d: source %v after %d lookups, expected %v after none", port, source, lookupCount, dialed)
 		}
 	}
 }

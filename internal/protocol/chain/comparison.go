@@ -119,12 +119,16 @@ func (s *Synchronizer) beginComparison(now time.Duration) {
 // failed. A link on which nothing is sent never fails. isResuming means that the process has just been suspended,
 // so that silent links have had no time to become unresponsive.
 func (s *Synchronizer) IsInOutage(now time.Duration, isResuming bool) bool {
+	if l := s.heardLink; s.links.Get(l) != nil && !s.links.Get(l).isChainOnly && l.LastHeard() >= s.resumedAt && now-l.LastHeard() < minOutageDuration {
+		return false
+	}
 	lastHeardAt, failedCount, hasIdleLink := wire.Past, 0, false
 	for l, state := range s.links.All() {
 		switch {
 		case state.isChainOnly || l.LastHeard() < s.resumedAt:
 			continue
 		case now-l.LastHeard() < minOutageDuration:
+			s.heardLink = l
 			return false
 		case l.IsResponsive() && !isResuming:
 			hasIdleLink = true

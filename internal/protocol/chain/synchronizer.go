@@ -138,6 +138,8 @@ type Synchronizer struct {
 	failedLinkTimes []time.Duration
 	// wasInOutage means that an outage was seen, and that HandleOutageEnded has not followed yet.
 	wasInOutage bool
+	// heardLink has last refuted an outage. It spares each packet a search through a witness's idle links.
+	heardLink *link.Link
 	// wasInitial is isInitial at the start of the latest comparison.
 	wasInitial bool
 

@@ -3,9 +3,7 @@ package process
 import (
 	"crypto/ed25519"
 	"math/rand/v2"
-	"net"
 	"net/netip"
-	"strconv"
 	"testing"
 	"time"
 
@@ -22,56 +20,57 @@ import (
 // witnessLink differs from the default of 20 Mbit/s, which a peer believes only after it has measured it on a link.
 var witnessLink = record.LinkClass{UplinkKbit: 19_999, DownlinkKbit: 49_999}
 
-// startingFleet registers many stations at one witness process, from one socket. Only the witness is a daemon.
+// The stations repeat a request as package witness does on a fast link.
+const firstRetryDelay, maxRetryDelay = 400 * time.Millisecond, time.Second
+
+// startingFleet registers many stations at one witness process, each from its own address. Only the witness is a daemon.
 type startingFleet struct {
 	session.Host // Only the methods for signals are called.
 	t            testing.TB
 	witness      *localcluster.Peer
 	authority    registration.Authority
-	socket       *net.UDPConn
+	socket       *fleetSocket
 	signals      *session.Table
 	random       *rand.Rand
 	origin       time.Time
 	stations     []*startingStation
-	// confirmedCount counts the stations of the current start, and sentBytes the payloads that the witness has sent.
-	confirmedCount, sentBytes int
+	// senderIndex is the address of the next datagram.
+	senderIndex int
+	// confirmedCount counts the stations of the current start.
+	confirmedCount int
+	// onPoll may be nil.
+	onPoll func()
 }
 
 type startingStation struct {
 	credentials.Device
-	key, answerKey starts.Key
-	ephemeralKey   *session.EphemeralKey
-	registrar      *registration.Registrar
-	disk           []byte
-	request        starts.Request
-	retryAt        time.Duration
+	key, answerKey      starts.Key
+	ephemeralKey        *session.EphemeralKey
+	registrar           *registration.Registrar
+	disk                []byte
+	request             starts.Request
+	retryAt, retryDelay time.Duration
 	// confirmedToken is the value of the latest token that the witness has confirmed, and laterToken that of one it has stated.
 	confirmedToken, laterToken int64
 	sendsCertificate           bool
 }
 
 func newStartingFleet(t testing.TB, c *cluster, stationCount int) *startingFleet {
-	requireSuccess(t, c.Start(newContext(t, liveDeadline), func() {}))
-	socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.MustParseAddrPort(c.Peers[0].Address)))
-	requireSuccess(t, err)
-	t.Cleanup(func() { _ = socket.Close() })
-	_ = socket.SetReadBuffer(4 << 20) // A smaller buffer only causes retries.
 	network := c.Network.Chain.NetworkID()
-	f := &startingFleet{t: t, witness: c.Peers[0], socket: socket, random: rand.New(rand.NewPCG(1, 1)), origin: time.Now()}
+	f := &startingFleet{t: t, witness: c.Peers[0], socket: startWitness(t, c), random: rand.New(rand.NewPCG(1, 1)), origin: time.Now()}
 	f.authority = registration.Authority{Network: network, VerifySignature: ed25519.Verify}
 	for index := range stationCount {
 		s := &startingStation{Device: c.Network.NewDevice(uint32(100+index), record.LinkClass{}), sendsCertificate: true}
 		f.signals = session.New(session.Config{Network: network, Certificate: s.Certificate, DeviceKey: s.Key, Random: f.random}, f)
-		s.key, err = f.signals.DeriveSharedKey(f.witness.Certificate, s.Certificate.Signature)
+		key, err := f.signals.DeriveSharedKey(f.witness.Certificate, s.Certificate.Signature)
 		requireSuccess(t, err)
-		f.stations = append(f.stations, s)
+		s.key, f.stations = key, append(f.stations, s)
 	}
 	return f
 }
 
-// SendDatagram ignores the errors that a stopped witness causes.
 func (f *startingFleet) SendDatagram(_ netip.AddrPort, datagram []byte) {
-	_, _ = f.socket.Write(datagram)
+	f.socket.sendDatagram(f.senderIndex, datagram)
 }
 
 // HandleSignal finds the station by the tag, which is its index.
@@ -87,11 +86,12 @@ func (f *startingFleet) HandleSignal(now time.Duration, _ netip.AddrPort, signal
 		s.sendsCertificate = true
 	case err != nil || !key.IsAuthentic(s.request.Nonce, signal) || s.registrar.IsConfirmed():
 	case answer.RetryAfter > 0:
-		s.retryAt = now + answer.RetryAfter + time.Second/2
+		s.retryAt = now + answer.RetryAfter + firstRetryDelay
 	case answer.Token != nil && !answer.Token.Status.IsRefusal():
 		_, err = s.registrar.HandleAnswer(now, [32]byte{}, s.request.Token, answer.Token)
 		requireSuccess(f.t, err)
 		if s.registrar.Advance(now, 1, 0); !s.registrar.IsConfirmed() {
+			s.retryDelay = 0
 			f.sendRequest(now, starts.ReadTag(signal))
 			return
 		}
@@ -108,15 +108,18 @@ func (f *startingFleet) sendRequest(now time.Duration, tag starts.Tag) {
 	if s.sendsCertificate {
 		certificate = s.Certificate.Encode()
 	}
-	s.retryAt = now + wire.AddJitter(f.random, time.Second)
+	s.retryDelay = min(max(2*s.retryDelay, firstRetryDelay), maxRetryDelay)
+	s.retryAt, f.senderIndex = now+wire.AddJitter(f.random, s.retryDelay), int(tag)
 	f.signals.SendSignal(netip.AddrPort{}, s.key.SealRequest(s.Certificate.Serial, certificate, s.ephemeralKey.Public, &s.request))
 }
 
 // beginStart starts all stations at once.
 func (f *startingFleet) beginStart() {
-	f.confirmedCount, f.sentBytes = 0, 0
+	f.confirmedCount = 0
+	clear(f.socket.sentBytes)
+	clear(f.socket.receivedBytes)
 	for _, s := range f.stations {
-		s.retryAt, s.laterToken, s.ephemeralKey = 0, 0, f.signals.GenerateEphemeralKey()
+		s.retryAt, s.retryDelay, s.laterToken, s.ephemeralKey = 0, 0, 0, f.signals.GenerateEphemeralKey()
 		answerKey, err := f.signals.MixLocalEphemeralKey(s.key, s.ephemeralKey, f.witness.Certificate)
 		requireSuccess(f.t, err)
 		s.answerKey = answerKey
@@ -134,22 +137,28 @@ func (f *startingFleet) beginStart() {
 
 // runUntilConfirmed returns the time until count stations are confirmed.
 func (f *startingFleet) runUntilConfirmed(count int) time.Duration {
-	const sendBatchSize, pollInterval = 256, 2 * time.Millisecond
-	beganAt, buffer, cursor := time.Now(), make([]byte, 1500), 0
+	// sendBatchSize requests in each pollInterval about fill a downlink of 50 Mbit/s.
+	const scanBatchSize, sendBatchSize, pollInterval = 4096, 128, 2 * time.Millisecond
+	beganAt, cursor := time.Now(), 0
 	for f.confirmedCount < count {
 		if time.Since(beganAt) > catchUpDeadline {
 			f.t.Fatalf("%d stations are confirmed after %v, expected %d", f.confirmedCount, catchUpDeadline, count)
 		}
-		for range sendBatchSize {
-			if cursor = (cursor + 1) % len(f.stations); time.Since(f.origin) >= f.stations[cursor].retryAt {
-				f.sendRequest(time.Since(f.origin), starts.Tag(cursor))
+		now := time.Since(f.origin)
+		for scanCount, sentCount := 0, 0; scanCount < scanBatchSize && sentCount < sendBatchSize; scanCount++ {
+			if cursor = (cursor + 1) % len(f.stations); now >= f.stations[cursor].retryAt {
+				f.sendRequest(now, starts.Tag(cursor))
+				sentCount++
 			}
 		}
-		requireSuccess(f.t, f.socket.SetReadDeadline(time.Now().Add(pollInterval)))
-		for size, err := f.socket.Read(buffer); err == nil && f.confirmedCount < count; size, err = f.socket.Read(buffer) {
-			f.sentBytes += size
-			f.signals.HandleDatagram(time.Since(f.origin), netip.AddrPort{}, buffer[:size])
+		if f.onPoll != nil {
+			f.onPoll()
 		}
+		f.socket.receiveDatagrams(pollInterval, func(stationIndex int, datagram []byte) {
+			if stationIndex < len(f.stations) && f.confirmedCount < count {
+				f.signals.HandleDatagram(time.Since(f.origin), netip.AddrPort{}, datagram)
+			}
+		})
 	}
 	return time.Since(beganAt)
 }
@@ -186,27 +195,90 @@ func TestKilledWitnessKeepsEveryConfirmedToken(t *testing.T) {
 	f.requireTokensAfterKill()
 }
 
-// BenchmarkStarts times 60,000 simultaneous starts at a witness on one core: of new devices, again, and after its own restart.
+// beginFlood adds floodRate datagrams a second from one address for each of its kinds, which follow those of the stations.
+func (f *startingFleet) beginFlood() (addressCount int) {
+	const floodRate, maxBurstCount = 10_000, 100
+	s, forged := f.stations[0], *f.stations[0].Certificate
+	forged.Name = "forged"
+	request := func() *starts.Request {
+		return &starts.Request{Nonce: f.random.Uint64(), IsUrgent: true, NeedsHead: true, NeedsCheckpoint: f.random.IntN(2) == 0, Token: &registration.Request{}}
+	}
+	drawSerial := func() uint32 { return f.stations[f.random.IntN(len(f.stations))].Certificate.Serial }
+	replay := s.key.SealRequest(s.Certificate.Serial, nil, s.ephemeralKey.Public, request())
+	kinds := []func() []byte{
+		func() []byte { return new(starts.Key).SealRequest(drawSerial(), nil, [32]byte{9}, request()) },
+		func() []byte { return new(starts.Key).SealRequest(f.random.Uint32(), nil, [32]byte{9}, request()) },
+		func() []byte {
+			forged.Serial = drawSerial()
+			return new(starts.Key).SealRequest(forged.Serial, forged.Encode(), [32]byte{9}, request())
+		},
+		func() []byte { return starts.EncodeCertificateRequest(0)[:1+f.random.IntN(record.MaxCertificateSize)] },
+		func() []byte { return replay },
+	}
+	f.stations[0], f.stations = f.stations[len(f.stations)-1], f.stations[:len(f.stations)-1] // The replays send that one to a link.
+	budget := wire.NewBudget(floodRate, maxBurstCount)
+	f.onPoll = func() {
+		for now := time.Since(f.origin); budget.Take(now, 1); {
+			kind := f.random.IntN(len(kinds))
+			f.senderIndex = len(f.stations) + kind
+			f.signals.SendSignal(netip.AddrPort{}, kinds[kind]())
+		}
+	}
+	return len(kinds)
+}
+
+func TestFloodOfForgedRequestsNeitherStopsAWitnessNorIsAmplified(t *testing.T) {
+	t.Parallel()
+	const minFloodBytes = 200_000
+	f := newStartingFleet(t, enrollProgram(t, localcluster.Options{Executable: executable, PeerCount: 1, Link: witnessLink}), 300)
+	f.beginStart()
+	f.runUntilConfirmed(len(f.stations))
+	addressCount := f.beginFlood()
+	for f.beginStart(); f.socket.sentBytes[len(f.stations)] < minFloodBytes; f.socket.receiveDatagrams(time.Millisecond, func(int, []byte) {}) {
+		f.onPoll()
+	}
+	f.runUntilConfirmed(len(f.stations))
+	for index := range len(f.stations) + addressCount {
+		if sent, received := f.socket.sentBytes[index], f.socket.receivedBytes[index]; received > sent || received == 0 {
+			t.Errorf("address %d of %d stations has received %d bytes, expected some, and at most the %d that it has sent", index, len(f.stations), received, sent)
+		}
+	}
+}
+
+// BenchmarkStarts times 60,000 simultaneous starts at a witness on one core: of new devices, again, after its own restart,
+// and under a flood. It then kills the witness during a fifth round. -short omits the last two.
 func BenchmarkStarts(b *testing.B) {
 	const stationCount = 60_000
-	c := enrollWithHistory(b, localcluster.Options{PeerCount: 1, Link: witnessLink, LossPercent: lossPercent}, 0, history{})
+	c := enrollWithHistory(b, localcluster.Options{PeerCount: 1, Link: witnessLink}, 0, history{})
 	f := newStartingFleet(b, c, stationCount)
-	for _, name := range []string{"new", "known", "restarted"} {
-		if name == "restarted" {
+	f.socket.lossPercent = lossPercent
+	for _, name := range []string{"new", "known", "restarted", "flooded"} {
+		switch name {
+		case "restarted":
 			f.restartWitness()
+		case "flooded":
+			if testing.Short() {
+				return
+			}
+			f.beginFlood()
 		}
-		runProgram(b, "taskset", "--all-tasks", "--cpu-list", "--pid", "0", strconv.Itoa(f.witness.ProcessID()))
+		pinToOneCore(b, f.witness)
 		f.beginStart()
-		var duration time.Duration
+		duration, dropCount, sentBytes := time.Duration(0), f.socket.countWitnessDrops(), 0
 		cpuPercent := measureCPUPercent(b, f.witness, func() {
 			duration = f.runUntilConfirmed(stationCount * 99 / 100)
 			b.ReportMetric(duration.Seconds(), name+"-p99-s")
-			duration += f.runUntilConfirmed(stationCount)
+			duration += f.runUntilConfirmed(len(f.stations))
 		})
 		b.ReportMetric(duration.Seconds(), name+"-s")
 		b.ReportMetric(cpuPercent/100*float64(duration.Microseconds())/stationCount, name+"-cpu-µs/start")
-		b.ReportMetric(float64(f.sentBytes)/stationCount, name+"-sent-B/start")
+		for _, byteCount := range f.socket.receivedBytes {
+			sentBytes += byteCount
+		}
+		b.ReportMetric(float64(sentBytes)/stationCount, name+"-sent-B/start")
+		b.ReportMetric(float64(f.socket.countWitnessDrops()-dropCount), name+"-drops")
 	}
+	f.onPoll = nil
 	b.ReportMetric(readPeakResidentMiB(b, f.witness), "peak-MiB")
 	f.requireTokensAfterKill()
 }

@@ -53,9 +53,7 @@ func TestWipedStationsWithoutUDPStartAndCatchUpInTime(t *testing.T) {
 	result := runWipeWithoutUDP(t, 3, 800)
 	requirePass(t, result)
 	stations := &result.Groups[1]
-	var startViolation error
 	if stations.StartTimeouts > 0 {
-		startViolation = fmt.Errorf("%d of %d starts timed out", stations.StartTimeouts, stations.PeerCount)
+		t.Errorf("%d of %d starts timed out, expected none", stations.StartTimeouts, stations.PeerCount)
 	}
-	knownbug.ExpectFailure(t, "R132", startViolation)
 }

@@ -60,7 +60,8 @@ func (s *Service) escape(now time.Duration) {
 	if !s.isDue(now, s.connectedAt+connectionAllowance+4*s.estimateRoundTrip()) {
 		return
 	}
-	if s.isUnserved() && s.isWitnessAlive(now) && s.feed.rounds.count > quickRoundCount {
+	if s.isUnserved() && s.isWitnessAlive(now) && s.feed.rounds.count > quickRoundCount &&
+		s.isDue(now, s.config.Witnesses.GetBusyTime()) {
 		s.markExposed(now)
 	}
 	for _, w := range s.streams {

@@ -172,7 +172,9 @@ func (s *Service) hasLongPath() bool {
 // scheduleStandby returns when links may be opened. Dead witnesses and missing headers cause no attempts.
 func (s *Service) scheduleStandby(now time.Duration) time.Duration {
 	b := &s.standby
-	switch {
+	switch busyUntil := s.config.Witnesses.GetBusyTime(); {
+	case now < busyUntil && !s.config.Endpoint.GetAccessEstimate().IsSlow(): // Its neighbors may have just started too.
+		return busyUntil
 	case now < max(b.exposedUntil, b.weakenedUntil) && now < s.findNewestIssueTime(now)+MaxCurrentAge:
 		return now
 	case !s.GetStatus(now).IsCurrent || s.config.Endpoint.IsRecoveringFromFade():
@@ -238,12 +240,9 @@ func (s *Service) requestNotices(w *stream) {
 func (s *Service) handleStandbyRefusal(now time.Duration, l *link.Link) {
 	if w := s.findStandby(l); w != nil {
 		w.standby.link, w.standby.isRefused = nil, true
-		pause := s.getMaxPause()
-		if !l.GetRemoteAccess().IsHub { // It may have just started, and not have measured its uplink yet.
-			w.standby.attemptCount = min(w.standby.attemptCount+1, maxAttemptCount)
-			pause = min(pause, maxStandbyDelay<<w.standby.attemptCount)
-		}
-		w.standby.retryAt = now + wire.AddJitter(s.config.Random, pause)
+		// It may have just started, and underestimate its uplink, whatever it has last claimed on l.
+		w.standby.attemptCount = min(w.standby.attemptCount+1, maxAttemptCount)
+		w.standby.retryAt = now + wire.AddJitter(s.config.Random, min(s.getMaxPause(), maxStandbyDelay<<w.standby.attemptCount))
 		s.wakeAt(now)
 	}
 }

@@ -89,6 +89,9 @@ type Inputs struct {
 	IsFleetCopied bool
 	// HasHistory means that the device knows of an order or a rotation from before this start.
 	HasHistory bool
+	// RecentRank is below the ranks of the orders that run without the fence. IsDeferred means that a witness lists no heads for now.
+	RecentRank record.Rank
+	IsDeferred bool
 	// WaitTime is the length of a start's wait on this link.
 	WaitTime time.Duration
 }
@@ -159,7 +162,7 @@ func (t *Tracker) HandleFirstLink(now time.Duration) {
 // GetStartTime returns the monotonic time of the latest start.
 func (t *Tracker) GetStartTime() time.Duration { return t.startedAt }
 
-// HandleBusyWitness prolongs a running wait for the confirmation.
+// HandleBusyWitness prolongs a running wait for the confirmation, and for the recent heads that it has deferred.
 func (t *Tracker) HandleBusyWitness() { t.hasBusyWitness = true }
 
 // HandleLaterToken fences. The fence is dated by the latest start if its registration has found the token, and otherwise now.
@@ -324,13 +327,15 @@ func (t *Tracker) Advance(now time.Duration, inputs Inputs) (deadline time.Durat
 	} else if !t.hasEvidence || inputs.IsTimeDisputed {
 		endsAt = t.waitBeganAt + min(max(inputs.WaitTime, MinWaitTime), MaxWaitTime)
 	}
-	if t.hasBusyWitness && !inputs.IsConfirmed {
+	// The end of the wait releases only new orders, which no head below RecentRank can outrank.
+	isComplete := t.hasEvidence || inputs.IsConfirmed && !t.passedRank.IsAbove(inputs.RecentRank)
+	if t.hasBusyWitness && (!inputs.IsConfirmed || inputs.IsDeferred && !isComplete) {
 		endsAt = max(endsAt, t.startedAt+MaxBusyWaitTime)
 	}
 	if now < endsAt {
 		return min(deadline, endsAt)
 	}
-	if t.waitEndedAt = now; !t.hasEvidence && !t.hasTimedOut {
+	if t.waitEndedAt = now; !isComplete && !t.hasTimedOut {
 		t.timeoutCount, t.hasTimedOut = t.timeoutCount+1, true
 	}
 	return now // The fence may be dated now.
@@ -428,7 +433,7 @@ func (t *Tracker) IsCopying() bool { return t.state.IsWitness && t.state.NeedsCo
 // NeedsFleet reports whether the neighbors must supply their heads, because too few witnesses have kept theirs.
 func (t *Tracker) NeedsFleet() bool { return t.needsFleet && (t.IsRecovering() || t.IsCopying()) }
 
-// GetTimeoutCount returns the number of starts whose wait has ended without the registration or the fence.
+// GetTimeoutCount returns the number of starts whose wait has ended without the registration, or the heads that can outrank a new order.
 func (t *Tracker) GetTimeoutCount() int { return t.timeoutCount }
 
 // GetEvidence returns the device's evidence at the monotonic time now.

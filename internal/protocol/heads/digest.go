@@ -15,6 +15,8 @@ const (
 	// A witness invites comparisons whose lists take up to listingUplinkShare of its uplink, with a burst of listingBurstTime.
 	listingUplinkShare = 0.1
 	listingBurstTime   = 10 * time.Second
+	// recentTime exceeds the width of any known time, so an order that may follow a fence has a recent rank.
+	recentTime = time.Minute
 	// maxCachedListCount limits Comparer.universalLists.
 	maxCachedListCount = 4
 )
@@ -123,23 +125,52 @@ func (c *Comparer) BuildDigest(now time.Duration, scope Scope, salt uint32) Dige
 	return Digest{scope, universal.computeFingerprint(salt, targeted)}
 }
 
-// CompareDigest answers the digest of a station, and returns the number of heads that it has listed for that.
+// GetRecentRank returns a rank below those of the orders that are issued after a fence at the time before.
+func (c *Comparer) GetRecentRank(before int64) record.Rank {
+	return record.Rank{Generation: c.config.Chain.Chain().Generation(), Version: max(before-recentTime.Milliseconds(), 0)}
+}
+
+// computeRecentFingerprint covers the heads from GetRecentRank up.
+func (c *Comparer) computeRecentFingerprint(universal *universalList, targeted []Head, scope Scope, salt uint32) uint64 {
+	bound := c.GetRecentRank(scope.Before)
+	selectRecent := func(heads []Head) []Head { return heads[:len(heads)-len(selectBelow(heads, bound))] }
+	return computeFingerprint(salt, slices.Concat(selectRecent(universal.heads), selectRecent(targeted)))
+}
+
+// HasRecentHeads reports whether this peer has those heads of a witness that has deferred a digest with scope and salt.
+func (c *Comparer) HasRecentHeads(now time.Duration, scope Scope, salt uint32, recentFingerprint uint64) bool {
+	universal, targeted := c.listStationHeads(now, c.config.Targets, scope, true)
+	return scope.Before != 0 && !scope.IsBeforeOnly &&
+		c.computeRecentFingerprint(universal, targeted, scope, salt) == recentFingerprint
+}
+
+// IsDeferring reports whether this witness has invited as many comparisons as it can serve.
+func (c *Comparer) IsDeferring(now time.Duration) bool {
+	return c.server.invitationBudget.Available(now) < 0
+}
+
+// CompareDigest answers the digest of a station. It lists headCount heads. recentFingerprint goes with VerdictDeferred.
 // A slow station is never deferred, since it needs the ranks of a list to run its setpoints during a long catch-up.
-func (c *Comparer) CompareDigest(now time.Duration, station *record.Certificate, digest Digest, salt uint32) (Verdict, int) {
+func (c *Comparer) CompareDigest(
+	now time.Duration, station *record.Certificate, digest Digest, salt uint32,
+) (verdict Verdict, recentFingerprint uint64, headCount int) {
 	if c.examinedCount = 0; !c.config.CanServe() {
-		return VerdictNone, 0
+		return VerdictNone, 0, 0
 	}
 	universal, targeted := c.listStationHeads(now, station.ListTargets(), digest.Scope, false)
 	if universal.computeFingerprint(salt, targeted) == digest.Fingerprint {
-		return VerdictEqual, c.examinedCount
+		return VerdictEqual, 0, c.examinedCount
 	}
 	rate, budget := listingUplinkShare*float64(c.config.Endpoint.GetAccessEstimate().Uplink), &c.server.invitationBudget
 	budget.SetLimits(now, wire.NewBudget(rate, rate*listingBurstTime.Seconds()))
-	if budget.Available(now) < 0 && !link.ConvertClass(station.Link).IsSlow() {
-		return VerdictDeferred, c.examinedCount
+	if c.IsDeferring(now) && !link.ConvertClass(station.Link).IsSlow() {
+		if !digest.IsBeforeOnly && digest.Before != 0 {
+			recentFingerprint = c.computeRecentFingerprint(universal, targeted, digest.Scope, salt)
+		}
+		return VerdictDeferred, recentFingerprint, c.examinedCount
 	}
 	budget.Charge(now, min(float64(minBurstBytes+headSize*(len(universal.heads)+len(targeted))), budget.Available(now)+rate))
-	return VerdictDifferent, c.examinedCount
+	return VerdictDifferent, 0, c.examinedCount
 }
 
 // HandleEqualDigest takes VerdictEqual for a digest that was built under the chain with the given head.

@@ -102,8 +102,12 @@ func (c *Comparer) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 	return nil
 }
 
-// HandleLinkDown forgets l.
-func (c *Comparer) HandleLinkDown(_ time.Duration, l *link.Link, _ link.CloseReason) {
+// HandleLinkDown forgets l. A comparison that it cuts short, as when a neighbor link replaces a visit, soon begins again.
+func (c *Comparer) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReason) {
+	if comparison := c.comparisons.Get(l); comparison != nil && now < comparison.busyUntil {
+		c.startedAt = min(c.startedAt, now+idleTimeout-minComparisonInterval)
+		c.wakeAt(now + idleTimeout)
+	}
 	c.comparisons.Delete(l)
 	c.clients.Delete(l)
 }

@@ -217,8 +217,6 @@ func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
 		fastDuration = roundTrip
 	case a.role == roleChosen && o.access.IsRelay:
 		fastDuration = o.startedAt + fastStartDuration - now
-	case a.role == roleWitness && o.access.IsRelay:
-		fastDuration = time.Second
 	}
 	timeout := max(min(20*roundTrip, maxDialTimeout), 4*roundTrip, minDialTimeout)
 	if !a.hasPong {

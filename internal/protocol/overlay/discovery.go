@@ -219,7 +219,13 @@ func (o *Overlay) selectGossipSource() (best *linkState) {
 // tries for minutes, since attackers may be its only neighbors.
 func (o *Overlay) queryBootstrap(now time.Duration) {
 	d := &o.discovery
-	if d.missingAnswerCount == 0 || d.hasJoined && !o.access.IsSlow() && o.config.GetBusyTime != nil && !o.isDue(now, o.config.GetBusyTime()) {
+	neededCount := d.missingAnswerCount
+	// Busy witnesses lack the time for handshakes. One sample gives a peer neighbors, and the others can follow.
+	if neededCount > 0 && !o.access.IsSlow() && o.config.GetBusyTime != nil && !o.isDue(now, o.config.GetBusyTime()) {
+		neededCount = int(encodeBool(!d.hasJoined))
+		o.limitBootstrapAttempts(now, neededCount)
+	}
+	if neededCount == 0 {
 		return
 	}
 	pendingCount, isWaiting := 0, false
@@ -238,7 +244,7 @@ func (o *Overlay) queryBootstrap(now time.Duration) {
 	// Addresses that have not failed recently go first. Old failures do not count, so that every registry fills.
 	for _, isRetryPass := range []bool{false, true} {
 		for _, c := range d.bootstrap {
-			if pendingCount >= d.missingAnswerCount {
+			if pendingCount >= neededCount {
 				return
 			}
 			hasFailed := c.failureCount > 0 && now-c.failedAt < max(urgentRetryDelay, 40*o.roundTrip)
@@ -255,6 +261,19 @@ func (o *Overlay) queryBootstrap(now time.Duration) {
 	if !isWaiting {
 		d.missingAnswerCount = 0
 		o.scheduleRequery(now, 0)
+	}
+}
+
+// limitBootstrapAttempts ends the attempts with roleBootstrap beyond the oldest limit ones that are not overdue.
+func (o *Overlay) limitBootstrapAttempts(now time.Duration, limit int) {
+	for _, a := range slices.Clone(o.attempts) {
+		if a.role != roleBootstrap || a.isOverdue() {
+			continue
+		}
+		if limit--; limit < 0 {
+			o.config.Endpoint.Sessions().CancelDial(uint64(a.nonce))
+			o.removeAttempt(now, a)
+		}
 	}
 }
 

@@ -21,6 +21,7 @@ func TestSlowStationToleratesOnlyOneLateOrderAndOnlyIfItWasOffered(t *testing.T)
 				f.filterRelays(func(message *link.Message) bool {
 					return hidesOrders(message) || isOffered && message.Kind == transfer.KindOffer
 				})
+				f.waitForRoutineQuery()
 				hasSearched, hasQueried := make([]bool, 2), make([]bool, 2)
 				for index := range hasSearched {
 					f.station.filterOutgoing = func(l *link.Link, message *link.Message) bool {
@@ -84,4 +85,15 @@ func TestSlowStationStaysCurrentWithASilentFeederOnFurtherSeeds(t *testing.T) {
 			t.Errorf("seed %d: status %+v, expected IsCurrent", seed, f.getStatus())
 		}
 	}
+}
+
+// waitForRoutineQuery returns after the station's next query for addresses, so that its backoff ends in no later step of a test.
+func (f *surroundedFleet) waitForRoutineQuery() {
+	hasQueried := false
+	f.station.filterOutgoing = func(l *link.Link, message *link.Message) bool {
+		hasQueried = hasQueried || message.Kind == overlay.KindQuery && f.station.overlay.IsNeighbor(l)
+		return true
+	}
+	f.RunUntil(5*time.Minute, func() bool { return hasQueried })
+	f.Run(30 * time.Second)
 }

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -90,29 +88,40 @@ func TestServedSlowStationFetchesNothingFromItsWitnesses(t *testing.T) {
 	})
 }
 
+func (f *surroundedFleet) requireStandbyReplacement(timeout time.Duration) {
+	for _, w := range f.listLinkedWitnesses() {
+		w.host.Offline = true
+	}
+	f.publishOrders(1, 128, f.relays[0])
+	if !f.RunUntil(timeout, func() bool {
+		linked := f.listLinkedWitnesses()
+		return len(linked) == 2 && !linked[0].host.Offline && !linked[1].host.Offline
+	}) {
+		f.t.Errorf("the station has no links to the two remaining witnesses after %v", timeout)
+	}
+}
+
 func TestSlowStationReplacesDeadStandbyWitnessesAfterAnOrder(t *testing.T) {
 	t.Parallel()
-	lateCount := 0
-	runSlowSurrounded(t, func(t *testing.T, f *surroundedFleet) {
-		for _, w := range f.listLinkedWitnesses() {
-			w.host.Offline = true
+	runSlowSurrounded(t, func(_ *testing.T, f *surroundedFleet) { f.requireStandbyReplacement(2 * time.Minute) })
+}
+
+// A hub that has just started refuses while it underestimates its uplink.
+func TestSlowStationAsksAgainAfterTheRefusalOfAHub(t *testing.T) {
+	t.Parallel()
+	runSlowSurrounded(t, func(_ *testing.T, f *surroundedFleet) {
+		for _, w := range f.witnesses {
+			w.filterIncoming = func(l *link.Link, kind wire.Kind, _ []byte) bool {
+				if kind != checkpoint.KindStandby || l.Certificate().Serial != f.station.getSerial() {
+					return true
+				}
+				w.filterIncoming = nil
+				l.Send(link.Message{Kind: checkpoint.KindStandbyRefusal})
+				return false
+			}
 		}
-		f.publishOrders(1, 128, f.relays[0])
-		isReplaced := func() bool {
-			linked := f.listLinkedWitnesses()
-			return len(linked) == 2 && !linked[0].host.Offline && !linked[1].host.Offline
-		}
-		if !f.RunUntil(2*time.Minute, isReplaced) {
-			lateCount++
-			knownbug.AllowFailure(t, "K123", errors.New("the station has no links to the two remaining witnesses after 2 minutes"))
-		}
-		if !f.RunUntil(10*time.Minute, isReplaced) {
-			t.Error("the station has no links to the two remaining witnesses after 12 minutes")
-		}
+		f.requireStandbyReplacement(6 * time.Minute)
 	})
-	if lateCount > 1 {
-		t.Errorf("the replacement took over 2 minutes on %d seeds, expected at most 1", lateCount)
-	}
 }
 
 func TestFastStationKeepsStandbyLinksOnlyWhileItIsExposed(t *testing.T) {

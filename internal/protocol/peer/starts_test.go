@@ -57,19 +57,50 @@ func TestDigestsCloseAFenceOnlyIfNoHeadIsMissing(t *testing.T) {
 	})
 }
 
-// The stations before it have used up the witnesses' invitations.
+// deferComparisons uses up the invitations of a witness before each request, as the other stations of a mass recovery do.
+func (s *site) deferComparisons(w *testPeer) {
+	w.dropsRequest = func(uint32, *starts.Request) bool {
+		for verdict := heads.VerdictDifferent; verdict == heads.VerdictDifferent; {
+			verdict, _, _ = w.heads.CompareDigest(s.Now(), s.relay.config.Certificate, heads.Digest{}, 0)
+		}
+		return false
+	}
+}
+
+// The station gets no order. Only a head of the last minute, or a postdated one, could outrank a new order.
+func TestDeferredStartTimesOutOnlyWithoutARecentHead(t *testing.T) {
+	for age, expectedCount := range map[time.Duration]int{5 * time.Minute: 0, 0: 1} {
+		t.Run(age.String(), func(t *testing.T) {
+			runSite(t, func(t *testing.T, s *site) {
+				s.publishSetpoint("open")
+				s.Run(age)
+				for _, w := range s.witnesses {
+					s.deferComparisons(w)
+				}
+				s.Filter = func(_, to *virtualnet.Host, datagram []byte) bool {
+					return to != s.station.host || session.IsSignal(datagram, byte(starts.KindAnswer)) || session.IsSignal(datagram, byte(starts.KindEscalation))
+				}
+				s.wipeStation()
+				s.Run(fence.MaxWaitTime)
+				isProlonged := s.getEvidence().IsStartAwaited
+				s.Run(fence.MaxBusyWaitTime - fence.MaxWaitTime + time.Second)
+				count, evidence := s.station.Status(s.Now()).Witnesses.StartTimeoutCount, s.getEvidence()
+				if count != expectedCount || isProlonged != (expectedCount > 0) || !evidence.IsFenceOpen || !evidence.IsConfirmed {
+					t.Errorf("%d timeouts, prolonged %t and evidence %+v, expected %d, a prolonged wait only before one, and an open fence",
+						count, isProlonged, evidence, expectedCount)
+				}
+			})
+		})
+	}
+}
+
 func TestDeferredStationGetsOnlyItsOlderHeadsFromAWitness(t *testing.T) {
 	runSite(t, func(t *testing.T, s *site) {
 		s.publishAt(s.signOrder("auto", record.Header{Subject: "mode", IssuedAt: -year.Milliseconds()}), s.witnesses[0])
 		s.publishSetpoint("open")
 		s.Run(2 * time.Minute)
 		for _, w := range s.witnesses {
-			w.dropsRequest = func(uint32, *starts.Request) bool {
-				for verdict := heads.VerdictDifferent; verdict == heads.VerdictDifferent; {
-					verdict, _ = w.heads.CompareDigest(s.Now(), s.relay.config.Certificate, heads.Digest{}, 0)
-				}
-				return false
-			}
+			s.deferComparisons(w)
 			w.filterOutgoing = func(l *link.Link, message *link.Message) bool {
 				page, _ := heads.DecodePage(message.Body)
 				if message.Kind == heads.KindPage && l.Certificate().Serial == s.station.getSerial() && len(page.Heads) > 1 {

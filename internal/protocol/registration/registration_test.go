@@ -78,7 +78,7 @@ func newTestNetwork(t *testing.T) *testNetwork {
 
 func (n *testNetwork) startWitness(index int, values map[string][]byte) {
 	journal := &testJournal{values: values}
-	n.witnesses[index] = testWitness{NewTable(n.authority, values, journal.write), journal}
+	n.witnesses[index] = testWitness{NewTable(n.now, n.authority, values, journal.write), journal}
 }
 
 type testStation struct {
@@ -120,7 +120,7 @@ func (n *testNetwork) ask(s *testStation, indexes ...int) {
 		}
 		w := n.witnesses[index]
 		received := ReadRequest(wire.NewReader(request.Append(nil)))
-		err := w.HandleRequest(n.now, s.device.Certificate, &received, func(answer Answer) {
+		err := w.HandleRequest(n.now, s.device.Certificate, &received, false, func(answer Answer) {
 			answer = ReadAnswer(wire.NewReader(answer.Append(nil)))
 			if _, err := s.HandleAnswer(n.now, [32]byte{byte(index)}, &request, &answer); err != nil {
 				n.t.Fatal(err)
@@ -336,7 +336,7 @@ func TestTableAnswersABatchAfterOneSync(t *testing.T) {
 	storeAll := func(err error) {
 		for serial := range uint32(100) {
 			certificate, request := n.buildStoreRequest(100-serial, 1)
-			_ = w.HandleRequest(n.now, certificate, request, func(answer Answer) { statuses[answer.Status]++ })
+			_ = w.HandleRequest(n.now, certificate, request, false, func(answer Answer) { statuses[answer.Status]++ })
 		}
 		if w.WriteBatch(n.now); statuses[StatusStored] > 0 {
 			t.Fatal("a token counts as stored before the sync")
@@ -347,15 +347,62 @@ func TestTableAnswersABatchAfterOneSync(t *testing.T) {
 	storeAll(errors.New("disk full"))
 	storeAll(nil)
 	certificate, request := n.buildStoreRequest(1, 1)
-	_ = w.HandleRequest(n.now, certificate, request, func(answer Answer) { statuses[answer.Status]++ })
+	_ = w.HandleRequest(n.now, certificate, request, false, func(answer Answer) { statuses[answer.Status]++ })
 	expected := (map[Status]int{StatusUnavailable: 200, StatusStored: 1})
 	if !maps.Equal(statuses, expected) || w.journal.syncCount != 2 || len(w.journal.values) != 100 {
 		t.Fatalf("answers %v after %d syncs of %d tokens, expected %v, 2 and 100",
 			statuses, w.journal.syncCount, len(w.journal.values), expected)
 	}
 	request.Seen, request.Token.Value = request.Token.Value, request.Token.Value+1
-	if err := w.HandleRequest(n.now, certificate, request, nil); !errors.Is(err, wire.ErrMisbehavior) {
+	if err := w.HandleRequest(n.now, certificate, request, false, nil); !errors.Is(err, wire.ErrMisbehavior) {
 		t.Fatalf("error %v for a wrong signature, expected ErrMisbehavior", err)
+	}
+}
+
+func TestDeferredFalseSignatureIsNeverStatedAndErasesNoToken(t *testing.T) {
+	readToken := func(w testWitness, sender *record.Certificate) (value int64) {
+		_ = w.HandleRequest(0, sender, &Request{}, true, func(answer Answer) { value = answer.Later.Value })
+		return value
+	}
+	for name, getValue := range map[string]func(*testNetwork, *record.Certificate) int64{
+		"read": func(n *testNetwork, sender *record.Certificate) int64 { return readToken(n.witnesses[0], sender) },
+		"page": func(n *testNetwork, _ *record.Certificate) int64 {
+			return n.witnesses[0].BuildPage(Page{}).Tokens[0].Value
+		},
+		"restart": func(n *testNetwork, sender *record.Certificate) int64 {
+			n.startWitness(0, n.witnesses[0].journal.values)
+			return readToken(n.witnesses[0], sender)
+		},
+		"idle": func(n *testNetwork, _ *record.Certificate) int64 {
+			w := n.witnesses[0]
+			for ; w.NextDeadline() != wire.Never; w.journal.sync(n.now, nil) {
+				n.now = w.NextDeadline()
+				w.CheckDeferred(n.now, time.Millisecond)
+				w.WriteBatch(n.now)
+			}
+			n.startWitness(0, w.journal.values)
+			return n.witnesses[0].entries[0].token.Value
+		},
+	} {
+		for _, lastValidValue := range []int64{1, 2, 3} {
+			n := newTestNetwork(t)
+			w, device := n.witnesses[0], n.enroll("station")
+			for value := int64(1); value <= 3; value++ {
+				token, status := Token{Value: value, Signature: make([]byte, ed25519.SignatureSize)}, StatusUnavailable
+				if value <= lastValidValue {
+					token.Signature = ed25519.Sign(device.Key, buildSignedMessage(n.authority.Network, device.Certificate.Serial, token))
+				}
+				n.now += time.Second
+				_ = w.HandleRequest(n.now, device.Certificate, &Request{Floor: value - 1, Token: &token}, true, func(answer Answer) { status = answer.Status })
+				w.WriteBatch(n.now)
+				if w.journal.sync(n.now, nil); status != StatusStored || w.GetCheckCount() != int(max(1, value-1)) {
+					t.Fatalf("token %d: status %d after %d checks, expected it stored, and only the first or earlier ones checked", value, status, w.GetCheckCount())
+				}
+			}
+			if value := getValue(n, device.Certificate); value != lastValidValue {
+				t.Errorf("%s: token %d, expected %d", name, value, lastValidValue)
+			}
+		}
 	}
 }
 
@@ -364,7 +411,7 @@ func TestPagesCopyOnlyLaterAndSignedTokens(t *testing.T) {
 	source, target := n.witnesses[0], n.witnesses[1]
 	store := func(w testWitness, serial uint32, value int64) {
 		certificate, request := n.buildStoreRequest(serial, value)
-		_ = w.HandleRequest(n.now, certificate, request, func(Answer) {})
+		_ = w.HandleRequest(n.now, certificate, request, false, func(Answer) {})
 	}
 	for serial := range uint32(20) {
 		store(source, 1+3*serial, 5)
@@ -387,7 +434,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add(Page{NextSerial: 2, Tokens: []Token{token, token}}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		checkRoundTrip(t, body, DecodePage)
-		NewTable(Authority{}, map[string][]byte{TableKeyPrefix + "1": body}, nil)
+		NewTable(0, Authority{}, map[string][]byte{TableKeyPrefix + "1": body}, nil)
 	})
 }
 

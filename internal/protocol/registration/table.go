@@ -39,6 +39,10 @@ type Table struct {
 	batchAt   time.Duration
 	isWriting bool
 	hasFailed bool
+	// unchecked lists the entries that may have a previous token. The next is checked at checkAt.
+	unchecked  []*entry
+	checkAt    time.Duration
+	checkCount int
 }
 
 type entry struct {
@@ -46,15 +50,19 @@ type entry struct {
 	// isUnsaved means that the entry is in Table.unsaved, and isSynced that token is on disk.
 	isUnsaved, isSynced bool
 	token               Token
-	wrappedKey          []byte // as of the start
-	budget              wire.Budget
+	// previous is not nil while the signature of token is unchecked. Both have the same certificate.
+	// isListed means that the entry is in Table.unchecked.
+	previous   *Token
+	isListed   bool
+	wrappedKey []byte // as of the start
+	budget     wire.Budget
 	// onSynced answers the latest request to store token.
 	onSynced func(Status)
 }
 
 // NewTable loads the tokens of journal. It ignores unreadable ones.
-func NewTable(authority Authority, journal map[string][]byte, writeJournal wire.JournalWriter) *Table {
-	t := &Table{authority: authority, writeJournal: writeJournal, batchAt: wire.Past}
+func NewTable(now time.Duration, authority Authority, journal map[string][]byte, writeJournal wire.JournalWriter) *Table {
+	t := &Table{authority: authority, writeJournal: writeJournal, batchAt: wire.Past, checkAt: wire.Never}
 	for key, value := range journal {
 		serialText, isToken := strings.CutPrefix(key, TableKeyPrefix)
 		if !isToken {
@@ -62,11 +70,24 @@ func NewTable(authority Authority, journal map[string][]byte, writeJournal wire.
 		}
 		serial, err := strconv.ParseUint(serialText, 10, 32)
 		reader := wire.NewReader(value)
-		if token := readToken(reader); err == nil && reader.Err() == nil {
-			t.entries = append(t.entries, &entry{serial: uint32(serial), isSynced: true, token: token, wrappedKey: reader.Rest(), budget: newStoreBudget()})
+		e := &entry{serial: uint32(serial), isSynced: true, token: readToken(reader), budget: newStoreBudget()}
+		if reader.Len() > 0 {
+			e.wrappedKey = reader.LengthPrefixed()
+		}
+		if reader.Len() > 0 {
+			e.previous = new(readToken(reader))
+			e.previous.Certificate = e.token.Certificate
+		}
+		if err == nil && reader.Finish() == nil {
+			t.entries = append(t.entries, e)
 		}
 	}
 	slices.SortFunc(t.entries, func(a, b *entry) int { return cmp.Compare(a.serial, b.serial) })
+	for _, e := range t.entries {
+		if e.previous != nil {
+			t.deferCheck(now, e, *e.previous)
+		}
+	}
 	return t
 }
 
@@ -100,8 +121,11 @@ func (t *Table) setToken(e *entry, token Token) bool {
 		}
 		t.entries = slices.Insert(t.entries, index, e)
 	}
-	e.token, e.isSynced, e.onSynced = Token{token.Value, bytes.Clone(token.Note), bytes.Clone(token.Signature), bytes.Clone(token.Certificate)}, false, nil
-	e.wrappedKey = nil
+	certificate := e.token.Certificate
+	if !bytes.Equal(certificate, token.Certificate) {
+		certificate = bytes.Clone(token.Certificate)
+	}
+	e.token, e.isSynced, e.onSynced = Token{token.Value, bytes.Clone(token.Note), bytes.Clone(token.Signature), certificate}, false, nil
 	t.markUnsaved(e)
 	return true
 }
@@ -113,12 +137,16 @@ func (t *Table) markUnsaved(e *entry) {
 }
 
 // HandleRequest answers a device whose certificate is valid. It calls reply at most once, and for a new token only
-// after the sync. Its error is proof of misbehavior.
-func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, request *Request, reply func(Answer)) error {
+// after the sync. isBusy defers the check of a signature. Its error is proof of misbehavior.
+func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, request *Request, isBusy bool, reply func(Answer)) error {
 	e := t.findEntry(sender.Serial)
 	replyStatus := func(status Status) { reply(Answer{Status: status}) }
 	isStore := request.Token != nil
 	isHeld := isStore && e.token.Value == request.Token.Value && bytes.Equal(e.token.Signature, request.Token.Signature)
+	if !isHeld && (isStore || e.token.Value > request.Floor && e.token.Value != request.Seen) {
+		t.checkToken(e)
+	}
+	previous, isDeferred := e.token, isStore && isBusy && bytes.Equal(e.token.Certificate, sender.Encode())
 	isUnseen := e.token.Value > request.Floor && e.token.Value != request.Seen && t.isVerifiable(e.token, sender)
 	switch {
 	case isHeld && e.isSynced:
@@ -137,10 +165,12 @@ func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, req
 		reply(Answer{Status: StatusRead, Later: &later})
 	case !e.budget.Take(now, 1): // The replay of an earlier request has ended above, so it takes nothing from the budget.
 		replyStatus(StatusUnavailable)
-	case !t.authority.isSignedBy(sender, *request.Token):
+	case !isDeferred && !t.isSignedBy(sender, *request.Token):
 		return fmt.Errorf("%w: token %d has no signature of its sender", wire.ErrMisbehavior, request.Token.Value)
 	case t.setToken(e, Token{request.Token.Value, request.Token.Note, request.Token.Signature, sender.Encode()}):
-		e.onSynced = replyStatus
+		if e.onSynced = replyStatus; isDeferred {
+			t.deferCheck(now, e, previous)
+		}
 	default:
 		replyStatus(StatusUnavailable)
 	}
@@ -161,8 +191,10 @@ func (t *Table) isExcluded(token Token) bool {
 	return isExcluded || err != nil
 }
 
-// NextDeadline returns the time at which WriteBatch must be called.
-func (t *Table) NextDeadline() time.Duration {
+// NextDeadline returns the time at which WriteBatch and CheckDeferred must be called.
+func (t *Table) NextDeadline() time.Duration { return min(t.getBatchTime(), t.checkAt) }
+
+func (t *Table) getBatchTime() time.Duration {
 	if t.isWriting || len(t.unsaved) == 0 {
 		return wire.Never
 	}
@@ -171,19 +203,31 @@ func (t *Table) NextDeadline() time.Duration {
 
 // WriteBatch writes all new tokens with one sync, if that is due.
 func (t *Table) WriteBatch(now time.Duration) {
-	if now < t.NextDeadline() {
+	if now < t.getBatchTime() {
 		return
 	}
 	batch, writes := t.unsaved, make([]wire.JournalWrite, len(t.unsaved))
 	for index, e := range batch {
 		e.isUnsaved = false
-		writes[index] = wire.JournalWrite{Key: TableKeyPrefix + strconv.FormatUint(uint64(e.serial), 10), Value: e.token.appendTo(nil)}
-		if t.GetWrappedKey != nil {
-			writes[index].Value = slices.Concat(writes[index].Value, t.GetWrappedKey(e.serial))
-		}
+		writes[index] = wire.JournalWrite{Key: TableKeyPrefix + strconv.FormatUint(uint64(e.serial), 10), Value: t.encodeEntry(e)}
 	}
 	t.unsaved, t.isWriting, t.batchAt = nil, true, now+minBatchInterval
 	t.writeJournal(func(now time.Duration, err error) { t.finishBatch(now, batch, err) }, writes...)
+}
+
+func (t *Table) encodeEntry(e *entry) []byte {
+	var wrappedKey []byte
+	if t.GetWrappedKey != nil {
+		wrappedKey = t.GetWrappedKey(e.serial)
+	}
+	if wrappedKey == nil {
+		wrappedKey = e.wrappedKey
+	}
+	encoded := wire.AppendLengthPrefixed(e.token.appendTo(nil), wrappedKey)
+	if e.previous != nil {
+		return Token{Value: e.previous.Value, Note: e.previous.Note, Signature: e.previous.Signature}.appendTo(encoded)
+	}
+	return encoded
 }
 
 func (t *Table) finishBatch(now time.Duration, batch []*entry, err error) {
@@ -213,6 +257,7 @@ func (t *Table) BuildPage(request Page) Page {
 	page, size := Page{FirstSerial: request.FirstSerial}, 0
 	index, _ := t.findIndex(request.FirstSerial)
 	for _, e := range t.entries[index:] {
+		t.checkToken(e)
 		if size += len(e.token.Note) + len(e.token.Signature) + len(e.token.Certificate); size > request.SizeLimit && len(page.Tokens) > 0 {
 			page.NextSerial = e.serial
 			return page
@@ -230,7 +275,8 @@ func (t *Table) MergePage(page Page) {
 		if err != nil {
 			continue
 		}
-		if e := t.findEntry(claimed.Serial); token.Value > e.token.Value {
+		e := t.findEntry(claimed.Serial)
+		if t.checkToken(e); token.Value > e.token.Value {
 			signer, _, err := t.authority.VerifyCertificate(token.Certificate)
 			if err == nil && t.authority.isSignedBy(signer, token) {
 				t.setToken(e, token)

@@ -47,7 +47,9 @@ type Request struct {
 	// IsNamed means that the sender's configuration names the receiver, which is otherwise just a neighbor.
 	IsNamed bool
 	// IsUrgent means that the sender holds an order for want of the answer, or has a slow link.
-	IsUrgent                   bool
+	IsUrgent bool
+	// IsSpare means that the sender expects a majority of its witnesses to answer without this one.
+	IsSpare                    bool
 	NeedsHead, NeedsCheckpoint bool
 	Token                      *registration.Request
 	Heads                      *heads.Digest
@@ -65,7 +67,7 @@ func (r *Request) GetSalt() uint32 { return uint32(r.Nonce >> 32) }
 // Encode returns the body of a message of KindRequest.
 func (r *Request) Encode() []byte {
 	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, 2*minRequestSize), r.Nonce)
-	encoded = append(encoded, wire.EncodeFlags(r.IsNamed, r.IsUrgent, r.NeedsHead, r.NeedsCheckpoint, r.Token != nil, r.Heads != nil))
+	encoded = append(encoded, wire.EncodeFlags(r.IsNamed, r.IsUrgent, r.NeedsHead, r.NeedsCheckpoint, r.Token != nil, r.Heads != nil, r.IsSpare))
 	if r.Token != nil {
 		encoded = r.Token.Append(encoded)
 	}
@@ -79,7 +81,7 @@ func (r *Request) Encode() []byte {
 func DecodeRequest(body []byte) (r Request, err error) {
 	reader, hasToken, hasHeads := wire.NewReader(body), false, false
 	r.Nonce = reader.Uint64()
-	if reader.Flags(&r.IsNamed, &r.IsUrgent, &r.NeedsHead, &r.NeedsCheckpoint, &hasToken, &hasHeads); hasToken {
+	if reader.Flags(&r.IsNamed, &r.IsUrgent, &r.NeedsHead, &r.NeedsCheckpoint, &hasToken, &hasHeads, &r.IsSpare); hasToken {
 		r.Token = new(registration.ReadRequest(reader))
 	}
 	if hasHeads {
@@ -93,7 +95,7 @@ type Answer struct {
 	Tag Tag
 	// RetryAfter, unless it is 0, means that the request is queued for about that time. Nothing else is set.
 	RetryAfter time.Duration
-	// IsBusy means that the next request would be queued too.
+	// IsBusy means that the next request would be queued too, or that its digest would be deferred.
 	IsBusy bool
 	// WallTime is the witness's clock in Unix milliseconds, at least HeldFor after the arrival of the request.
 	WallTime uint64
@@ -101,6 +103,8 @@ type Answer struct {
 	// UnverifiedFor, unless it is 0, is the time since the witness has started with a clock that nothing synchronizes.
 	UnverifiedFor time.Duration
 	Heads         heads.Verdict
+	// RecentHeads is the fingerprint that goes with heads.VerdictDeferred.
+	RecentHeads uint64
 	// Head is an encoded chain.Head, and Checkpoint an encoded checkpoint.Answer.
 	Head, Checkpoint []byte
 	Token            *registration.Answer
@@ -123,6 +127,9 @@ func (a *Answer) Encode() []byte {
 	if a.Token != nil {
 		encoded = a.Token.Append(encoded)
 	}
+	if a.Heads == heads.VerdictDeferred {
+		encoded = binary.BigEndian.AppendUint64(encoded, a.RecentHeads)
+	}
 	return encoded
 }
 
@@ -142,6 +149,9 @@ func DecodeAnswer(body []byte) (a Answer, err error) {
 	}
 	if hasToken {
 		a.Token = new(registration.ReadAnswer(reader))
+	}
+	if a.Heads == heads.VerdictDeferred {
+		a.RecentHeads = reader.Uint64()
 	}
 	return a, reader.Err()
 }

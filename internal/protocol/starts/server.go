@@ -16,7 +16,7 @@ const (
 	witnessUplinkShare = 0.7
 	ordinaryShare      = 0.1
 	// Answers with RetryAfter, and escalations, take further parts of that share of the uplink.
-	retryShare      = 0.1
+	retryShare      = 0.25
 	escalationShare = 0.2
 	// Datagrams whose certificate or MAC proves false may take forgeryCPUShare of one core. New devices then need a link.
 	forgeryCPUShare = 0.01
@@ -30,6 +30,8 @@ const (
 	// packetCost is the CPU time of a request and its answer, in public-key operations.
 	packetCost = 0.2
 
+	// smoothingCount jobs make up the means from which a delay is estimated.
+	smoothingCount = 64
 	// minBusyDelay is the shortest wait that an answer reports.
 	minBusyDelay = 500 * time.Millisecond
 	// maxClientCount limits the keys, and so the queued requests, of known certificates. maxStrangerCount limits the other
@@ -48,6 +50,8 @@ const (
 	queueUrgent
 	queueOrdinary
 	queueStranger
+	// queueSpare is served only while the others are empty.
+	queueSpare
 	queueCount
 )
 
@@ -87,12 +91,16 @@ type Server struct {
 	// revision counts the calls of HandleCertificatesChanged.
 	revision int
 
-	jobs   map[jobKey]*job
-	queues [queueCount][]*job
+	jobs        map[jobKey]*job
+	queues      [queueCount][]*job
+	takenCounts [queueCount]int
+	spareCount  int // of jobs, in queueSpare
 	// continuedCount jobs of queueContinued have been served since turn has advanced.
 	turn, continuedCount int
 	// serviceTime is the mean time of the budgets that one job takes, in seconds.
 	serviceTime float64
+	// continuedRatio is the mean number of jobs of queueContinued for each turn.
+	continuedRatio float64
 
 	now, deadline time.Duration
 	// The CPU's budgets are in seconds, and the others in bytes.
@@ -129,8 +137,9 @@ type job struct {
 	// answerKey is set before a datagram is served, and outlasts a change of client.answerKey.
 	answerKey *Key
 
-	receivedAt, dueAt time.Duration
-	queue             int
+	receivedAt time.Duration
+	// position counts the jobs that have entered its queue before it.
+	queue, position int
 }
 
 // NewServer returns a Server without keys.
@@ -246,6 +255,8 @@ func (s *Server) enqueue(update *job) {
 	switch c := update.client; {
 	case update.key.isStranger:
 		update.queue = queueStranger
+	case update.IsSpare:
+		update.queue = queueSpare
 	case c != nil && c.answerKey != nil && c.ephemeralKey == update.EphemeralKey, update.Token != nil && update.Token.Token != nil:
 		update.queue = queueContinued
 	case update.IsUrgent:
@@ -256,27 +267,45 @@ func (s *Server) enqueue(update *job) {
 	case j != nil && j.link != nil && update.link == nil && update.client == nil: // Its MAC may be forged.
 		return
 	case j != nil && update.queue >= j.queue:
-		update.queue, update.dueAt = j.queue, j.dueAt
+		update.queue, update.position = j.queue, j.position
 		*j = *update
 	default: // A job that becomes urgent leaves a stale one in the other queue.
+		s.countSpare(j, -1)
+		s.countSpare(update, 1)
 		j, s.jobs[update.key] = update, update
+		j.position = s.takenCounts[j.queue] + len(s.queues[j.queue])
 		s.queues[j.queue] = append(s.queues[j.queue], j)
-		j.dueAt = s.now + s.estimateDelay(j.queue)
 	}
 	s.deadline = min(s.deadline, s.getReadyTime())
-	if s.estimateDelay(j.queue) >= minBusyDelay && (j.link != nil || j.client != nil) && s.retryBudget.Available(s.now) > 0 {
-		s.send(j, &Answer{RetryAfter: max(j.dueAt-s.now, minBusyDelay)}, &s.retryBudget)
+	delay := s.estimateDelay(j.queue, j.position-s.takenCounts[j.queue])
+	if delay >= minBusyDelay && (j.link != nil || j.client != nil) && s.retryBudget.Available(s.now) > 0 {
+		s.send(j, &Answer{RetryAfter: delay}, &s.retryBudget)
 	}
 }
 
-// estimateDelay returns the time until the last job of a queue is served.
-func (s *Server) estimateDelay(queue int) time.Duration {
-	count := len(s.jobs)
-	if queue <= queueUrgent {
-		count = min(count, len(s.queues[queue])*3/2)
+func (s *Server) countSpare(j *job, change int) {
+	if j != nil && j.queue == queueSpare {
+		s.spareCount += change
 	}
-	return time.Duration(float64(count) * s.serviceTime * float64(time.Second))
 }
+
+// estimateDelay returns the time until a job is served that has precedingCount others before it in its queue.
+func (s *Server) estimateDelay(queue, precedingCount int) time.Duration {
+	count := float64(precedingCount)
+	switch queue {
+	case queueContinued:
+	case queueSpare:
+		count = float64(len(s.jobs)-s.spareCount) * (1 + s.continuedRatio)
+	case queueUrgent:
+		count *= 1 + s.continuedRatio
+	default:
+		count = min(count+float64(len(s.queues[queueUrgent])), 3*count) * (1 + s.continuedRatio)
+	}
+	return time.Duration(count * s.serviceTime * float64(time.Second))
+}
+
+// IsBusy reports whether a new request would have to wait.
+func (s *Server) IsBusy() bool { return s.estimateDelay(queueSpare, 0) >= minBusyDelay }
 
 func (s *Server) getReadyTime() time.Duration {
 	return max(s.cpuBudget.ReadyAt(s.now, 0), s.uplinkBudget.ReadyAt(s.now, 0))
@@ -294,7 +323,6 @@ func (s *Server) HandleTimer(now time.Duration) {
 		j := s.dequeue()
 		cost := s.serve(j) * s.config.PublicKeyCost.Seconds()
 		s.cpuBudget.Charge(now, cost)
-		const smoothingCount = 64
 		s.serviceTime += (max(cost/s.cpuShare, (minRequestSize+signalOverhead)/s.uplinkRate) - s.serviceTime) / smoothingCount
 	}
 	if s.deadline = wire.Never; len(s.jobs) > 0 {
@@ -306,12 +334,19 @@ func (s *Server) HandleTimer(now time.Duration) {
 
 // dequeue requires a job.
 func (s *Server) dequeue() (j *job) {
+	if len(s.jobs) == s.spareCount {
+		return s.takeJob(queueSpare)
+	}
 	for j == nil {
-		if s.continuedCount++; s.continuedCount <= continuedPerTurn {
-			j = s.takeJob(queueContinued)
+		if s.continuedCount < continuedPerTurn {
+			if j = s.takeJob(queueContinued); j != nil {
+				s.continuedCount++
+				return j
+			}
 		}
-		if j == nil {
-			j, s.turn, s.continuedCount = s.takeJob(turns[s.turn]), (s.turn+1)%len(turns), 0
+		j, s.turn = s.takeJob(turns[s.turn]), (s.turn+1)%len(turns)
+		if j != nil || len(s.jobs)-s.spareCount <= len(s.queues[queueContinued]) {
+			s.continuedRatio, s.continuedCount = s.continuedRatio+(float64(s.continuedCount)-s.continuedRatio)/smoothingCount, 0
 		}
 	}
 	return j
@@ -321,8 +356,10 @@ func (s *Server) dequeue() (j *job) {
 func (s *Server) takeJob(queueIndex int) *job {
 	for queue := &s.queues[queueIndex]; len(*queue) > 0; {
 		j := (*queue)[0]
+		s.takenCounts[queueIndex]++
 		if (*queue)[0], *queue = nil, (*queue)[1:]; s.jobs[j.key] == j {
 			delete(s.jobs, j.key)
+			s.countSpare(j, -1)
 			return j
 		}
 	}
@@ -349,7 +386,7 @@ func (s *Server) serve(j *job) (operationCount float64) {
 	}
 	heldFor := s.now - j.receivedAt
 	return operationCount + packetCost + s.config.Serve(s.now, sender, &j.Request, func(answer Answer) {
-		answer.HeldFor, answer.IsBusy = heldFor, max(heldFor, s.estimateDelay(queueOrdinary)) >= minBusyDelay
+		answer.HeldFor, answer.IsBusy = heldFor, answer.IsBusy || heldFor >= minBusyDelay || s.IsBusy()
 		s.send(j, &answer, &s.uplinkBudget)
 	})
 }

@@ -9,7 +9,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/fence"
-	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
@@ -30,6 +29,8 @@ const (
 	unregisteredSilenceCount = 2
 	// Up to maxCopyCount copies follow a datagram that precedes a long backoff, so that loss does not cost that time.
 	maxCopyCount = 3
+	// maxQueueRetryDelay limits the delay between two reads while another witness has named a delay.
+	maxQueueRetryDelay = 3 * time.Second
 	// busyTime is how long an answer shows that the witnesses are busy.
 	busyTime = 8 * time.Second
 )
@@ -60,14 +61,15 @@ type carrier struct {
 
 // question describes the parts of a request, so that a new one need not wait for the next repetition.
 type question struct {
-	token                           tokenStep
-	needsTime, needsHead, hasDigest bool
-	round                           int
+	token                                    tokenStep
+	needsTime, needsHead, hasDigest, isSpare bool
+	round                                    int
 }
 
 type tokenStep struct {
-	nonce uint64
-	seen  int64
+	nonce  uint64
+	seen   int64
+	isRead bool
 }
 
 type sentRequest struct {
@@ -88,7 +90,7 @@ type sentRequest struct {
 // narrow drops the parts that q lacks, and reports whether q has further ones.
 func (last *question) narrow(q question) (isNew bool) {
 	isNew = q.token != last.token && q.token != tokenStep{} || q.needsTime && !last.needsTime || q.needsHead && !last.needsHead ||
-		q.hasDigest && (!last.hasDigest || q.round != last.round)
+		last.isSpare && !q.isSpare || q.hasDigest && (!last.hasDigest || q.round != last.round)
 	*last = q
 	return isNew
 }
@@ -104,7 +106,7 @@ func (s *Service) sendQuestion(now time.Duration, w *contact) {
 	needsDigest := s.needsDigest(now, w)
 	q := question{needsTime: st.clock.NeedsSample(w.key), needsHead: !hasLink && s.lacksStatement(w), hasDigest: needsDigest, round: st.scope.Round}
 	if needsToken = needsToken && s.isDue(now, &e.refusals); needsToken {
-		q.token = tokenStep{token.Nonce, token.Seen}
+		q.token, q.isSpare = tokenStep{token.Nonce, token.Seen, token.Token == nil}, s.isSpare(w)
 	}
 	if e.last.narrow(q) {
 		e.linkRequest, e.attempts, e.queuedUntil = request{}, backoff{}, wire.Past
@@ -129,8 +131,9 @@ func (s *Service) sendQuestion(now time.Duration, w *contact) {
 		// A restored snapshot has the state of Config.Random too.
 		Nonce: s.config.Random.Uint64() ^ uint64(st.clock.ReadWallClock(now)), IsNamed: !s.contacts.usesNeighbors(),
 		IsUrgent:        s.config.Endpoint.GetAccessEstimate().IsSlow() || s.config.IsOrderWaiting(),
+		IsSpare:         q.isSpare,
 		NeedsHead:       needsDigest || !hasLink && (s.config.Chain.IsComparing() || q.needsTime || token.Token == nil),
-		NeedsCheckpoint: !hasLink && s.config.NeedsCheckpoint(now, w.Address),
+		NeedsCheckpoint: !hasLink && (!q.token.isRead || !s.mayBeOverloaded(now, w)) && s.config.NeedsCheckpoint(now, w.Address),
 	}}
 	if needsToken {
 		sent.Token = &token
@@ -177,6 +180,11 @@ func (s *Service) takeDatagramTurn(now time.Duration, w *contact) bool {
 		return false
 	}
 	minDelay := minDatagramDelay + min(access.Uplink, access.Downlink).ComputeTransmitTime(datagramRetryBytes)
+	// The queue of one witness stands for those of the others, and a repetition gains nothing if the request is in it.
+	if e.last.token.isRead && e.attempts.count > 0 && !access.IsSlow() {
+		minDelay = max(minDelay, min((s.start.queuedUntil-e.attempts.failedAt)/2, maxQueueRetryDelay))
+		e.attempts.delay = max(e.attempts.delay, minDelay)
+	}
 	maxDelay := max(s.start.maxRetryDelay, minDelay)
 	isDue := now >= e.attempts.getRetryTime(maxDelay)
 	switch {
@@ -247,17 +255,32 @@ func (s *Service) sendDatagram(now time.Duration, w *contact, sent *sentRequest)
 	} else {
 		s.config.Overlay.SendSignal(w.Address, signal)
 	}
-	if sent.NeedsCheckpoint && e.silenceCount <= registeredSilenceCount/2 && e.answeredAt == 0 {
+	if (sent.NeedsCheckpoint || s.isUnanswered()) && e.silenceCount <= registeredSilenceCount/2 && e.answeredAt == 0 {
 		s.start.quietUntil = now + 2*maxStartRetryDelay
 	}
+}
+
+// isUnanswered reports whether no witness has answered since the program has started.
+func (s *Service) isUnanswered() bool {
+	return !slices.ContainsFunc(s.contacts.list, func(w *contact) bool { return w.exchange.answeredAt != 0 })
+}
+
+// mayBeOverloaded includes a witness whose downlink may be too full for a request to get through.
+func (s *Service) mayBeOverloaded(now time.Duration, w *contact) bool {
+	return s.areWitnessesBusy(now) || w.exchange.silenceCount > 1 && s.isUnanswered()
 }
 
 // GetQuietTime returns until when other packages should spare the witnesses their queries: while a start's datagrams,
 // which ask for a checkpoint too, may be on their way, and while the witnesses are busy.
 func (s *Service) GetQuietTime() time.Duration { return max(s.start.busyUntil, s.start.quietUntil) }
 
-// GetBusyTime returns until when the witnesses count as busy with starts.
-func (s *Service) GetBusyTime() time.Duration { return s.start.busyUntil }
+// GetBusyTime returns until when the witnesses count as busy with starts. A start that none has answered yet presumes that.
+func (s *Service) GetBusyTime() time.Duration {
+	if !s.start.wasUnregistered && s.isUnanswered() {
+		return s.GetQuietTime()
+	}
+	return s.start.busyUntil
+}
 
 func (s *Service) areWitnessesBusy(now time.Duration) bool { return now < s.start.busyUntil }
 
@@ -356,6 +379,9 @@ func (s *Service) handleAnswer(now time.Duration, w *contact, sent *sentRequest,
 		if sent.Token == nil || sent.Token.Nonce == e.last.token.nonce {
 			e.queuedUntil, e.linkRequest.sentCount = now+min(answer.RetryAfter, maxUrgentRetryDelay)+minDatagramDelay, 1
 		}
+		if !sent.IsSpare {
+			st.queuedUntil = min(now+answer.RetryAfter, st.busyUntil)
+		}
 		return nil
 	}
 	e.sent = slices.DeleteFunc(e.sent, func(other sentRequest) bool { return other.Nonce == sent.Nonce })
@@ -377,11 +403,7 @@ func (s *Service) handleAnswer(now time.Duration, w *contact, sent *sentRequest,
 		e.lacksCertificate = e.lacksCertificate && answer.Token.Status != registration.StatusStored
 	}
 	if sent.Heads != nil {
-		verdict := answer.Heads
-		if verdict == heads.VerdictEqual && (!hasHead || !s.config.Chain.HasAllOf(head)) { // Its chain may void some of those heads, or adopt others.
-			verdict = heads.VerdictDifferent
-		}
-		s.handleVerdict(now, w, sent, verdict)
+		s.handleVerdict(now, w, sent, answer, hasHead && s.config.Chain.HasAllOf(head))
 	}
 	if answer.Checkpoint != nil {
 		s.config.OnCheckpoint(now, w.Address, w.certificate, readAt, answer.Checkpoint)

@@ -137,18 +137,26 @@ func (c *contacts) listDistinct() (distinct []*contact) {
 // count returns the number of witnesses.
 func (c *contacts) count() int { return c.deviceCount }
 
-// listCurrentContacts returns the bootstrap addresses, or else the pinned ones, or else the neighbors.
-func (s *Service) listCurrentContacts() (current []overlay.Contact, entries [][]netip.AddrPort) {
+// listConfiguredContacts returns the bootstrap addresses, or else the pinned ones, and the entries that they belong to.
+func (s *Service) listConfiguredContacts() (current []overlay.Contact, entries [][]netip.AddrPort) {
 	configured, pinned := s.config.Overlay.ListContacts()
 	configured = s.omitCandidates(configured)
 	if entries = listRemoteEntries(s.config.Entries.Bootstrap, configured); len(entries) == 0 {
 		configured, entries = pinned, listRemoteEntries(s.config.Entries.Pinned, pinned)
 	}
-	if len(entries) > 0 {
-		current = slices.DeleteFunc(configured, func(c overlay.Contact) bool { return c.IsOwn })
-		for index, c := range current {
-			current[index].Link = s.findWitnessLink(c)
-		}
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	current = slices.DeleteFunc(configured, func(c overlay.Contact) bool { return c.IsOwn })
+	for index, c := range current {
+		current[index].Link = s.findWitnessLink(c)
+	}
+	return current, entries
+}
+
+// listCurrentContacts returns the configured contacts, or else the neighbors.
+func (s *Service) listCurrentContacts() (current []overlay.Contact, entries [][]netip.AddrPort) {
+	if current, entries = s.listConfiguredContacts(); len(entries) > 0 {
 		return current, entries
 	}
 	for l := range s.config.Endpoint.Links() {

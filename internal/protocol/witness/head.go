@@ -19,8 +19,8 @@ type statement struct {
 
 // GetWitnessContact describes the links to witnesses, and the answers of their addresses from since on.
 func (s *Service) GetWitnessContact(since time.Duration) chain.WitnessContact {
-	contacts, usesNeighbors := s.ListContacts()
-	if usesNeighbors {
+	contacts, entries := s.listConfiguredContacts()
+	if len(entries) == 0 {
 		return chain.WitnessContact{}
 	}
 	bootstrap, _ := s.config.Overlay.ListContacts()

@@ -8,6 +8,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -73,13 +74,21 @@ func (s *Service) isRoutineDigestDue(now time.Duration) bool {
 	return s.config.Heads.IsDue(now) && !s.config.Heads.NeedsFleetHeads() && s.start.clock.GetTime(now).IsKnown
 }
 
-func (s *Service) handleVerdict(now time.Duration, w *contact, sent *sentRequest, verdict heads.Verdict) {
-	st, e := &s.start, &w.exchange
+// handleVerdict trusts equal fingerprints only if this peer has the chain of the witness, which may void some heads or adopt others.
+func (s *Service) handleVerdict(now time.Duration, w *contact, sent *sentRequest, answer *starts.Answer, hasChain bool) {
+	st, e, verdict := &s.start, &w.exchange, answer.Heads
+	if verdict == heads.VerdictEqual && !hasChain {
+		verdict = heads.VerdictDifferent
+	}
 	if e.last.hasDigest = false; verdict == heads.VerdictEqual && sent.round != 0 && sent.round != st.scope.Round || e.answer.IsDone && st.needsHeads {
 		return
 	}
 	switch e.verdict, e.hasVerdict = verdict, true; verdict {
 	case heads.VerdictDeferred:
+		if rank := s.config.Heads.GetRecentRank(sent.Heads.Before); hasChain && sent.round == st.scope.Round && e.answer.PassedRank.IsAbove(rank) &&
+			s.config.Heads.HasRecentHeads(now, sent.Heads.Scope, sent.GetSalt(), answer.RecentHeads) {
+			e.answer.PassedRank = rank
+		}
 		e.wasDeferredCaughtUp = sent.wasCaughtUp
 		e.deferrals.delay = max(e.deferrals.delay, maxDeferralDelay/4)
 		e.deferrals.addFailure(now, s.config.Random, 2, maxDeferralDelay)
@@ -104,6 +113,9 @@ func (s *Service) requestHeads(now time.Duration, w *contact) {
 		return
 	}
 	if e.comparedLink != w.Link {
+		if st.needsHeads && !e.hasVerdict && !s.config.Endpoint.GetAccessEstimate().IsSlow() && s.needsDigest(now, w) {
+			return // The witness may defer the comparison.
+		}
 		e.comparedLink, e.keptUntil, e.progressAt = w.Link, now+linkRetention, now
 		s.config.Heads.Compare(now, w.Link, s.convertScope(now))
 		s.wakeAt(now)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/starts"
@@ -90,9 +91,11 @@ func (s *Service) serveStart(now time.Duration, sender *record.Certificate, requ
 		s.wakeAt(now)
 	}
 	if request.Heads != nil {
-		verdict, headCount := s.config.Heads.CompareDigest(now, sender, *request.Heads, request.GetSalt())
-		answer.Heads, operationCount = verdict, float64(headCount)/headsPerOperation
+		var headCount int
+		answer.Heads, answer.RecentHeads, headCount = s.config.Heads.CompareDigest(now, sender, *request.Heads, request.GetSalt())
+		operationCount = float64(headCount) / headsPerOperation
 	}
+	answer.IsBusy = answer.Heads != heads.VerdictDifferent && s.config.Heads.IsDeferring(now)
 	replyWithToken := func(token registration.Answer) {
 		answer.Token = &token
 		reply(answer)
@@ -108,12 +111,11 @@ func (s *Service) serveStart(now time.Duration, sender *record.Certificate, requ
 	case s.isDiskUnchecked() && !slices.ContainsFunc(s.contacts.list, isOwnWitness): // The station repeats its request.
 		reply(answer)
 	default:
-		if request.Token.Token != nil {
-			operationCount++
-		}
-		if err := s.server.tokens.HandleRequest(now, sender, request.Token, replyWithToken); err != nil {
+		checkCount := s.server.tokens.GetCheckCount()
+		if err := s.server.tokens.HandleRequest(now, sender, request.Token, s.server.starts.IsBusy(), replyWithToken); err != nil {
 			s.config.Logger.Debug("token refused", "device", sender.Name, "error", err)
 		}
+		operationCount += float64(s.server.tokens.GetCheckCount() - checkCount)
 	}
 	return operationCount
 }

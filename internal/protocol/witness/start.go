@@ -54,7 +54,9 @@ type start struct {
 	isRoutineDue bool
 	// busyUntil is busyTime after the latest answer of a busy witness.
 	busyUntil time.Duration
-	// quietUntil follows the latest datagram that has asked for a checkpoint.
+	// queuedUntil is the end of the latest delay that a witness has named.
+	queuedUntil time.Duration
+	// quietUntil follows the latest datagram that has asked for a checkpoint, or that has preceded every answer.
 	quietUntil time.Duration
 	// The latest answers to the registration and to the requests for heads came at these times.
 	tokenProgressAt, headsProgressAt time.Duration
@@ -89,7 +91,8 @@ func (s *Service) restoreStart(now time.Duration, journal map[string][]byte) {
 		st.hasOldOrder = st.hasOldOrder || write.Origin == orderset.OriginCatchUp
 		s.probeForCommand(now, write.Order.Header())
 	})
-	st.busyUntil, st.quietUntil, s.server = wire.Past, wire.Past, s.newServer(registration.NewTable(authority, journal, s.writeTokens))
+	st.busyUntil, st.queuedUntil, st.quietUntil = wire.Past, wire.Past, wire.Past
+	s.server = s.newServer(registration.NewTable(now, authority, journal, s.writeTokens))
 }
 
 // writeTokens is the wire.JournalWriter of the table. A copy of the tokens ends only once they are on disk.
@@ -280,12 +283,14 @@ func (s *Service) advanceFence(now time.Duration, witnesses fence.Witnesses, dis
 	inputs := fence.Inputs{
 		Witnesses: witnesses, IsConfirmed: s.isConfirmed(), IsTimeDisputed: isTimeDisputed,
 		IsChainAwaited: s.config.Chain.IsDeliveryHeld() || areAmendmentsAwaited,
+		RecentRank:     s.config.Heads.GetRecentRank(st.scope.Before),
 		WaitTime:       fence.MinWaitTime + s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(startWaitBytes),
 	}
 	for _, w := range distinct {
 		if answer, hasAnswered := s.updateAnswer(now, w); hasAnswered {
 			inputs.Answers = append(inputs.Answers, answer)
 		}
+		inputs.IsDeferred = inputs.IsDeferred || w.exchange.isDeferred()
 	}
 	wasRecovering := st.tracker.IsRecovering()
 	if state := st.tracker.GetState(); state.IsRecovering || st.tracker.IsCopying() {

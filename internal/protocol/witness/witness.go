@@ -6,6 +6,7 @@
 package witness
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"log/slog"
 	"math/rand/v2"
@@ -227,6 +228,7 @@ func (s *Service) getClientDeadline() time.Duration {
 // HandleTimer derives all work from the state.
 func (s *Service) HandleTimer(now time.Duration) {
 	s.server.starts.HandleTimer(now)
+	s.server.tokens.CheckDeferred(now, cmp.Or(s.config.PublicKeyCost, defaultPublicKeyCost))
 	if s.server.tokens.WriteBatch(now); now < s.getClientDeadline() {
 		return
 	}

@@ -59,8 +59,8 @@ type dialer struct {
 	bases     []*baseEntry
 	isDialing bool
 	// dialAt is wire.Never while the station is content with its base.
-	dialAt, hastenedAt time.Duration
-	failureCount       int
+	dialAt, dialedAt, hastenedAt time.Duration
+	failureCount                 int
 }
 
 // selectBase prefers the base with the most stations, so that a cell that has split between two bases merges again.
@@ -116,6 +116,9 @@ func (s *Station) scheduleDial(now time.Duration, isShared bool) {
 // hastenDial follows a broadcast by base. While few stations dial it, each draws its time again and keeps the earlier one.
 func (s *Station) hastenDial(now time.Duration, base *baseEntry) {
 	d := &s.dialer
+	if d.dialAt < now && !d.isDialing && s.applicant == nil { // It has waited for this broadcast, like the whole cell.
+		d.dialAt = now + drawDelay(s.config.Random, s.getCellWindow())
+	}
 	if d.dialAt == wire.Never || d.isDialing || now < d.hastenedAt+beaconInterval*3/4 || now < base.suspectUntil ||
 		s.getDialLoad(base) > minDialLoad || base != s.selectBase(now) {
 		return
@@ -134,18 +137,19 @@ func (s *Station) dialBase(now time.Duration) {
 	case d.isDialing || s.applicant != nil:
 		return
 	case best == s.base && s.hasLiveBase(now):
-		d.dialAt = wire.Never
+		d.dialAt, d.dialedAt = wire.Never, now
 		return
 	case d.dialAt == wire.Never:
 		s.scheduleDial(now, true)
 	}
-	if !s.isDue(now, d.dialAt) {
+	// A base that is not heard cannot admit the station. A rare dial only shows whether it runs.
+	if !s.isDue(now, d.dialAt) || !best.isHeard(now) && !s.isDue(now, d.dialedAt+maxDialWindow) {
 		return
 	} else if best.isHeard(now) && s.config.Random.Float64()*s.getDialLoad(best) > maxDialLoad {
 		s.scheduleDial(now, true)
 		return
 	}
-	d.isDialing, best.dialedAt = true, now
+	d.isDialing, d.dialedAt, best.dialedAt = true, now, now
 	request := session.DialRequest{
 		Address: best.address, Purpose: Purpose, Token: dialToken + uint64(slices.Index(d.bases, best)),
 		Timeout: dialTimeout, RetransmitDuration: retransmitDuration, ExpectedRoundTrip: expectedRoundTrip,

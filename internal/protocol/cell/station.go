@@ -7,6 +7,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
@@ -27,8 +28,9 @@ const (
 	firstTrust  = 45 * time.Second
 	trustMargin = 20 * time.Second
 	trustFactor = 1.7
-	// witnessMemory is how long a proof shows that a witness is running. Without one, the base is not at fault.
-	witnessMemory = time.Minute
+	// A base is at fault only if a witness has been known to run for witnessMargin. A proof shows that for witnessMemory.
+	witnessMargin = 12 * time.Second
+	witnessMemory = 2 * time.Minute
 )
 
 // Station receives the broadcasts of one base at a time, and decides which.
@@ -51,6 +53,8 @@ type Station struct {
 	// heardAt and shardAt are the arrivals of the last verified broadcast and shard.
 	heardAt, shardAt, probedAt time.Duration
 	trustedUntil               time.Duration
+	// witnessSeenAt is when the station first had a recent proof since it was last served, or wire.Never.
+	witnessSeenAt time.Duration
 	// hasRestarted means that the base seems to have lost the link.
 	hasRestarted bool
 
@@ -64,13 +68,14 @@ type Station struct {
 func NewStation(now time.Duration, config Config) *Station {
 	s := &Station{
 		alarm: alarm{now}, config: config, rate: min(config.Endpoint.GetAccessEstimate().Downlink, link.ConvertKbit(maxKbit)),
-		heardAt: now, shardAt: wire.Past, probedAt: wire.Past, trustedUntil: now + firstTrust,
+		heardAt: now, shardAt: wire.Past, probedAt: wire.Past, witnessSeenAt: wire.Never, trustedUntil: now + firstTrust,
 		catchUp: catchUp{completeUntil: config.OrderSet.NewestIssuedAt(), dropCount: config.OrderSet.DropCount(), comparedAt: wire.Past, neededAt: wire.Never},
 	}
 	for _, address := range config.Bases {
 		address = netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
 		s.dialer.bases = append(s.dialer.bases, &baseEntry{address: address, heardAt: wire.Past, dialedAt: wire.Past, suspectUntil: wire.Past})
 	}
+	s.dialer.dialedAt = wire.Past
 	s.scheduleDial(now, false)
 	s.updateBudget(now)
 	config.OrderSet.Subscribe(s.handleAccepted)
@@ -223,21 +228,25 @@ func (s *Station) hasLiveBase(now time.Duration) bool {
 func (s *Station) watchBase(now time.Duration) {
 	if s.isDue(now, s.heardAt+probeSilence) {
 		s.probeLink(now)
-		s.isDue(now, s.heardAt+deadSilence)
-	}
-	if s.isServed(now) {
-		s.trustedUntil = max(s.trustedUntil, now+trustMargin)
-		if s.catchUp.neededAt == wire.Never && s.isIdle() {
-			s.catchUp.completeUntil = s.config.OrderSet.NewestIssuedAt()
+		if s.isDue(now, s.heardAt+deadSilence) && now > s.heardAt+2*deadSilence && !s.hasLiveBase(now) && !s.base.isHeard(now) {
+			s.link.Close(link.ReasonTimeout)
 		}
 	}
-	if s.config.Checkpoints.IsAwaitingAnchor(now) {
+	isServed := s.isServed(now)
+	if isServed || s.config.Checkpoints.IsAwaitingAnchor(now) {
 		s.trustedUntil = max(s.trustedUntil, now+trustMargin)
 	}
-	if !s.isDue(now, s.trustedUntil) || !s.hasLiveBase(now) {
-		return
+	if isServed && s.catchUp.neededAt == wire.Never && s.isIdle() {
+		s.catchUp.completeUntil = s.config.OrderSet.NewestIssuedAt()
 	}
-	if now < s.config.Checkpoints.FindNewestProofTime(now)+witnessMemory && now >= s.base.suspectUntil {
+	switch proofAge := now - s.config.Checkpoints.FindNewestProofTime(now); {
+	case isServed || proofAge > witnessMemory:
+		s.witnessSeenAt = wire.Never
+	case proofAge < checkpoint.MaxCurrentAge:
+		s.witnessSeenAt = min(s.witnessSeenAt, now)
+	}
+	if s.witnessSeenAt != wire.Never && s.isDue(now, max(s.trustedUntil, s.witnessSeenAt+witnessMargin)) &&
+		s.hasLiveBase(now) && now >= s.base.suspectUntil {
 		s.config.Logger.Warn("base does not supply what the witnesses have", "base", s.link.Certificate().Name)
 		s.base.recordFault(now)
 	}

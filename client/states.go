@@ -18,8 +18,6 @@ type Heads struct {
 	Results []OrderResult `json:"results"`
 	// Values has what the actuators report, by index in the sequence.
 	Values map[int]string `json:"values,omitempty"`
-	// Drifted has, in ascending order, the indexes of the heads whose equipment has left the state that they set.
-	Drifted []int `json:"drifted,omitempty"`
 }
 
 // StationState is the latest receipt of a device in any state survey.

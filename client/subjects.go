@@ -62,20 +62,25 @@ func (c *Consumer) CheckEpoch(ctx context.Context) error {
 	return err
 }
 
-// Supersession is the response of PollSuperseded.
+// Supersession is the response of PollSupersession.
 type Supersession struct {
+	// Superseded means that a higher setpoint or tombstone that this consumer obeys has superseded the order.
 	Superseded bool `json:"superseded"`
+	// CommandWaiting means that only the order's attempt keeps a higher command from running, which was issued at least 1 s later.
+	CommandWaiting bool `json:"command_waiting,omitempty"`
 }
 
-// PollSuperseded reports whether a higher setpoint or tombstone that this consumer obeys has superseded the order id.
-// It waits for that for up to waitTime, rounded up to seconds, and may be called beside Next.
-func (c *Consumer) PollSuperseded(ctx context.Context, id string, waitTime time.Duration) (bool, error) {
-	var response Supersession
-	err := c.retryRequest(ctx, func(used opening) error {
+// PollSupersession waits for up to waitTime, rounded up to seconds, until a field of the result is true for the order id.
+// CommandWaiting requires includesCommands. It may be called beside Next.
+func (c *Consumer) PollSupersession(ctx context.Context, id string, waitTime time.Duration, includesCommands bool) (response Supersession, err error) {
+	err = c.retryRequest(ctx, func(used opening) error {
 		path := fmt.Sprintf("%s&id=%s&wait_s=%.0f", c.buildPath("supersession", used), url.QueryEscape(id), math.Ceil(max(waitTime, 0).Seconds()))
+		if includesCommands {
+			path += "&commands=1"
+		}
 		return c.client.Call(ctx, http.MethodGet, path, nil, &response)
 	})
-	return response.Superseded, err
+	return response, err
 }
 
 func (c *Consumer) querySubjects(ctx context.Context, parameter, value string) (list SubjectList, err error) {

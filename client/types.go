@@ -239,7 +239,7 @@ const (
 	ResultDismissed Result = "dismissed"
 	// ResultInterrupted ends an attempt with an unknown effect. A setpoint that is superseded then counts as skipped.
 	ResultInterrupted Result = "interrupted"
-	// ResultObserved only replaces the Value and Drifted of an order whose attempt has ended.
+	// ResultObserved only replaces the Value, Drifted and Unreadable of an order whose attempt has ended.
 	ResultObserved Result = "observed"
 )
 
@@ -254,6 +254,8 @@ type Acknowledgement struct {
 	Value string `json:"value,omitempty"`
 	// Drifted, with ResultObserved, means that the equipment has left the state of an applied setpoint.
 	Drifted bool `json:"drifted,omitempty"`
+	// Unreadable, with ResultObserved, means that the equipment's state is unknown.
+	Unreadable bool `json:"unreadable,omitempty"`
 	// Reason explains a failure. The peer keeps its first 200 bytes.
 	Reason string `json:"reason,omitempty"`
 	// Retry, with ResultFailed, asks for the order again after a delay, until it is superseded or

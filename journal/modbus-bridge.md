@@ -16,12 +16,13 @@ forced from 40% to 100% still counted as applied, and an emergency "close" waite
 | A command after an exception | Fails. | A retry: exception 4 does not say that nothing happened. |
 | A lost reply | A setpoint checks the written address. A command needs a read-back that has changed. | The read-back alone: it may have matched before, or be passing through. |
 | A unit that is down | Reads that waited behind a failed one share its failure. The peer's retry delay is the only backoff. | A backoff for each unit: it would refuse a new order after the unit has returned. |
-| Drift in receipts | One bit beside the value in state surveys. The bits take their room before any value. | A reason of `applied`: the released wire format gives that state none. So `coverage` does not show drift. |
+| Drift in receipts | A reason of `applied`, encoded after the last field, since the released format gives that state none. Every survey, saved result and courier then carries it. | A bit beside the value in state surveys, the first design: `coverage` showed no drift, and an unreadable PLC or a stopped bridge raised no alarm. |
 | A preempted setpoint | The result `interrupted`, which counts as superseded. | `failed`: each change of target during a valve's travel would raise an alert. |
-| A higher command | Preempts nothing. | It supersedes nothing, and "open, then flush" must run in sequence. |
+| A higher command | Ends a wait that has lasted 2 s, unless both orders are of one batch. The write itself is never dropped. | No preemption, the first design: a one-shot "close" waited for the whole timeout of a jammed "open". Preemption at once: a backlog of quick commands would kill each other. |
 
-RTU has no transaction number, and the library does not discard its input after a timeout. One reply that came 1.5 s late therefore shifted every later one
-by a request, and two valves swapped their values in a test. The bridge now leaves the line idle for one more timeout, and reopens it before each request for 30 timeouts.
+RTU has no transaction number, and the library never discards its input while the line is open. One reply that came 1.5 s late therefore shifted every later one
+by a request, and two valves swapped their values in a test. The first fix reopened the line for 30 timeouts after a timeout. It missed a reply without a timeout
+before it, such as that to a killed bridge. The bridge now discards the input before each request, and leaves the line idle for one timeout at its start and after an error.
 
 ## Measurements
 

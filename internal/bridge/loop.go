@@ -22,10 +22,15 @@ const (
 	supersessionDelay = 50 * time.Millisecond
 	// supersessionPollInterval is the longest such request.
 	supersessionPollInterval = 5 * time.Second
+	// commandDelay is how long an attempt runs before a command preempts it, so that a backlog of quick orders completes.
+	commandDelay = 2 * time.Second
 )
 
 // ErrPreempted is the cause with which the context of an attempt ends once its order is superseded.
 var ErrPreempted = errors.New("preempted by a superseding order")
+
+// errCommandWaiting is the cause for a later command. That supersedes nothing, so the preempted order is reported as failed.
+var errCommandWaiting = errors.New("preempted by a later command")
 
 // Outcome is the result of one attempt.
 type Outcome struct {
@@ -43,15 +48,16 @@ type Outcome struct {
 // Attempts of one subject never overlap.
 type Loop struct {
 	Reporter
-	// RunAttempt acts on one order. Only ErrPreempted ends its context, so an attempt finishes at shutdown.
-	RunAttempt func(context.Context, client.Delivery) Outcome
+	// RunAttempt acts on one order. Only ErrPreempted ends ctx, so an attempt finishes at shutdown.
+	// A later command, which does not make the order needless, ends only its child waitContext.
+	RunAttempt func(ctx, waitContext context.Context, delivery client.Delivery) Outcome
 	// Concurrency, from 1 to client.MaxRunningCount, bounds the attempts that run at once.
 	Concurrency int
 	// OverlapDelay is how long an attempt runs alone. One that blocks delays the other subjects by no more than this.
 	OverlapDelay time.Duration
 	// MaxAttempts is the attempt at which a failure is final, or 0 for no limit. Those in client.Delivery.BlockedCount do not count.
 	MaxAttempts uint32
-	// IsPreempting ends the context of an attempt whose order is superseded.
+	// IsPreempting lets later orders end the contexts of an attempt.
 	IsPreempting bool
 	// Gate may be nil.
 	Gate Gate
@@ -131,19 +137,23 @@ func (l *Loop) handleNextOrder(ctx context.Context) error {
 func (l *Loop) runPreemptibleAttempt(ctx context.Context, delivery client.Delivery) Outcome {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cancel(nil)
+	waitContext, cancelWait := context.WithCancelCause(ctx)
+	defer cancelWait(nil)
 	if l.IsPreempting {
 		defer time.AfterFunc(supersessionDelay, func() {
 			// After an error the attempt runs to its end, and its acknowledgement meets that error too.
-			for ctx.Err() == nil {
-				if isSuperseded, err := l.Consumer.PollSuperseded(ctx, delivery.ID, supersessionPollInterval); err != nil {
+			for waitTime, includesCommands := commandDelay, false; ctx.Err() == nil; waitTime, includesCommands = supersessionPollInterval, waitContext.Err() == nil {
+				if state, err := l.Consumer.PollSupersession(ctx, delivery.ID, waitTime, includesCommands); err != nil {
 					return
-				} else if isSuperseded {
+				} else if state.Superseded {
 					cancel(ErrPreempted)
+				} else if state.CommandWaiting {
+					cancelWait(errCommandWaiting)
 				}
 			}
 		}).Stop()
 	}
-	return l.RunAttempt(ctx, delivery)
+	return l.RunAttempt(ctx, waitContext, delivery)
 }
 
 // waitForAttempt repeats the acknowledgement running, since a process without a free slot makes no other request.

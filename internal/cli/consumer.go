@@ -123,7 +123,7 @@ func newConsumerExecCommand() *cobra.Command {
 	command.Flags().DurationVar(&options.Timeout, "timeout", time.Minute, "kill an attempt after this time")
 	command.Flags().Uint32Var(&options.MaxAttempts, "max-attempts", 0, "stop retrying an order after this many attempts (default: no limit)")
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 16, "handlers that may run at once; another subject starts only after one has run for 2s")
-	command.Flags().BoolVar(&options.IsPreempting, "preempt", false, "kill a running handler as soon as its order is superseded")
+	command.Flags().BoolVar(&options.IsPreempting, "preempt", false, "kill a running handler once its order is superseded, or after 2 s if it delays a later command")
 	command.MarkFlagsMutuallyExclusive("preempt", "include-superseded")
 	return command
 }

@@ -35,6 +35,13 @@ func TestPreemptStopsTheHandlerOfASupersededOrder(t *testing.T) {
 		t.Errorf("the command is reported as %+v, expected a preemption", unresolved[0])
 	}
 	c.requireState(c.writeRoster(2, nil), `"close" applied .* reports 0 %\n`, "--survey", "--device", "station-1")
+
+	c.publishCurrentCommand("gate", "rinse")
+	bridge.waitForOutput("started rinse")
+	time.Sleep(time.Second) // A command with an earlier issue time may be of the same batch.
+	c.publishCurrentCommand("gate", "close")
+	c.waitForResults(3, 2)
+	bridge.waitForOutput("preempted by a later command")
 }
 
 func TestSubscriberReportsAValueAndItsDrift(t *testing.T) {

@@ -238,10 +238,12 @@ func TestModbusSerialLineKeepsRepliesWithTheirRequests(t *testing.T) {
 	c.publishCurrentSetpoint("gate", "40")
 	c.publishCurrentSetpoint("slow", "70")
 	c.waitForResults(2, 0)
-	p.runCommand("delay-read 4")
-	p.waitForOutput("recovered")
-	if log := bridge.errorOutput.String(); strings.Contains(log, "not at its setpoint") {
-		t.Errorf("a late reply was taken for that of another address")
+	for index, fault := range []string{"stray 70", "delay-read 4"} {
+		p.runCommand(fault)
+		waitUntil(t, "20 reads after "+fault, func() bool { return strings.Count(p.output.String(), "recovered") > index })
+		if log := bridge.errorOutput.String(); strings.Contains(log, "not at its setpoint") {
+			t.Fatalf("after %s, a reply was taken for that of another address", fault)
+		}
 	}
 	second := startProcess(t, exec.Command(executable, "consumer", "modbus", "--data", c.Peers[1].Directory, "--name", "second", "--map", p.mapPath))
 	second.waitForOutput("another process uses the serial line")
@@ -271,7 +273,7 @@ func TestValveMovedByHandShowsAsDrifted(t *testing.T) {
 	c.startModbusBridge(p).waitForOutput("the equipment is not at its setpoint")
 	waitForState(`"40" +applied .* reports 100; drifted\n`)
 	err := server.operator.FollowEvents(newContext(t, liveDeadline), "", "value.drifted", func(event console.Event) error { return fmt.Errorf("event: %s", event.Summary) })
-	if !regexp.MustCompile(`gate has left the setpoint of order \w+ at station-1$`).MatchString(err.Error()) {
+	if !regexp.MustCompile(`for gate: the equipment is drifted at station-1$`).MatchString(err.Error()) {
 		t.Errorf("%v, expected the event value.drifted", err)
 	}
 	waitUntil(t, "the notification", func() bool { return strings.Contains(notifications.String(), "value.drifted") })
@@ -284,6 +286,50 @@ func TestValveMovedByHandShowsAsDrifted(t *testing.T) {
 	p.runCommand("set input 0 410")
 	waitForState(`"40" +applied .* reports 41\n`)
 	p.requireWrites("holding 0 400")
+
+	p.kill()
+	waitForState(`station-1 .*"40" +applied .* unreadable\n`)
+	waitUntil(t, "the notification", func() bool { return strings.Contains(notifications.String(), "value.unreadable") })
+}
+
+func TestCoverageShowsFaultsOfAppliedSetpoints(t *testing.T) {
+	t.Parallel()
+	p, c := newPLC(t, false).start(), startCluster(t, 2)
+	bridge := c.startModbusBridge(p)
+	c.writeRoster(2, nil)
+	gate, pump := c.publishCurrentSetpoint("gate", "40").ID.String(), c.publishCurrentSetpoint("pump", "on").ID.String()
+	c.waitForResults(2, 0)
+	p.runCommand("set input 0 1000")
+	bridge.waitForOutput("the equipment is not at its setpoint")
+	c.requireCoverage(0, `station-1 .* applied .*ALARM drifted; gate applied \(drifted\) `, gate, pump)
+	p.kill()
+	bridge.waitForOutput(`"the equipment cannot be read" consumer=test order_id=` + gate)
+	c.requireCoverage(0, `station-1 .* applied .*ALARM unreadable`, gate)
+}
+
+func TestModbusCommandWaitsForABusyPLC(t *testing.T) {
+	t.Parallel()
+	p, c := newPLC(t, false).start(), startCluster(t, 2)
+	c.startModbusBridge(p)
+	p.runCommand("busy 1")
+	c.waitForFailure(c.publishCurrentCommand("pump", "on"), "nothing was written")
+	p.runCommand("busy 0")
+	c.waitForResults(1, 0)
+	p.requireWrites("coil 1 1")
+}
+
+func TestModbusLaterCommandEndsTheWait(t *testing.T) {
+	runWithEachTransport(t, func(p *plc, c *cluster) {
+		c.startModbusBridge(p)
+		p.runCommand("jam 4")
+		jammed := c.publishCurrentSetpoint("slow", "100")
+		p.waitForOutput("holding 4 100")
+		time.Sleep(time.Second) // A command with an earlier issue time may be of the same batch.
+		c.publishCurrentCommand("slow", "0")
+		c.waitForFailure(jammed, "preempted by a later command")
+		waitUntil(c.t, "the command", func() bool { return c.getConsumerStatus().AppliedCount == 1 })
+		p.requireWrites("holding 4 100", "holding 4 0")
+	})
 }
 
 func TestConsoleAndSignerCheckPayloadsAgainstTheMap(t *testing.T) {

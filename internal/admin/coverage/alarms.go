@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
 )
 
 const alarmClonedIdentity = "cloned_identity"
@@ -42,6 +43,12 @@ var conditions = []struct {
 		func(_ *Survey, r *evaluatedReceipt) bool { return r.NotCurrentAlarm }},
 	{"lacks_ranks", "run a release that refuses tombstones and system orders and compares issue times, so they may act on another order of this subject; upgrade them",
 		func(_ *Survey, r *evaluatedReceipt) bool { return r.LacksRanks && r.needsRanks }},
+	{survey.FaultDrifted, "report equipment that has left its setpoint; it is not moved back, so check it",
+		func(_ *Survey, r *evaluatedReceipt) bool { return slices.Contains(r.faults, survey.FaultDrifted) }},
+	{survey.FaultUnreadable, "cannot read equipment that has a setpoint; check it and its connection",
+		func(_ *Survey, r *evaluatedReceipt) bool { return slices.Contains(r.faults, survey.FaultUnreadable) }},
+	{survey.FaultUnmonitored, "no longer report equipment that has a setpoint, since its consumer has stopped; start that",
+		func(_ *Survey, r *evaluatedReceipt) bool { return slices.Contains(r.faults, survey.FaultUnmonitored) }},
 	{"earlier_orders", "hold what was surveyed, but not the same orders of the 24 hours before it as this peer",
 		func(s *Survey, r *evaluatedReceipt) bool {
 			return s.latest.Earlier != nil && !r.EarlierUnknown && !s.isOwnEarlier[r.Earlier] &&
@@ -59,9 +66,9 @@ func (s *Survey) listStationAlarms(signed *evaluatedReceipt) (names []string) {
 }
 
 // ListAlarms returns the names of the alarms of a receipt outside a Survey. generation is that of the operator's peer.
-func ListAlarms(signed *client.Receipt, generation uint32, lacksConsumer, needsRanks bool) []string {
+func ListAlarms(signed *client.Receipt, generation uint32, lacksConsumer, needsRanks bool, faults []string) []string {
 	s := &Survey{initialGeneration: generation, status: client.Status{Generation: generation}}
-	return s.listStationAlarms(&evaluatedReceipt{&receipt{Receipt: *signed}, &evaluation{isConsumerExpected: lacksConsumer, needsRanks: needsRanks}})
+	return s.listStationAlarms(&evaluatedReceipt{&receipt{Receipt: *signed}, &evaluation{isConsumerExpected: lacksConsumer, needsRanks: needsRanks, faults: faults}})
 }
 
 // DescribeAlarm returns the text that follows a number of stations with the alarm, or "".

@@ -4,14 +4,14 @@ import (
 	"slices"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
 )
 
-// ReasonDrifted is the detail of an applied setpoint whose equipment has left that state.
-const ReasonDrifted = "drifted"
-
-// explanations has the reasons that a station's peer states for a skipped, held or drifted order.
+// explanations has the reasons that a station's peer states for a skipped, held or applied order.
 var explanations = map[string]string{
-	ReasonDrifted: "the equipment has left this setpoint since it was applied, and is not moved back. Check it, and issue the order anew if it should hold",
+	survey.FaultDrifted:     "the equipment has left this setpoint since it was applied, and is not moved back. Check it, and issue the order anew if it should hold",
+	survey.FaultUnreadable:  "the consumer cannot read the equipment, so this setpoint may no longer hold. Check the equipment and its connection",
+	survey.FaultUnmonitored: "the consumer that reported the equipment's value has stopped, so this setpoint may no longer hold. Start that consumer",
 	"fenced": "a command of this subject is from before the station lost its state or got this consumer, so it may or may not have run, " +
 		"and the setpoints below it are withheld. Check the equipment, and issue the order that should hold",
 	"overtaken":               "a higher command of this subject ran first, so this order will not run, or not again. Issue it anew if it should hold",

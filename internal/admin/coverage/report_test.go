@@ -34,7 +34,11 @@ func newTestOrder(id string, targets ...string) client.Order {
 func (s *Survey) addReceipt(serial uint32, version string, states ...client.ReceiptState) {
 	received := client.Receipt{Serial: serial, Version: version}
 	for _, state := range states {
-		received.Results = append(received.Results, client.OrderResult{Count: 1, State: state, Reason: "cause"})
+		result := client.OrderResult{Count: 1, State: state}
+		if state != client.ReceiptApplied {
+			result.Reason = "cause"
+		}
+		received.Results = append(received.Results, result)
 	}
 	s.applyUpdate(client.SurveyUpdate{Receipts: []client.Receipt{received}})
 }

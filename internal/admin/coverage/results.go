@@ -56,6 +56,8 @@ type evaluation struct {
 	hasClone bool
 	// needsRanks means that the station is targeted by an order for which NeedsRanks holds.
 	needsRanks bool
+	// faults has the reasons of the applied orders.
+	faults []string
 }
 
 // orderState is the state of one order at one station.
@@ -135,6 +137,9 @@ func (s *Survey) evaluateEvidence(known evidence, orders []Order, unsealedIDs []
 		if isWithoutConsumer(current.state, current.detail) {
 			e.hasNoConsumer, e.isConsumerExpected = true, e.isConsumerExpected || orders[index].expectsConsumer()
 		}
+		if current.state == StateApplied && current.detail != "" {
+			e.faults = append(e.faults, current.detail)
+		}
 		result := Result{State: current.state, Detail: current.detail, EarlierReceiptAt: current.earlierAt}
 		if current.isTargeted {
 			result.setAppliedAt(saved, replaced, s.resultIndexes[index])
@@ -160,7 +165,7 @@ func (s *Survey) evaluateEvidence(known evidence, orders []Order, unsealedIDs []
 		e.detail = describeResults(e.results, orders, true) + "; " + known.absence
 	case !e.earlierAt.IsZero():
 		e.detail = worst.describe() + ", " + known.absence
-	case len(e.results) > 0 && len(orders) > 1 && known.results != nil && e.state.NeedsAttention():
+	case len(e.results) > 0 && len(orders) > 1 && known.results != nil && (e.state.NeedsAttention() || e.faults != nil):
 		e.detail = describeResults(e.results, orders, false)
 	}
 	return e
@@ -208,7 +213,7 @@ func interpretResult(result *client.OrderResult, inRoster targeting, isOrderKnow
 	case result.State == client.ReceiptStored:
 		return StateStored, cmp.Or(result.Reason, "acknowledged without a result"), true
 	case result.State == client.ReceiptApplied:
-		return StateApplied, "", true
+		return StateApplied, result.Reason, true
 	case result.State == client.ReceiptPending:
 		return StatePending, strings.TrimSpace("waits for consumer " + result.Reason), true
 	case result.State == client.ReceiptSkipped && result.Reason == client.ReasonCancellation:
@@ -255,8 +260,8 @@ func (r *Result) appendAppliedAt(text string) string {
 func describeResults(results []Result, orders []Order, includesAll bool) string {
 	var parts []string
 	for _, result := range results {
-		if !includesAll && !result.State.NeedsAttention() {
-			break
+		if !includesAll && !result.State.NeedsAttention() && (result.State != StateApplied || result.Detail == "") {
+			continue
 		}
 		var subjects []string
 		for _, index := range result.Orders {

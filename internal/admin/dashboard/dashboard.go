@@ -138,8 +138,9 @@ func buildEvents(changes []fleet.Change) (events []console.Event) {
 			event.Type, event.Summary, event.Notify = "station.dark", "No answer from "+names, change.IsWatched
 		case fleet.ChangeReturned:
 			event.Type, event.Summary, event.Notify = "station.returned", "An answer again from "+names, change.IsWatched
-		case fleet.ChangeDrifted:
-			event.Type, event.Summary, event.Notify = "value.drifted", fmt.Sprintf("%s has left the setpoint of order %.12s at %s", change.Subject, change.OrderID, names), true
+		case fleet.ChangeFault:
+			event.Type, event.Notify = "value."+change.Detail, true
+			event.Summary = fmt.Sprintf("Order %.12s for %s: the equipment is %s at %s", change.OrderID, change.Subject, change.Detail, names)
 		case fleet.ChangeResult:
 			event.Type, event.Summary = "result.reported", fmt.Sprintf("Order %.12s for %s: %s at %s", change.OrderID, change.Subject, change.State, names)
 			if change.Detail != "" {

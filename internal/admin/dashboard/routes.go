@@ -11,6 +11,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/console"
 	"marrowbasin.example/quorumcast/internal/admin/fleet"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -184,7 +185,9 @@ func (r *routes) serveMetrics(writer http.ResponseWriter, _ *http.Request) {
 	}
 	fmt.Fprintln(writer, startFamily("alarms", "Problems of the operator's peer, which make the other values outdated."), len(summary.Alarms))
 	fmt.Fprintln(writer, startFamily("dark_stations", "Stations that have not answered their latest survey."), summary.SilentCount)
-	fmt.Fprintln(writer, startFamily("drifted_stations", "Stations whose equipment has left an applied setpoint."), summary.DriftedCount)
+	for _, fault := range []string{survey.FaultDrifted, survey.FaultUnreadable, survey.FaultUnmonitored} {
+		fmt.Fprintln(writer, startFamily(fault+"_stations", "Stations with an applied setpoint whose equipment is "+fault+"."), summary.AlarmCounts[fault])
+	}
 	fmt.Fprintln(writer, startFamily("open_orders", "Orders that need attention at some station."), orders.OpenCount)
 	fmt.Fprintln(writer, startFamily("failed_orders", "Orders that have failed or were skipped at some station."), orders.FailedCount)
 	name = startFamily("watched_station_dark", "1 for each of up to 1000 watched stations that has not answered its latest survey.")

@@ -42,7 +42,7 @@ func (f *Fleet) findProfile(s *station, overlaps []string) *profile {
 		stateTime = s.state.ReceivedAt.Time
 	}
 	addResult := func(number uint64, r *result) {
-		addFields(number, string(r.State)+" "+r.Reason, r.ReceivedAt.Before(stateTime), r.ReceivedAt.Before(s.common.ReceivedAt.Time), r.reading.isDrifted)
+		addFields(number, string(r.State)+" "+r.Reason, r.ReceivedAt.Before(stateTime), r.ReceivedAt.Before(s.common.ReceivedAt.Time))
 	}
 	addFields(uint64(f.log.countBroadcasts(stateTime)), "", s.state == nil, s.isComplete, s.isSilent, s.isRevoked, s.HasDeviceKey())
 	addFields(uint64(f.log.countBroadcasts(stateTime.Add(-minAbsence))), "")
@@ -140,8 +140,8 @@ func listChanges(before, after []row) (keys []changeKey) {
 		if r.state != before[index].state && r.isResult() && (!r.isOld || r.state.NeedsAttention() || !before[index].asOf.IsZero()) {
 			keys = append(keys, changeKey{kind: ChangeResult, order: r.order, state: r.state, detail: r.detail})
 		}
-		if r.isDrifted && !before[index].isDrifted {
-			keys = append(keys, changeKey{kind: ChangeDrifted, order: r.order})
+		if fault := r.getFault(); fault != "" && fault != before[index].getFault() {
+			keys = append(keys, changeKey{kind: ChangeFault, order: r.order, detail: fault})
 		}
 	}
 	return keys
@@ -191,8 +191,9 @@ type tally struct {
 	worst      *order
 	worstState coverage.State
 	headCount  int
-	// drifted is one of the orders with row.isDrifted, or nil.
-	drifted *order
+	// faults has the distinct results of row.getFault, and faulty is one of the orders with one, or nil.
+	faults []string
+	faulty *order
 	// mayChange means that a later receipt may state another result.
 	lacksConsumer, needsRanks, mayChange bool
 	// details has the newest orders whose results only a survey of orders can tell.
@@ -214,8 +215,8 @@ func (t *tally) addRows(s *station, rows []row) {
 		if r.isEnded || !r.isHead && !r.state.NeedsAttention() {
 			continue
 		}
-		if t.addWorst(r.order, r.state); r.isDrifted {
-			t.drifted = r.order
+		if t.addWorst(r.order, r.state); r.getFault() != "" && !slices.Contains(t.faults, r.detail) {
+			t.faulty, t.faults = r.order, append(slices.Clip(t.faults), r.detail)
 		}
 		t.headCount += countIf(r.isHead && !r.Tombstone)
 		t.lacksConsumer, t.needsRanks = t.lacksConsumer || r.lacksConsumer(), t.needsRanks || coverage.NeedsRanks(&r.Order)
@@ -272,13 +273,11 @@ func (f *Fleet) getSummary(s *station) *summary {
 		if s.state.ReceivedAt.Before(f.generationSeenAt) { // The station may have followed the rotation since.
 			generation = s.state.Generation
 		}
-		if v.alarms = coverage.ListAlarms(&s.state.Receipt, generation, v.lacksConsumer, v.needsRanks); s.hasUnexpectedHead {
+		if v.alarms = coverage.ListAlarms(&s.state.Receipt, generation, v.lacksConsumer, v.needsRanks, v.faults); s.hasUnexpectedHead {
 			v.alarms = append(v.alarms, alarmUnexpectedOrder)
 		}
-		if v.drifted != nil {
-			if v.alarms = append(v.alarms, alarmDrifted); !v.worstState.NeedsAttention() {
-				v.worst, v.worstState = v.drifted, coverage.StateApplied
-			}
+		if v.faulty != nil && !v.worstState.NeedsAttention() {
+			v.worst, v.worstState = v.faulty, coverage.StateApplied
 		}
 		v.mayChange = v.mayChange || s.state.Heads != nil && !s.isComplete || s.state.RecoveringAlarm || s.state.NotCurrentAlarm
 	}

@@ -10,7 +10,7 @@ import (
 func (f *testFleet) countDriftChanges() (stationCount int) {
 	_ = f.reportChanges(func(changes []Change, _ time.Time) error {
 		for _, change := range changes {
-			stationCount += change.StationCount * countIf(change.Kind == ChangeDrifted)
+			stationCount += change.StationCount * countIf(change.Kind == ChangeFault)
 		}
 		return nil
 	})
@@ -21,33 +21,38 @@ func TestDriftIsReportedOnceAndOnlyForItsStation(t *testing.T) {
 	for _, description := range []string{"gate", "gate s1 s2"} {
 		f := newTestFleet(2)
 		gate := f.publish(description)
-		report := func(serial uint32, value string, drifted ...int) {
+		report := func(serial uint32, value string, fault string) {
 			state := f.buildState(serial, []*order{gate}, nil)
-			state.Heads.Values, state.Heads.Drifted = map[int]string{0: value}, drifted
+			state.Heads.Values, state.Heads.Results[0].Reason = map[int]string{0: value}, fault
 			f.setState(state)
 		}
 		requireCounts := func(expectedChangeCount, expectedDriftedCount int) {
 			t.Helper()
 			summary, _ := f.Summarize(Query{})
-			if changeCount := f.countDriftChanges(); changeCount != expectedChangeCount || summary.DriftedCount != expectedDriftedCount {
-				t.Errorf("%s: %d changes and %d drifted stations, expected %d and %d", description, changeCount, summary.DriftedCount, expectedChangeCount, expectedDriftedCount)
+			if changeCount := f.countDriftChanges(); changeCount != expectedChangeCount || summary.AlarmCounts["drifted"] != expectedDriftedCount {
+				t.Errorf("%s: %d changes and %d drifted stations, expected %d and %d", description, changeCount, summary.AlarmCounts["drifted"], expectedChangeCount, expectedDriftedCount)
 			}
 		}
-		report(1, "40")
-		report(2, "40")
+		report(1, "40", "")
+		report(2, "40", "")
 		requireCounts(0, 0)
-		report(1, "100", 0)
+		report(1, "100", "drifted")
 		requireCounts(1, 1)
 		f.requireStation(t, "s2", "ok; gate applied 40")
 
-		// A survey of the order has no reading, and does not end the drift.
-		f.recordResults(f.stations[0], []string{gate.ID}, []client.OrderResult{{Count: 1, State: client.ReceiptApplied}}, f.advanceTime().Time)
+		// A survey of the order has no value, and does not erase it.
+		f.recordResults(f.stations[0], []string{gate.ID}, []client.OrderResult{{Count: 1, State: client.ReceiptApplied, Reason: "drifted"}}, f.advanceTime().Time)
 		f.requireStation(t, "s1", "attention drifted; gate applied (drifted) 100")
-		report(1, "90", 0)
+		report(1, "90", "drifted")
 		requireCounts(0, 1)
-		report(1, "40")
+		report(1, "40", "")
 		f.requireStation(t, "s1", "ok; gate applied 40")
-		report(1, "100", 0)
+		report(1, "100", "drifted")
+		requireCounts(1, 1)
+		report(1, "", "unreadable")
+		requireCounts(1, 0)
+		f.requireStation(t, "s1", "attention unreadable; gate applied (unreadable)")
+		report(1, "100", "drifted")
 		requireCounts(1, 1)
 		f.publish(description)
 		requireCounts(0, 0)

@@ -45,9 +45,8 @@ type result struct {
 
 // reading is what an actuator reports about its equipment. Only a receipt of a state survey, which arrived at statedAt, has one.
 type reading struct {
-	value     string
-	isDrifted bool
-	statedAt  time.Time
+	value    string
+	statedAt time.Time
 }
 
 // row is the state of one order at one station.
@@ -60,8 +59,14 @@ type row struct {
 	asOf, appliedAt time.Time
 	// isUnstated means that the station's latest receipt does not tell the state.
 	isUnstated bool
-	// isDrifted means that the equipment has left the state of this applied setpoint, which is in force.
-	isDrifted bool
+}
+
+// getFault returns why this applied setpoint, which is in force, may no longer hold, or "".
+func (r *row) getFault() string {
+	if r.state != coverage.StateApplied {
+		return ""
+	}
+	return r.detail
 }
 
 // isResult reports whether the station has stated what became of the order.
@@ -144,8 +149,8 @@ func (s *station) resolveHeads(log *orderLog) {
 	for _, run := range heads.Results {
 		end, isCommon := min(index+run.Count, len(prefixes)), s.isComplete && run.State == commonRun.State && run.Reason == commonRun.Reason
 		for run.Count, run.ReceivedAt = 1, s.state.ReceivedAt; index < end; index++ {
-			stated := reading{heads.Values[index], slices.Contains(heads.Drifted, index), s.state.ReceivedAt.Time}
-			if !isCommon || index < len(heads.Named) || stated.value != "" || stated.isDrifted {
+			stated := reading{heads.Values[index], s.state.ReceivedAt.Time}
+			if !isCommon || index < len(heads.Named) || stated.value != "" {
 				s.recordResult(prefixes[index], result{run, stated})
 			}
 		}
@@ -220,8 +225,8 @@ func (s *station) interpretResult(r *row, known result) {
 	default:
 		r.state, r.detail = coverage.InterpretResult(&known.OrderResult)
 	}
-	if r.isDrifted = known.reading.isDrifted && r.state == coverage.StateApplied && r.isHead && !r.isFollowed; r.isDrifted {
-		r.detail = coverage.ReasonDrifted
+	if r.state == coverage.StateApplied && (!r.isHead || r.isFollowed) { // A later order has ended the fault.
+		r.detail = ""
 	}
 }
 

@@ -168,8 +168,8 @@ const (
 	// ChangeDark means that they have not answered a survey, and ChangeReturned that they answer again.
 	ChangeDark
 	ChangeReturned
-	// ChangeDrifted means that their equipment has left the state of an applied setpoint.
-	ChangeDrifted
+	// ChangeFault means that an applied setpoint may no longer hold. Change.Detail is the survey fault.
+	ChangeFault
 )
 
 // Change is news about some stations.
@@ -188,7 +188,7 @@ type Change struct {
 
 type changeKey struct {
 	kind ChangeKind
-	// A ChangeDrifted has an order. A ChangeResult has either an order, or the profiles whose differences it stands for.
+	// A ChangeFault has an order. A ChangeResult has either an order, or the profiles whose differences it stands for.
 	order     *order
 	state     coverage.State
 	detail    string

@@ -28,13 +28,11 @@ const (
 	maxVersionCount   = 10
 
 	alarmUnexpectedOrder = "unexpected_order"
-	alarmDrifted         = coverage.ReasonDrifted
 )
 
 // alarmDescriptions extends coverage.DescribeAlarm.
 var alarmDescriptions = map[string]string{
 	alarmUnexpectedOrder: "have an order in force that this peer lacks, or that the roster does not give them; compare their certificates with the roster",
-	alarmDrifted:         "report equipment that has left its setpoint; it is not moved back, so check it",
 }
 
 // Query selects stations or orders. Its zero value selects all.
@@ -123,7 +121,7 @@ type Summary struct {
 	StationAlarms []string         `json:"station_alarms"`
 	Counts        Counts           `json:"counts"`
 	SilentCount   int              `json:"silent_count" jsonschema:"in any condition"`
-	DriftedCount  int              `json:"drifted_count" jsonschema:"stations with the alarm 'drifted'"`
+	AlarmCounts   map[string]int   `json:"alarm_counts" jsonschema:"stations with each alarm"`
 	AskedCount    int              `json:"asked_count" jsonschema:"stations whose answer is awaited"`
 	DueCount      int              `json:"due_count" jsonschema:"stations that wait for a survey"`
 	OldestContact client.Timestamp `json:"oldest_contact,omitzero" jsonschema:"among the stations in the condition 'ok'"`
@@ -473,7 +471,7 @@ func (f *Fleet) Summarize(query Query) (Summary, error) {
 		v.DueCount += countIf(s.askedAt.IsZero() && !s.dueAt.IsZero() && s.dueAt.Before(v.Time.Time) && s.HasDeviceKey())
 		watch.StationCount, watch.SilentCount = watch.StationCount+countIf(s.isWatched), watch.SilentCount+countIf(s.isWatched && s.isSilent)
 	}
-	if v.DriftedCount = alarmCounts[alarmDrifted]; f.watch.Interval > 0 {
+	if v.AlarmCounts = alarmCounts; f.watch.Interval > 0 {
 		watch.IntervalSeconds, watch.MonthlyBytes, v.Watch = f.watch.Interval.Seconds(), f.watch.ComputeMonthlyBytes(), &watch
 	}
 	for _, name := range slices.Sorted(maps.Keys(alarmCounts)) {

@@ -30,7 +30,7 @@ type Options struct {
 	MaxAttempts uint32
 	// Concurrency, at least 1, bounds the attempts that run at once. They have different subjects.
 	Concurrency int
-	// IsPreempting kills the processes of an attempt whose order is superseded.
+	// IsPreempting kills the processes of an attempt whose order is superseded, or delays a later command.
 	IsPreempting bool
 	// Output and ErrorOutput receive the handlers' output streams, and must be safe for concurrent use.
 	Output, ErrorOutput io.Writer
@@ -59,8 +59,8 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 	loop := bridge.Loop{
 		Reporter: r.Reporter, Gate: r, Concurrency: options.Concurrency, OverlapDelay: overlapDelay, MaxAttempts: options.MaxAttempts,
 		IsPreempting: options.IsPreempting,
-		RunAttempt: func(ctx context.Context, delivery client.Delivery) bridge.Outcome {
-			return runAttempt(ctx, delivery, options, handlers, &r.unfinished)
+		RunAttempt: func(_, waitContext context.Context, delivery client.Delivery) bridge.Outcome {
+			return runAttempt(waitContext, delivery, options, handlers, &r.unfinished)
 		},
 	}
 	return loop.Run(ctx)

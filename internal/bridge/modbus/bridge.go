@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/simonvetter/modbus"
+
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/pointmap"
 	"marrowbasin.example/quorumcast/internal/bridge"
@@ -90,7 +92,7 @@ type attempt struct {
 	value string
 }
 
-func (w *writer) runAttempt(ctx context.Context, delivery client.Delivery) bridge.Outcome {
+func (w *writer) runAttempt(ctx, waitContext context.Context, delivery client.Delivery) bridge.Outcome {
 	a := &attempt{equipment: w.bySubject[delivery.Subject], consumer: w.Consumer, delivery: delivery, receivedAt: time.Now()}
 	err := pointmap.ErrUnmapped
 	if a.equipment != nil {
@@ -103,7 +105,7 @@ func (w *writer) runAttempt(ctx context.Context, delivery client.Delivery) bridg
 	defer a.attemptMutex.Unlock()
 	a.attemptCount++
 	if err = runLocked(ctx, a.connection.lock, func() error { return a.writeSetting(ctx) }); err == nil {
-		err = a.waitForReadBack(ctx)
+		err = a.waitForReadBack(ctx, waitContext)
 	} else if !a.isSent {
 		err = fmt.Errorf("nothing was written: %w", err)
 	}
@@ -112,9 +114,10 @@ func (w *writer) runAttempt(ctx context.Context, delivery client.Delivery) bridg
 
 // writeSetting returns nil if a matching read-back will prove that the write has taken effect. It requires the connection's lock.
 func (a *attempt) writeSetting(ctx context.Context) error {
-	// A write into a dead connection would have an unknown effect. An exception shows that the unit answers.
+	// A write into a dead connection would have an unknown effect. An exception shows that the unit answers,
+	// and a broken sensor must not keep a valve from closing. A busy unit would refuse the write too, which ends a command.
 	before, err := a.connection.readWords(a.Point, a.ReadBack, a.receivedAt)
-	if err != nil && !isException(err) {
+	if err != nil && (!isException(err) || errors.Is(err, modbus.ErrServerDeviceBusy)) {
 		return err
 	}
 	wasElsewhere := err == nil && !a.recordReadBack(a.DecodeValue(a.ReadBack, before))
@@ -141,8 +144,8 @@ func (a *attempt) recheckOrder(ctx context.Context) error {
 	if time.Since(a.receivedAt) > bridge.MaxDeliveryAge {
 		ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
 		defer cancel()
-		isSuperseded, err := a.consumer.PollSuperseded(ctx, a.delivery.ID, 0)
-		if isSuperseded || errors.Is(context.Cause(ctx), bridge.ErrPreempted) {
+		state, err := a.consumer.PollSupersession(ctx, a.delivery.ID, 0, false)
+		if state.Superseded || errors.Is(context.Cause(ctx), bridge.ErrPreempted) {
 			return bridge.ErrPreempted
 		} else if err != nil {
 			return fmt.Errorf("ask the peer whether the order still holds: %w", err)
@@ -160,7 +163,8 @@ func (a *attempt) recordReadBack(value float64) (isMatch bool) {
 }
 
 // waitForReadBack returns nil once every read has matched for the settling time. A match that has begun before the timeout may complete.
-func (a *attempt) waitForReadBack(ctx context.Context) error {
+// The end of waitContext leaves it one read.
+func (a *attempt) waitForReadBack(ctx, waitContext context.Context) error {
 	var matchedAt time.Time
 	for deadline := time.Now().Add(a.Timeout); ; {
 		value, err := a.connection.readValue(ctx, a.Point, time.Now())
@@ -178,8 +182,8 @@ func (a *attempt) waitForReadBack(ctx context.Context) error {
 			return fmt.Errorf("the read-back has not settled after %s: it is %s, expected %s", a.Timeout, a.value, a.FormatValue(a.setting.Expected))
 		}
 		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		case <-waitContext.Done():
+			return context.Cause(waitContext)
 		case <-time.After(readBackInterval):
 		}
 	}

@@ -19,10 +19,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/osutil/filelock"
 )
 
-// RTU has no transaction number, so a late reply would pass for that of the next request, and each later one for that of its
-// successor. After a timeout the line is left idle for another, and for lateReplyFactor timeouts its input is discarded before each request.
-const lateReplyFactor = 30
-
 // exceptions are the replies of a unit that has received a request, and has refused it or failed at it.
 var exceptions = []error{
 	modbus.ErrIllegalFunction, modbus.ErrIllegalDataAddress, modbus.ErrIllegalDataValue, modbus.ErrServerDeviceFailure,
@@ -42,8 +38,8 @@ type connection struct {
 	isOpen         bool
 	// lockedLine is nil unless this process has locked the serial line.
 	lockedLine *os.File
-	// timedOutAt is the time of the last timeout on a serial line.
-	timedOutAt time.Time
+	// idleUntil gives the missing reply to a failed request, or to that of an earlier process, time to arrive on a serial line.
+	idleUntil time.Time
 	// failures has the last read of each unit, if that got no reply. The reads that have waited behind it share its result.
 	failures map[uint8]unitFailure
 }
@@ -60,6 +56,7 @@ func newConnection(settings pointmap.Connection) (*connection, error) {
 	})
 	return &connection{
 		settings: settings, client: client, lock: make(chan struct{}, 1), readLock: make(chan struct{}, 1), failures: map[uint8]unitFailure{},
+		idleUntil: time.Now().Add(settings.ResponseTimeout),
 	}, err
 }
 
@@ -142,9 +139,10 @@ func (c *connection) writeWords(point *pointmap.Point, words []uint16) error {
 
 // sendRequest opens the connection if needed, and closes it after any error but an exception.
 func (c *connection) sendRequest(unit uint8, request func() error) error {
-	if age := time.Since(c.timedOutAt); age < lateReplyFactor*c.settings.ResponseTimeout {
-		time.Sleep(c.settings.ResponseTimeout - age)
-		c.closeClient() // The library discards the input when it opens the line.
+	// RTU has no transaction number, so a late or stray reply would pass for that of this request, and each later one for that of its successor.
+	if c.settings.IsSerial() {
+		time.Sleep(time.Until(c.idleUntil))
+		c.discardInput()
 	}
 	if err := c.open(); err != nil {
 		c.close()
@@ -152,13 +150,11 @@ func (c *connection) sendRequest(unit uint8, request func() error) error {
 	}
 	_ = c.client.SetUnitId(unit) // It never fails.
 	err := request()
-	if c.settings.IsSerial() && errors.Is(err, modbus.ErrRequestTimedOut) {
-		c.timedOutAt = time.Now()
-	}
 	if isException(err) {
 		return fmt.Errorf("exception: %w", err)
 	} else if _, isProtocolError := errors.AsType[modbus.Error](err); isProtocolError {
 		c.closeClient()
+		c.idleUntil = time.Now().Add(c.settings.ResponseTimeout)
 	} else if err != nil { // The path may now name another device.
 		c.close()
 	}

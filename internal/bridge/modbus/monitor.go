@@ -11,8 +11,6 @@ import (
 const (
 	// confirmationCount consecutive rereads must agree before a drift, its end or a failure is reported.
 	confirmationCount = 2
-	// unreadableValue replaces the value of a point that cannot be read, so that a receipt states no outdated one.
-	unreadableValue = "(unreadable)"
 )
 
 type condition int
@@ -98,7 +96,7 @@ func (w *writer) rereadSetpoint(ctx context.Context, e *equipment, orderID strin
 	}
 	report, present := client.Acknowledgement{ID: orderID, Result: client.ResultObserved, Value: e.FormatValue(value)}, conditionMatching
 	if readErr != nil {
-		present, report.Value, report.Drifted, value = conditionUnreadable, unreadableValue, o.report.Drifted, math.NaN()
+		present, report.Value, report.Unreadable, value = conditionUnreadable, "", true, math.NaN()
 	} else if report.Drifted = !e.IsWithinTolerance(value, o.expected); report.Drifted {
 		present = conditionDrifted
 	}
@@ -109,14 +107,14 @@ func (w *writer) rereadSetpoint(ctx context.Context, e *equipment, orderID strin
 	if o.rereadCount < confirmationCount || report == o.report || report.Drifted == o.report.Drifted && o.report.ID != "" && e.IsWithinTolerance(value, o.reportedValue) {
 		return nil
 	}
-	if logger := w.Logger.With("order_id", orderID, "subject", e.Subject, "value", report.Value); readErr != nil {
+	if err := w.Consumer.Acknowledge(ctx, report); err != nil {
+		return err
+	}
+	if logger := w.Logger.With("order_id", orderID, "subject", e.Subject); readErr != nil {
 		logger.Warn("the equipment cannot be read", "error", readErr)
 	} else if report.Drifted && !o.report.Drifted {
-		logger.Warn("the equipment is not at its setpoint")
+		logger.Warn("the equipment is not at its setpoint", "value", report.Value)
 	}
-	err := w.Consumer.Acknowledge(ctx, report)
-	if err == nil {
-		o.report, o.reportedValue = report, value
-	}
-	return err
+	o.report, o.reportedValue = report, value
+	return nil
 }

@@ -85,16 +85,17 @@ func (s *server) serveConsumerNext(writer http.ResponseWriter, request *http.Req
 func (s *server) serveSupersession(writer http.ResponseWriter, request *http.Request) error {
 	epoch, epochErr := getIntegerParameter(request, "epoch", 0)
 	waitSeconds, waitErr := getIntegerParameter(request, "wait_s", defaultWaitSeconds)
-	if err := errors.Join(epochErr, waitErr); err != nil {
+	includesCommands, commandsErr := getIntegerParameter(request, "commands", 0)
+	if err := errors.Join(epochErr, waitErr, commandsErr); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(min(waitSeconds, maxWaitSeconds))*time.Second)
 	defer cancel()
-	isSuperseded, err := s.consumers.WaitForSupersession(ctx, request.PathValue("name"), epoch, request.URL.Query().Get("id"))
+	state, err := s.consumers.WaitForSupersession(ctx, request.PathValue("name"), epoch, request.URL.Query().Get("id"), includesCommands != 0)
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, http.StatusOK, client.Supersession{Superseded: isSuperseded})
+	return writeJSON(writer, http.StatusOK, state)
 }
 
 func (s *server) serveConsumerSubjects(writer http.ResponseWriter, request *http.Request) error {

@@ -16,6 +16,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/protocol/knowntime"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -339,14 +340,25 @@ func TestRequestsOfTheReleasedAPIAreAccepted(t *testing.T) {
 func TestConsumerIsDeadOnlyIfOrdersWaitForIt(t *testing.T) {
 	t.Parallel()
 	station := startStation(t)
-	station.connectConsumer("idle", client.ConsumerOptions{Subjects: []string{"pump"}})
+	idle := station.connectConsumer("idle", client.ConsumerOptions{Subjects: []string{"pump"}})
 	station.connectConsumer("observer", observerOptions)
 	working := station.connectConsumer("working", client.ConsumerOptions{})
 	station.connectConsumer("reopened", client.ConsumerOptions{})
 	station.waitForEvidence()
 	station.issueOrder(record.Header{Subject: "intake"}, "close")
 	station.requireNext(working, "close", 1)
+	measured := station.issueOrder(record.Header{Subject: "pump"}, "40")
+	requireSuccess(t, idle.Acknowledge(t.Context(), client.Acknowledgement{ID: station.requireNext(idle, "40", 1).ID, Result: client.ResultApplied, Value: "40"}))
+	requireValue := func(expected string) {
+		station.Call(func(now time.Duration, core *peer.Peer) {
+			if core.Actuators().GetReceipt(now, measured.ID); core.Actuators().GetValue(measured.ID) != expected {
+				t.Errorf("value %q, expected %q", core.Actuators().GetValue(measured.ID), expected)
+			}
+		})
+	}
+	requireValue("40")
 	time.Sleep(31 * time.Second)
+	requireValue("")
 	station.connectConsumer("reopened", client.ConsumerOptions{})
 	for _, status := range station.consumers.List() {
 		if expected := status.Name == "observer" || status.Name == "reopened"; status.Dead != expected {

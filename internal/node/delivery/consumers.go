@@ -40,10 +40,12 @@ var errClosed = errors.New("the daemon is shutting down")
 
 // NewConsumers returns the consumers of the core that callCore locks. journal is its peer.Config.Journal.
 func NewConsumers(ctx context.Context, log *Log, journal map[string][]byte, callCore func(func(time.Duration, *peer.Peer))) *Consumers {
-	return &Consumers{
+	c := &Consumers{
 		ctx: ctx, log: log, callCore: callCore, observers: loadObservers(log, journal),
 		activities: map[string]*activity{}, deletedNames: map[string]bool{},
 	}
+	log.inspectCore(func(_ time.Duration, core Core) { core.Actuators().SetStopCheck(c.isStopped) })
+	return c
 }
 
 // Close refuses further handouts. The returned channel is closed once those in progress are on disk and released.
@@ -339,24 +341,24 @@ func (c *Consumers) Acknowledge(name string, epoch uint64, body client.Acknowled
 func convertAcknowledgement(id record.OrderID, body *client.Acknowledgement) actuator.Acknowledgement {
 	return actuator.Acknowledgement{
 		ID: id, Attempt: body.Attempt, Response: actuator.Response(body.Result), Reason: body.Reason,
-		Reading:          actuator.Reading{Value: body.Value, IsDrifted: body.Drifted},
+		Reading:          actuator.Reading{Value: body.Value, IsDrifted: body.Drifted, IsUnreadable: body.Unreadable},
 		IsRetryRequested: body.Retry, IsUndelivered: body.Undelivered, IsBlocked: body.Blocked,
 	}
 }
 
-// WaitForSupersession returns true once the order is superseded for the consumer, and false if ctx ends first.
+// WaitForSupersession returns once the order is superseded for the consumer, a command waits for it and includesCommands is set, or ctx ends.
 // An epoch of 0 is not checked.
-func (c *Consumers) WaitForSupersession(ctx context.Context, name string, epoch uint64, orderID string) (isSuperseded bool, err error) {
+func (c *Consumers) WaitForSupersession(ctx context.Context, name string, epoch uint64, orderID string, includesCommands bool) (state client.Supersession, err error) {
 	entry, err := c.log.findEntry(orderID)
 	for err == nil {
 		changed := c.log.Changed()
 		err = c.awaitConsumer(name, epoch, func(now time.Duration, core *peer.Peer, finish func(error)) {
 			options, _, _ := core.Actuators().GetOptions(name) // The name exists.
 			order, _ := describeOrder(now, core, &entry, options)
-			isSuperseded = order.Superseded
+			state = client.Supersession{Superseded: order.Superseded, CommandWaiting: includesCommands && core.Actuators().IsCommandWaiting(now, name, entry.ID)}
 			finish(nil)
 		})
-		if isSuperseded || err != nil || ctx.Err() != nil {
+		if state.Superseded || state.CommandWaiting || err != nil || ctx.Err() != nil {
 			break
 		}
 		select {
@@ -364,7 +366,7 @@ func (c *Consumers) WaitForSupersession(ctx context.Context, name string, epoch 
 		case <-ctx.Done():
 		}
 	}
-	return isSuperseded, err
+	return state, err
 }
 
 // classifyAcknowledgementError gives the refusal of an order that the log lacks the code of a missing order.

@@ -36,6 +36,15 @@ func (c *Consumers) getActivity(name string) *activity {
 	return c.activities[name]
 }
 
+// isStopped reports whether a consumer with attemptCount attempts in progress has been silent for too long.
+func (c *Consumers) isStopped(now time.Duration, name string, attemptCount int) bool {
+	current, timeout := c.getActivity(name), idleTimeout
+	if attemptCount > 0 {
+		timeout = attemptTimeout
+	}
+	return current.waitingCallCount == 0 && now-current.lastRequestAt >= timeout
+}
+
 func (c *Consumers) recordOpening(now time.Duration, name string, isNew bool) {
 	current := c.getActivity(name)
 	if current.isOpenedSinceStart = true; isNew { // A process that only ever opens its consumer does not serve it.
@@ -102,7 +111,7 @@ func (c *Consumers) describeConsumer(now time.Duration, core *peer.Peer, name st
 		Connected:   current.waitingCallCount > 0 || state.AttemptCount > 0 && idleDuration < attemptTimeout,
 		IdleSeconds: uint64(idleDuration / time.Second),
 	}
-	status.Dead = (state.WaitingCount > 0 || state.HasMissedOrder) && !status.Connected && idleDuration >= idleTimeout
+	status.Dead = (state.WaitingCount > 0 || state.HasMissedOrder) && c.isStopped(now, name, state.AttemptCount)
 	for _, order := range state.Unresolved {
 		status.Unresolved = append(status.Unresolved, describeUnresolved(order))
 	}

@@ -194,9 +194,7 @@ func describeHeads(heads *survey.Heads) *client.Heads {
 		if described.Values == nil {
 			described.Values = map[int]string{}
 		}
-		if described.Values[value.Index] = value.Text; value.IsDrifted {
-			described.Drifted = append(described.Drifted, value.Index)
-		}
+		described.Values[value.Index] = value.Text
 	}
 	return described
 }

@@ -282,6 +282,8 @@ func (s *Set) updateWatch(a *actuator, e *evaluation) {
 	s.reviews.update(w, w.reviewAt != wire.Never)
 	if e.HandoutIndex != decision.NoHandout {
 		s.prioritizeHandout(w, e)
+	}
+	if e.HandoutIndex != decision.NoHandout || e.hasLaterCommand(s.getCursor(a, e.subject).AttemptID) {
 		s.config.OnChanged()
 	}
 	a.ready.update(w, e.HandoutIndex != decision.NoHandout)

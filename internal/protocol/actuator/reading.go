@@ -1,6 +1,8 @@
 package actuator
 
 import (
+	"time"
+
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -13,14 +15,14 @@ const oversizedValue = "(too long)"
 // Reading is what a consumer last reported about the equipment of an order. No decision reads it.
 type Reading struct {
 	Value string
-	// IsDrifted means that the equipment has left the state that the order set.
-	IsDrifted bool
+	// IsDrifted and IsUnreadable are survey.FaultDrifted and survey.FaultUnreadable.
+	IsDrifted, IsUnreadable bool
 }
 
 func (k *Acknowledgement) validateReading() error {
 	switch {
-	case k.Reading.IsDrifted && k.Response != ResponseObserved:
-		return newError(ErrInvalidRequest, `drifted requires the result "observed", not %q`, k.Response)
+	case (k.Reading.IsDrifted || k.Reading.IsUnreadable) && k.Response != ResponseObserved:
+		return newError(ErrInvalidRequest, `drifted or unreadable requires the result "observed", not %q`, k.Response)
 	case k.Response == ResponseObserved && len(k.Reading.Value) > survey.MaxValueSize:
 		return newError(ErrInvalidRequest, "value has %d bytes, expected at most %d", len(k.Reading.Value), survey.MaxValueSize)
 	}
@@ -46,29 +48,53 @@ func (s *Set) recordObservation(a *actuator, subject string, k *Acknowledgement,
 	}
 }
 
-// GetReading returns the reading of an order that is at a cursor and has no attempt in progress. A drifted one prevails
-// among several actuators. Only an applied, unexpired setpoint can be drifted. It must follow GetReceipt.
-func (s *Set) GetReading(id record.OrderID) (reading Reading) {
+// SetStopCheck supplies the test of whether no process serves an actuator. Without one, every actuator counts as served.
+func (s *Set) SetStopCheck(isStopped func(now time.Duration, name string, attemptCount int) bool) {
+	s.isStopped = isStopped
+}
+
+func (s *Set) isUnmonitored(a *actuator) bool {
+	return s.isStopped != nil && s.isStopped(s.now, a.name, a.attempts.count())
+}
+
+// findFault returns the survey fault of the applied order at index of e, or "". Only an unexpired setpoint in force has one.
+func (s *Set) findFault(a *actuator, e *evaluation, index int, reading *Reading) string {
+	switch {
+	case reading == nil || index < 0 || e.Orders[index].Kind != decision.KindSetpoint:
+	case e.Statuses[index] != decision.StatusAtCursor || s.isExpired(&e.Orders[index]):
+	case s.isUnmonitored(a):
+		return survey.FaultUnmonitored
+	case reading.IsUnreadable:
+		return survey.FaultUnreadable
+	case reading.IsDrifted:
+		return survey.FaultDrifted
+	}
+	return ""
+}
+
+// GetValue returns the reported value of an order that is at a cursor and has no attempt in progress. That of a stopped
+// actuator is outdated, and omitted. A drifted one prevails among several actuators. It must follow GetReceipt.
+func (s *Set) GetValue(id record.OrderID) (value string) {
 	for _, a := range s.actuators {
 		result := a.results[id]
-		if result == nil || result.Reading == nil || reading.IsDrifted {
+		if result == nil || result.Reading == nil || s.isUnmonitored(a) {
 			continue
 		}
 		order, isKnown := s.config.Device.FindOrder(id)
 		cursor := s.getCursor(a, result.Subject)
-		if isKnown && cursor.Rank.ID == id && !cursor.hasAttempt() && a.View.matchesOrder(&order) {
-			isInForce := order.Kind == decision.KindSetpoint && result.Outcome == OutcomeApplied && !s.isExpired(&order.Order)
-			reading = Reading{result.Reading.Value, result.Reading.IsDrifted && isInForce}
+		isSettled := isKnown && cursor.Rank.ID == id && !cursor.hasAttempt() && a.View.matchesOrder(&order)
+		if isSettled && (value == "" || result.Reading.IsDrifted) {
+			value = result.Reading.Value
 		}
 	}
-	return reading
+	return value
 }
 
 func (r *Reading) append(encoded []byte) []byte {
 	if r == nil {
 		return encoded
 	}
-	return wire.AppendLengthPrefixed(append(encoded, wire.EncodeFlags(r.IsDrifted)), []byte(r.Value))
+	return wire.AppendLengthPrefixed(append(encoded, wire.EncodeFlags(r.IsDrifted, r.IsUnreadable)), []byte(r.Value))
 }
 
 // readReading returns nil at the end of reader.
@@ -77,7 +103,7 @@ func readReading(reader *wire.Reader) *Reading {
 		return nil
 	}
 	r := new(Reading)
-	reader.Flags(&r.IsDrifted)
+	reader.Flags(&r.IsDrifted, &r.IsUnreadable)
 	r.Value = string(reader.LengthPrefixed())
 	return r
 }

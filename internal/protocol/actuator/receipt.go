@@ -32,6 +32,8 @@ const (
 	standingPassed
 	standingDisplayed
 	standingApplied
+	// standingFaulty is that of an applied setpoint with a survey fault.
+	standingFaulty
 	// standingUnreported is an acknowledgement without a result, by a consumer that is no display.
 	standingUnreported
 	standingCancellation
@@ -46,7 +48,7 @@ var receiptStates = [...]survey.State{
 	standingNoMatch: survey.StateSkipped, standingPassed: survey.StateSkipped, standingDisplayed: survey.StateStored,
 	standingApplied: survey.StateApplied, standingUnreported: survey.StateStored, standingCancellation: survey.StateSkipped,
 	standingSuperseded: survey.StateSkipped, standingPending: survey.StatePending, standingHeld: survey.StateHeld,
-	standingSkipped: survey.StateSkipped, standingFailed: survey.StateFailed,
+	standingSkipped: survey.StateSkipped, standingFailed: survey.StateFailed, standingFaulty: survey.StateApplied,
 }
 
 // GetReceipt combines what the actuators did, or will do, with an order on disk. The reason of a failure or of a pending order
@@ -132,6 +134,11 @@ func (s *Set) assessStanding(a *actuator, order *Order) (standing, string) {
 		return standingHeld, e.Statuses[index].String()
 	case e.isOvertakenHead(index):
 		return standingSkipped, string(ReasonOvertaken)
+	case recorded == standingApplied:
+		if fault := s.findFault(a, &e, index, result.Reading); fault != "" {
+			return standingFaulty, fault
+		}
+		return recorded, reason
 	case recorded != standingNoMatch:
 		return recorded, reason
 	case index < 0:

@@ -103,6 +103,8 @@ type Set struct {
 	// suspendedHandouts are on disk, and wait for the end of Order.IsAppending.
 	suspendedHandouts []func()
 	isResumptionDue   bool
+	// isStopped is the argument of SetStopCheck.
+	isStopped func(now time.Duration, name string, attemptCount int) bool
 }
 
 // actuator is one named consumer.

@@ -88,8 +88,7 @@ func (p *Peer) listOwnHeads(now time.Duration) (heads []survey.Head) {
 			head := survey.Head{Rank: order.Rank()}
 			if p.orderSet.IsDurable(order.ID) {
 				head.State, head.Reason = p.actuators.GetReceipt(now, order.ID)
-				reading := p.actuators.GetReading(order.ID)
-				head.Value, head.IsDrifted = reading.Value, reading.IsDrifted
+				head.Value = p.actuators.GetValue(order.ID)
 			}
 			if heads = append(heads, head); !order.OneShot {
 				break

@@ -35,9 +35,8 @@ type Head struct {
 	Rank   record.Rank
 	State  State
 	Reason string
-	// Value is what the actuator reports for the subject, or "". IsDrifted means that the equipment has left the order's state.
-	Value     string
-	IsDrifted bool
+	// Value is what the actuator reports for the subject, or "".
+	Value string
 }
 
 // Heads is what a receipt of a state survey states. Its sequence of heads is Named, and then the others by ascending ID.
@@ -56,9 +55,7 @@ type Heads struct {
 // Value is the reported value of the head at Index of the sequence.
 type Value struct {
 	Index int
-	// Text is empty if the receipt had room only for IsDrifted.
-	Text      string
-	IsDrifted bool
+	Text  string
 }
 
 // setHeads states as much of heads as the receipt has room for, the results before the values.
@@ -88,33 +85,23 @@ func (r *Receipt) setHeads(heads []Head) {
 	r.addValues(heads)
 }
 
-// addValues fills the remaining room with the drift of each head, then the values of those heads, and then the other values.
+// addValues fills the remaining room with the values of drifted heads, and then with the others.
 func (r *Receipt) addValues(heads []Head) {
-	var drifted, described, others []Value
+	var drifted, others []Value
 	for index, head := range heads {
-		value, isStated := Value{index, head.Value, head.IsDrifted}, head.Value != "" && len(head.Value) <= MaxValueSize
-		if head.IsDrifted {
-			drifted = append(drifted, Value{Index: index, IsDrifted: true})
-		}
-		if isStated && head.IsDrifted {
-			described = append(described, value)
+		if isStated := head.Value != "" && len(head.Value) <= MaxValueSize; isStated && head.Reason == FaultDrifted {
+			drifted = append(drifted, Value{index, head.Value})
 		} else if isStated {
-			others = append(others, value)
+			others = append(others, Value{index, head.Value})
 		}
 	}
-	for _, value := range slices.Concat(drifted, described, others) {
-		previous := r.Heads.Values
-		index, isFound := slices.BinarySearchFunc(previous, value, func(a, b Value) int { return a.Index - b.Index })
-		if r.Heads.Values = slices.Clone(previous); isFound {
-			r.Heads.Values[index] = value
-		} else {
-			r.Heads.Values = slices.Insert(r.Heads.Values, index, value)
-		}
-		if !r.fitsLimit() {
-			r.Heads.Values = previous
-			return
+	for _, value := range append(drifted, others...) {
+		if r.Heads.Values = append(r.Heads.Values, value); !r.fitsLimit() {
+			r.Heads.Values = r.Heads.Values[:len(r.Heads.Values)-1]
+			break
 		}
 	}
+	slices.SortFunc(r.Heads.Values, func(a, b Value) int { return a.Index - b.Index })
 }
 
 func (h *Heads) append(encoded []byte) []byte {
@@ -128,7 +115,7 @@ func (h *Heads) append(encoded []byte) []byte {
 	}
 	encoded = binary.AppendUvarint(h.Results.append(binary.AppendUvarint(encoded, uint64(resultCount))), uint64(len(h.Values)))
 	for _, value := range h.Values {
-		encoded = wire.AppendLengthPrefixed(binary.AppendUvarint(encoded, uint64(value.Index)<<1|uint64(wire.EncodeFlags(value.IsDrifted))), []byte(value.Text))
+		encoded = wire.AppendLengthPrefixed(binary.AppendUvarint(encoded, uint64(value.Index)), []byte(value.Text))
 	}
 	return encoded
 }
@@ -144,8 +131,7 @@ func readHeads(reader *wire.Reader) *Heads {
 	headCount := len(h.Named) + h.OtherCount
 	h.Results = readResults(reader, reader.Count(headCount))
 	for range reader.Count(min(headCount, baseReceiptSize)) {
-		key := reader.Count(2*headCount - 1)
-		h.Values = append(h.Values, Value{key >> 1, string(reader.Bytes(reader.Count(MaxValueSize))), key&1 != 0})
+		h.Values = append(h.Values, Value{reader.Count(headCount - 1), string(reader.Bytes(reader.Count(MaxValueSize)))})
 	}
 	return h
 }

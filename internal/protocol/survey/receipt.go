@@ -57,6 +57,8 @@ const (
 	FeatureRanks Features = 1 << iota
 	// featureHeads means that Receipt.Heads follows.
 	featureHeads
+	// featureFaults means that the result of Receipt.encodeFaults follows. Only the encoding has it.
+	featureFaults
 )
 
 // Earlier summarizes the orders on a device's disk that were issued in the EarlierPeriod before the newest surveyed one.
@@ -124,10 +126,14 @@ func (r *Receipt) encodeStatement() []byte {
 	statement = binary.AppendUvarint(append(statement, r.HeadPrefix[:]...), uint64(r.Earlier.Count))
 	statement = binary.BigEndian.AppendUint32(statement, r.Earlier.Checksum)
 	statement = r.Results.append(wire.AppendLengthPrefixed(statement, []byte(truncateText(r.Version, maxVersionSize))))
-	if statement = binary.AppendUvarint(statement, uint64(r.Features)); r.Heads != nil {
-		return r.Heads.append(statement)
+	features, faults := r.Features, r.encodeFaults()
+	if faults != nil {
+		features |= featureFaults
 	}
-	return statement
+	if statement = binary.AppendUvarint(statement, uint64(features)); r.Heads != nil {
+		statement = r.Heads.append(statement)
+	}
+	return append(statement, faults...)
 }
 
 // fitsLimit reports whether a receipt for one order is short enough with any revision.
@@ -151,6 +157,10 @@ func DecodeReceipt(encoded []byte, orderCount int) (*Receipt, error) {
 	}
 	if receipt.Features&featureHeads != 0 {
 		receipt.Heads = readHeads(reader)
+	}
+	if receipt.Features&featureFaults != 0 {
+		receipt.Features &^= featureFaults
+		receipt.readFaults(reader)
 	}
 	return receipt, reader.Err()
 }

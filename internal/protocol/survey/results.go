@@ -47,7 +47,7 @@ func (s State) isSettled() bool { return s != StateMissing && s != StateHeld && 
 type Result struct {
 	Count int
 	State State
-	// Reason is empty for StateMissing, StateApplied and StateUntargeted, and if the receipt had no room for it.
+	// Reason is empty for StateMissing and StateUntargeted, and if the receipt had no room for it. That of StateApplied is a fault.
 	Reason string
 }
 
@@ -55,7 +55,7 @@ type Result struct {
 type Results []Result
 
 func (r *Results) addOrder(state State, reason string) {
-	if !state.hasReason() {
+	if !state.hasReason() && state != StateApplied {
 		reason = ""
 	}
 	if last := len(*r) - 1; last >= 0 && (*r)[last].State == state && (*r)[last].Reason == reason {

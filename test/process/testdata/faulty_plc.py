@@ -11,6 +11,8 @@ A line of standard input is "set TABLE ADDRESS VALUE", or "FAULT ADDRESS" for th
   jam        the input keeps its value
   oscillate  the input alternates between the written value and 0
 "delay-read ADDRESS" makes the reply to the next read of that input take 1.5 s. "recovered" is printed 20 reads later.
+"stray VALUE" sends an unrequested reply with that input on the serial line, and prints "recovered" likewise.
+"busy 1" answers every request with exception 6 and ignores writes, until "busy 0".
 """
 import asyncio
 import os
@@ -21,6 +23,8 @@ import time
 import tty
 
 from pymodbus.datastore import ModbusSequentialDataBlock, ModbusServerContext, ModbusSlaveContext
+from pymodbus.pdu import ExceptionResponse
+from pymodbus.register_read_message import ReadInputRegistersResponse
 from pymodbus.server.async_io import ModbusTcpServer
 from pymodbus.transaction import ModbusRtuFramer, ModbusSocketFramer
 
@@ -32,10 +36,13 @@ class FaultyUnit(ModbusSlaveContext):
     def __init__(self):
         super().__init__(zero_mode=True, **{name: ModbusSequentialDataBlock(0, [0] * 1024) for name in ("co", "di", "hr", "ir")})
         self.faults, self.reply_fault, self.read_count, self.reads_until_recovery = {}, None, 0, 0
+        self.is_busy, self.controller = False, None
 
     def setValues(self, function_code, address, values):
         is_coil, fault = self.decode(function_code) == "c", self.faults.get(address)
         print("write", "coil" if is_coil else "holding", address, *map(int, values), flush=True)
+        if self.is_busy:
+            return
         if fault not in ("jam", "oscillate"):
             self.reply_fault = self.faults.pop(address, None)
         if fault == "refuse":
@@ -58,6 +65,10 @@ class FaultyUnit(ModbusSlaveContext):
         return super().getValues(function_code, address, count)
 
     def manipulate_response(self, response):
+        if self.is_busy:
+            refusal = ExceptionResponse(response.function_code, 6)
+            refusal.transaction_id, refusal.unit_id = response.transaction_id, response.unit_id
+            return refusal, False
         fault, self.reply_fault = self.reply_fault, None
         response.should_respond = fault not in ("lose-reply", "lose-write")
         if fault == "delay":
@@ -69,6 +80,11 @@ class FaultyUnit(ModbusSlaveContext):
             verb, *arguments = line.split()
             if verb == "set":
                 super().setValues(FUNCTION_CODES[arguments[0]], int(arguments[1]), [int(arguments[2])])
+            elif verb == "busy":
+                self.is_busy = arguments == ["1"]
+            elif verb == "stray":
+                os.write(self.controller, ModbusRtuFramer(None).buildPacket(ReadInputRegistersResponse([int(arguments[0])], unit=1)))
+                self.reads_until_recovery = 20
             else:
                 self.faults[int(arguments[0])] = verb
             print("done", flush=True)
@@ -89,6 +105,7 @@ async def run_server(port, terminal_link=None):
     if terminal_link:
         controller, terminal = os.openpty()
         tty.setraw(terminal)
+        unit.controller = controller
         os.symlink(os.ttyname(terminal), terminal_link)
         relay = socket.create_connection(("127.0.0.1", int(port))).detach()
         for ends in (controller, relay), (relay, controller):

@@ -67,6 +67,9 @@ type AccessEstimate struct {
 // IsSlow reports whether a burst fills the downlink for so long that deadlines depend on how it is used.
 func (a AccessEstimate) IsSlow() bool { return a.Downlink.Kbit() < MaxSlowKbit }
 
+// HasHubRate reports whether the uplink is that of a hub, whether or not the peer is known to be public.
+func (a AccessEstimate) HasHubRate() bool { return a.IsHub || a.Uplink >= minHubRate }
+
 // assignRoles returns a with the roles that its rates allow, given the roles that it has.
 func (a AccessEstimate) assignRoles() AccessEstimate {
 	isFastEnough := func(minimum Rate, hasRole bool) bool {

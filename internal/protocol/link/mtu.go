@@ -16,7 +16,9 @@ const (
 	// maxMTUProbeCount is MAX_PROBES. It is one more than the RFC's default, for 20% loss.
 	maxMTUProbeCount = 4
 	// blackHoleLossCount large packets that are lost while later small ones arrive return a link to baseMTU.
-	blackHoleLossCount = 4
+	// At 20% loss, chance does that once in 2,000 packets, which only a slow link sends rarely enough.
+	blackHoleLossCount     = 4
+	fastBlackHoleLossCount = 8
 	// congestedBlackHoleLossCount applies on a path with a long queue, which drops packets in runs.
 	congestedBlackHoleLossCount = 10
 	// mtuRaiseInterval is PMTU_RAISE_TIMER. Only a link that carries large packets searches again.
@@ -261,6 +263,8 @@ func (l *Link) checkPathMTU(now time.Duration, a *acknowledgement, largestSize i
 	lossLimit, isCongested := blackHoleLossCount, l.path.peakRoundTrip > 3*l.path.minRoundTrip+minStandingDelay
 	if isCongested {
 		lossLimit = congestedBlackHoleLossCount
+	} else if !l.endpoint.isSlow() && !l.claims.remote.IsSlow() {
+		lossLimit = fastBlackHoleLossCount
 	}
 	switch {
 	case len(m.lostSizes) >= lossLimit:

@@ -45,3 +45,20 @@ func TestRepeatedBlackHoleNoticesCauseOneMeasurementForEachLink(t *testing.T) {
 		}
 	}
 }
+
+// Regression: hubs found 19 black holes for each body of 64 KiB, and their clients then fetched in small shards.
+func TestRandomLossIsNoBlackHoleOnAFastLink(t *testing.T) {
+	t.Parallel()
+	network := virtualnet.New(1, 0.2)
+	sender, receiver := newTestNode(network, 1, cellular), newTestNode(network, 2, cellular)
+	l := connect(t, network, sender, receiver)
+	network.Run(2 * time.Minute)
+	for index := range 4000 {
+		l.Send(Message{Kind: testKind, Priority: PriorityBody, Body: make([]byte, 1100), Unreliable: true})
+		network.Run(20 * time.Millisecond)
+		l.Probe()
+		if network.Run(100 * time.Millisecond); l.GetPathMTU() != cellular.MTU {
+			t.Fatalf("path MTU %d after %d packets, expected %d", l.GetPathMTU(), index, cellular.MTU)
+		}
+	}
+}

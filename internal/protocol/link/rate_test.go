@@ -57,7 +57,8 @@ func TestTrainsWithoutAnEchoDoNotLowerTheUplinkAtSymmetricLoss(t *testing.T) {
 			droppedTrains[meter.train] = true
 			return false
 		}
-		for end := network.Now() + time.Minute; network.Now() < end; network.Run(200 * time.Millisecond) {
+		for end := network.Now() + time.Minute; network.Now() < end+time.Minute; network.Run(200 * time.Millisecond) {
+			node.requestTrain(end, meter) // Chance decides whether a link is responsive at the time of an earlier train.
 			for _, l := range links {
 				l.Send(Message{Kind: testKind, Priority: PriorityOrder, Body: make([]byte, 600), Unreliable: true})
 			}

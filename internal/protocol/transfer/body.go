@@ -100,7 +100,7 @@ func (p *pass) startBody(it *item) outcome {
 		return outcomeBlocked
 	}
 	p.isOutpaced = p.hasFasterNeighbors()
-	prefersProofs := it.isLive && p.forwardsBodies() || p.now < p.disputedUntil
+	prefersProofs := it.isLive && p.forwardsBodies() && p.hasLaterNeighbor() || p.now < p.disputedUntil
 	it.body = newPartialBody(commitment, selectForm(commitment, n.link.MaxUnfragmentedIncomingSize(), prefersProofs))
 	p.missing.partialBytes += commitment.Size
 	return outcomeCovered

@@ -95,6 +95,7 @@ func (t *Transfer) restartWithProofs(it *item) {
 func (t *Transfer) discardPiecesFrom(n *neighbor) {
 	for _, it := range t.missing.listed {
 		if b := it.body; b != nil && !b.isDisputed && it.postponed == nil {
+			b.suspects = slices.DeleteFunc(b.suspects, func(piece unprovenPiece) bool { return piece.sender == n })
 			b.unproven = slices.DeleteFunc(b.unproven, func(piece unprovenPiece) bool {
 				if piece.sender == n {
 					b.removePiece(piece.index)

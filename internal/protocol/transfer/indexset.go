@@ -24,6 +24,12 @@ func (s *IndexSet) addAll(other *IndexSet) {
 	}
 }
 
+func (s *IndexSet) retainAll(other *IndexSet) {
+	for offset := range s {
+		s[offset] &= other[offset]
+	}
+}
+
 // all yields the members in ascending order. The caller may remove them meanwhile.
 func (s *IndexSet) all() iter.Seq[int] {
 	return func(yield func(int) bool) {

@@ -108,6 +108,7 @@ type holder struct {
 	failureCount    uint8
 	// pieceCredit is the number of pieces that it was asked for and has not sent.
 	pieceCredit int32
+	window      sourceWindow
 }
 
 // claim says how a neighbor has stated that it holds an order.

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -62,5 +64,27 @@ func TestPushedPieceNeedsASubscriptionAndAValidProof(t *testing.T) {
 		if count != test.expectedCount || !errors.Is(err, test.expectedError) {
 			t.Errorf("%s: %d pieces and error %v, expected %d and %v", name, count, err, test.expectedCount, test.expectedError)
 		}
+	}
+}
+
+func TestRequestThatCrossesAPushedPieceDoesNotRepeatIt(t *testing.T) {
+	t.Parallel()
+	f, order := newFixture(t, hubClass, radioClass, hubClass), newOrder(1, record.MaxPayloadSize)
+	pieces, err := order.Verified.Header().Body.EncodePieces(order.Payload)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.byLink.Get(f.links[0]).subscription.CopyCount = 1
+	f.receivePartialPush(1, order)
+	sent := f.waitForRequests(1)[0]
+	index := slices.Collect(sent.Indexes.all())[0]
+	f.receiveMessage(1, Piece{Prefix: sent.Prefix, Tag: sent.tag, Index: index, Data: pieces[index]}.BuildMessage())
+	expected := f.links[0].QueuedBytes(link.PriorityBody)
+	item := RequestItem{Prefix: sent.Prefix, Form: FormShards, IsLive: true, Count: 1}
+	item.Indexes.Add(index)
+	request := Request{FirstTag: 1, Lifetime: time.Second, Items: []RequestItem{item}}
+	f.receiveMessage(0, link.Message{Kind: KindRequest, Body: request.Encode()})
+	if queuedBytes := f.links[0].QueuedBytes(link.PriorityBody); expected == 0 || queuedBytes != expected {
+		t.Errorf("%d bytes are queued, expected the %d of the push", queuedBytes, expected)
 	}
 }

@@ -210,7 +210,7 @@ func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {
 	r.count = min(int(math.Ceil(neededCount/p.ranking.deliveryRate)), math.MaxUint8,
 		divideRoundingUp(p.computeRoom(p.now, n), r.packetSize), 1+creditBytes/r.getPacketCredit())
 	if it.isLive {
-		r.count = min(r.count, maxLivePieceCount)
+		r.count = min(r.count, maxLivePieceCount, p.computeSourceRoom(it, it.addHolder(n, claimNone)))
 	} else {
 		r.count = min(r.count, int(neededCount))
 	}

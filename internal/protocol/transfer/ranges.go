@@ -23,7 +23,15 @@ func (t *Transfer) hasFasterNeighbors() bool {
 			fasterCount++
 		}
 	}
-	return 4*fasterCount >= 3*len(t.neighbors)
+	return 2*fasterCount >= len(t.neighbors)
+}
+
+// hasLaterNeighbor reports whether a neighbor may lack pieces that this peer has. Sources serve public relays first.
+func (t *Transfer) hasLaterNeighbor() bool {
+	return t.getAccess().IsPublic || slices.ContainsFunc(t.neighbors, func(n *neighbor) bool {
+		remote := n.link.GetRemoteAccess()
+		return !remote.IsPublic || !remote.IsRelay
+	})
 }
 
 // computeRangeStart returns the index from which the relay with the given serial number requests the body of it from

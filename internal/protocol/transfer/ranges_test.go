@@ -93,3 +93,16 @@ func TestFirstWholeOfferEndsTheBackoffOfASource(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayBehindNATRequestsProofsOnlyForANeighborThatMayNeedThem(t *testing.T) {
+	t.Parallel()
+	for isNeighborPublic, expected := range map[bool]Form{true: FormShards, false: FormProvenShards} {
+		f := newFixture(t, wiredClass, hubClass)
+		f.hosts[1].Node.(*silentNode).endpoint.SetPublic(f.network.Now(), isNeighborPublic)
+		f.advanceTime(time.Second)
+		f.receivePush(0, newOrder(1, record.MaxPayloadSize), 0)
+		if form := f.waitForRequests(1)[0].Form; form != expected {
+			t.Errorf("public neighbor: %t; form %d, expected %d", isNeighborPublic, form, expected)
+		}
+	}
+}

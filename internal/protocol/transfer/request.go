@@ -58,7 +58,7 @@ type request struct {
 	lifetime time.Duration
 	// startedAt is sentAt, plus the time that the source needs for the earlier requests.
 	startedAt time.Duration
-	// keptUntil is when the source discards a request that restartRequests has made close earlier.
+	// keptUntil is when the source discards the unsent pieces of a live body, which may be long after closeAt.
 	keptUntil time.Duration
 }
 
@@ -125,7 +125,7 @@ func (t *Transfer) startRequest(now time.Duration, r *request) {
 	r.overdueAt = now + t.computeTimeout(n) + max(waitTime+transmitTime, min(uplinkTime, t.GetTimeout()))
 	r.queuedAt = r.overdueAt - transmitTime/time.Duration(r.getOpenCount())
 	r.graceUntil = r.overdueAt + graceAttemptCount*t.GetAttemptTime()
-	r.closeAt = r.overdueAt
+	r.closeAt = max(r.overdueAt, now+t.computeRequestBackoff(now, r))
 	r.isDistant = n.link.MinRoundTrip()+uplinkTime > 2*t.GetTimeout() || n.link.MinRoundTrip() > t.GetTimeout()
 	if r.isDistant {
 		r.closeAt = max(r.closeAt, now+min(n.link.RetransmitTimeout()+uplinkTime, MaxLifetime))
@@ -144,7 +144,6 @@ func (t *Transfer) startRequest(now time.Duration, r *request) {
 func (t *Transfer) restartRequests(now time.Duration, it *item, n *neighbor) {
 	for _, r := range it.requests {
 		if r.source == n && r.isCutThrough {
-			r.keptUntil = r.closeAt
 			t.returnCredit(r, r.getOpenCount())
 			r.isCutThrough = false
 			if r.isOverdue { // Otherwise its first reservation still covers it.
@@ -160,6 +159,11 @@ func (t *Transfer) sendRequests(now time.Duration) {
 	for _, n := range t.unsentSources {
 		for unsent := n.requests[len(n.requests)-n.unsentCount:]; len(unsent) > 0; {
 			message := buildRequest(unsent, n.link.MaxUnfragmentedSize())
+			for _, r := range unsent[:len(message.Items)] {
+				if r.getPriority() == link.PriorityBody || r.isCutThrough {
+					r.keptUntil = now + message.Lifetime
+				}
+			}
 			message.Lifetime = max(message.Lifetime-n.link.MinRoundTrip(), t.ranking.getResponseTime())
 			sent := link.Message{Kind: KindRequest, Body: message.Encode(), Unacknowledged: true, ExpiresAt: unsent[0].closeAt}
 			if t.mayCopyRequest(now, unsent[0]) {
@@ -263,6 +267,7 @@ func (t *Transfer) recordArrival(now time.Duration, it *item, n *neighbor, tag u
 	isFirst := r.arrivedCount == 0
 	if !r.isOverdue {
 		t.window.accountedBytes += int64(r.packetSize)
+		it.findHolder(n).window.recordPromptPiece()
 	}
 	t.returnCredit(r, sequence+1-r.settledCount)
 	r.settledCount = sequence + 1
@@ -398,6 +403,7 @@ func (t *Transfer) advanceRequest(now time.Duration, r *request) bool {
 		}
 		t.returnCredit(r, r.getOpenCount())
 		r.isOverdue = true
+		r.item.findHolder(r.source).window.recordTimeout(r)
 		t.wakeAt(now)
 	}
 	if n := r.source; !r.isLost { // A source that is still answering earlier requests has not failed.

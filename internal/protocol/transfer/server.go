@@ -160,10 +160,13 @@ func (t *Transfer) serveIncomplete(now time.Duration, j *job, it *item) {
 		return
 	}
 	jobCount := 0
-	it.jobs = slices.DeleteFunc(it.jobs, func(other *job) bool { return other.isFinished(now) })
+	it.jobs = slices.DeleteFunc(it.jobs, func(other *job) bool { return other.isFinished(now) && !other.isPush() })
 	for _, other := range it.jobs {
-		if other.neighbor == j.neighbor {
-			jobCount++
+		if other.neighbor != j.neighbor {
+			continue
+		}
+		if jobCount++; other.isPush() { // The request may have crossed the pushed pieces.
+			j.Indexes.retainAll(&other.Indexes)
 		}
 	}
 	if jobCount >= maxCutThroughJobs || !it.isLive {
@@ -182,13 +185,19 @@ func (j *job) countCopies() int {
 	return 0
 }
 
+func (j *job) isPush() bool { return j.tag == 0 }
+
 func (j *job) isFinished(now time.Duration) bool { return j.sentCount == j.Count || now > j.expiresAt }
 
 // forwardPiece passes on a piece that has just been verified.
 func (t *Transfer) forwardPiece(now time.Duration, it *item, index int) {
 	receivers := make([]*neighbor, 0, 32)
 	for _, j := range it.jobs {
-		if j.Indexes.contains(index) && !j.isFinished(now) && !slices.Contains(receivers, j.neighbor) {
+		switch {
+		case !j.Indexes.contains(index) || j.isFinished(now):
+		case slices.Contains(receivers, j.neighbor):
+			j.Indexes.remove(index) // finishJobs would send it again.
+		default:
 			receivers = append(receivers, j.neighbor)
 			t.forwardPieceTo(now, j, it.body, index)
 		}
@@ -248,6 +257,6 @@ func (j *job) listParts(offer Offer, envelope []byte) (missing []EnvelopePart) {
 
 func (j *job) send(message link.Message, copies int) {
 	message.Priority, message.ExpiresAt, message.Unreliable, message.Copies = j.priority, j.expiresAt, true, copies
-	message.Yields = j.tag == 0 // A requested order is older than a pushed one.
+	message.Yields = j.isPush() // A requested order is older than a pushed one.
 	j.neighbor.link.Send(message)
 }

@@ -309,7 +309,7 @@ func (t *Transfer) isEligible(now time.Duration, it *item, h *holder, allowed se
 		return false
 	case t.isOnProbation(now, it, n) && slices.ContainsFunc(n.requests, (*request).isAwaitingPieces):
 		return false
-	case it.needsProbe(n) && it.isRequestedFrom(n):
+	case it.needsProbe(n) && it.isRequestedFrom(n), t.computeSourceRoom(it, h) < minSourceRoom:
 		return false
 	case it.order == nil && !it.isChainData() && t.config.IsBlocked(n.link):
 		return false

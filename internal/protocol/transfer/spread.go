@@ -144,7 +144,8 @@ func (t *Transfer) spreadOrder(now time.Duration, it *item, write orderset.Write
 	}
 }
 
-// isUnsupported reports whether the order is a tombstone or a system order, which n would take for a useless envelope or a false offer.
+// isUnsupported reports whether the order is a tombstone or a system order,
+// which n would take for a useless envelope or a false offer.
 func (t *Transfer) isUnsupported(n *neighbor, prefix uint64) bool {
 	if t.config.SupportsRanks == nil || t.config.SupportsRanks(n.link) {
 		return false

@@ -96,6 +96,9 @@ func (l *Link) GetPathMTU() int { return l.path.packetSize }
 // IsOpen reports whether the link still accepts messages.
 func (l *Link) IsOpen() bool { return !l.closed }
 
+// WasBanned reports whether this end has closed the link for misbehavior.
+func (l *Link) WasBanned() bool { return l.closeReason == ReasonBanned }
+
 // OpenedAt returns the time at which the handshake completed.
 func (l *Link) OpenedAt() time.Duration { return l.openedAt }
 

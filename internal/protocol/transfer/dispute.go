@@ -95,7 +95,6 @@ func (t *Transfer) restartWithProofs(it *item) {
 func (t *Transfer) discardPiecesFrom(n *neighbor) {
 	for _, it := range t.missing.listed {
 		if b := it.body; b != nil && !b.isDisputed && it.postponed == nil {
-			b.suspects = slices.DeleteFunc(b.suspects, func(piece unprovenPiece) bool { return piece.sender == n })
 			b.unproven = slices.DeleteFunc(b.unproven, func(piece unprovenPiece) bool {
 				if piece.sender == n {
 					b.removePiece(piece.index)
@@ -126,6 +125,9 @@ func (t *Transfer) exposeLiars(now time.Duration, order *record.VerifiedOrder, b
 	}
 	var liars []*neighbor
 	for _, suspect := range body.suspects {
+		if suspect.sender.link.WasBanned() {
+			continue
+		}
 		if !bytes.HasPrefix(shards[suspect.index], suspect.data) && !slices.Contains(liars, suspect.sender) {
 			liars = append(liars, suspect.sender)
 			t.config.Observer.HandleMisbehavior(now, suspect.sender.link, fmt.Errorf("%w: order %s: %w: index %d",

@@ -85,10 +85,11 @@ func (it *item) selectIndexes(source *neighbor, start, count int) (selected Inde
 	requested.addAll(&body.requested)
 	for _, r := range it.requests {
 		open.addAll(&r.indexes)
-		if !r.isOverdue || r.source == source {
+		isDue := !r.isOverdue || it.isLive && !r.isCutThrough // A busy source answers late.
+		if isDue || r.source == source {
 			due.addAll(&r.indexes)
 		}
-		if !r.isOverdue && !r.hasChoice || r.source == source {
+		if isDue && !r.hasChoice || r.source == source {
 			certain.addAll(&r.indexes)
 		}
 	}

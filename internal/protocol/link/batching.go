@@ -42,9 +42,12 @@ func (p *path) getBatchDelay() time.Duration { return min(p.minRoundTrip/4, MaxB
 
 // ComputeBatchDelay returns for how long after Flush a busy driver may postpone packets and timers, to handle them
 // in one wake-up. It must still pass each packet's own arrival time. The delay is short against the round trip of
-// every link unless minDelay is longer, and ends before the uplink would fall idle.
+// every link unless minDelay is longer or the uplink is overloaded, and ends before the uplink would fall idle.
 func (e *Endpoint) ComputeBatchDelay(minDelay time.Duration) time.Duration {
 	delay := min(e.access.estimate.Downlink.ComputeTransmitTime(maxBatchBytes), e.batchScan.advance(e.links))
+	if e.IsUplinkOverloaded() { // Responses wait far longer than that for their turn.
+		delay = MaxBatchDelay
+	}
 	if delay = max(delay, minDelay); e.sendAt != wire.Never {
 		return min(delay, e.sendAt-e.now+timerGranularity*3/2)
 	}

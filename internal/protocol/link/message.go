@@ -100,6 +100,10 @@ type frame struct {
 
 func (f *frame) getDataSize() int { return len(f.body) + len(f.tail) }
 
+func (f *frame) isLivePiece() bool {
+	return f.priority == PriorityBody && f.number == 0 && f.orderMessage != nil
+}
+
 // frameQueue is a singly linked queue. Finished frames are skipped when they reach its head.
 type frameQueue struct{ head, tail *frame }
 

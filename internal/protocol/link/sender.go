@@ -41,18 +41,22 @@ const (
 	maxTrackedPacketCount = 4096
 	// maxLostPacketCount limits the timed-out packets that are remembered in case their acknowledgement is only late.
 	maxLostPacketCount = 64
+	// maxUntrackedBytes makes every fourth piece of a live body ask for an acknowledgement at an overloaded uplink.
+	maxUntrackedBytes = 3 << 10
 	// reorderPacketCount later packets must be acknowledged before a packet counts as lost at once.
 	reorderPacketCount = 3
 )
 
 // sentPacket is a packet that awaits an acknowledgement.
 type sentPacket struct {
-	number   uint64
-	sentAt   time.Duration
-	frames   []*frame
-	size     int32
-	ping     bool
-	hasClaim bool
+	number uint64
+	sentAt time.Duration
+	frames []*frame
+	size   int32
+	// flightSize includes the packets without an acknowledgement that preceded it. See skipsAcknowledgement.
+	flightSize int32
+	ping       bool
+	hasClaim   bool
 }
 
 // sender is the sending half of a link.
@@ -72,6 +76,8 @@ type sender struct {
 	packets       []sentPacket
 	lostCount     int
 	inFlightBytes int
+	// untrackedBytes of live bodies have been sent since the last packet in packets.
+	untrackedBytes int
 	// largestAcknowledged is one more than the largest acknowledged packet number, or 0.
 	largestAcknowledged uint64
 
@@ -178,6 +184,9 @@ func (l *Link) fillPacket(now time.Duration, plaintext []byte, lastPriority Prio
 		queue := &l.sender.queues[priority]
 		for l.hasFrameReady(now, priority) {
 			l.refreshFrame(now, queue.head)
+			if queue.head.isLivePiece() {
+				queue.head.unacknowledged = l.skipsAcknowledgement()
+			}
 			extended := appendFrame(plaintext, queue.head)
 			if len(extended)-len(plaintext) > l.maxPlaintextSize {
 				l.splitFrame(queue)
@@ -190,6 +199,13 @@ func (l *Link) fillPacket(now time.Duration, plaintext []byte, lastPriority Prio
 		}
 	}
 	return plaintext, frames
+}
+
+// skipsAcknowledgement reports whether the next piece of a live body needs none. An overloaded uplink spaces
+// the packets of each link so far apart that each would cause its own.
+func (l *Link) skipsAcknowledgement() bool {
+	return l.endpoint.IsUplinkOverloaded() && !l.claims.remote.IsSlow() && !l.isTunneled() &&
+		l.sender.untrackedBytes < min(maxUntrackedBytes, l.getWindow()/2)
 }
 
 // sendPacket sends one packet with everything that fits. Bulk frames join only at the bulk priority that was
@@ -209,24 +225,30 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 	plaintext, hasClaim := l.insertPendingClaim(plaintext)
 	plaintext = l.appendAcknowledgementOrTimestamp(now, plaintext)
 	number := l.sendPlaintext(now, plaintext)
+	size, hasPiece := len(plaintext)+l.getPacketOverhead(), slices.ContainsFunc(frames, (*frame).isLivePiece)
+	if isTracked || ping || hasPiece {
+		// Lost packets do not use the remote downlink. The bound keeps congestion loss from raising the rate without end.
+		l.path.pacer.Charge(now, float64(size)*(1-min(l.LossRate(), maxRandomLossRate)))
+	}
 	if !isTracked && !ping {
+		if hasPiece {
+			s.untrackedBytes += size
+		}
 		for _, f := range slices.Backward(frames) {
 			l.handleFrameSent(f)
 		}
 		return
 	}
-	size := len(plaintext) + l.getPacketOverhead()
 	if ping { // repeat it on a link that has started to time out
 		s.pingPending, l.mtu.needsShortPing = !l.IsResponsive() && len(s.packets) == s.lostCount, false
 	}
 	s.packets = append(s.packets, sentPacket{
-		number: number, sentAt: now, frames: frames, size: int32(size), ping: ping && isProbe, hasClaim: hasClaim,
+		number: number, sentAt: now, frames: frames, size: int32(size), flightSize: int32(size + s.untrackedBytes),
+		ping: ping && isProbe, hasClaim: hasClaim,
 	})
-	s.inFlightBytes += size
+	s.inFlightBytes, s.untrackedBytes = s.inFlightBytes+size+s.untrackedBytes, 0
 	s.unansweredSince = min(s.unansweredSince, now)
 	l.path.roundPeakBytes = max(l.path.roundPeakBytes, s.inFlightBytes)
-	// Lost packets do not use the remote downlink. The bound keeps congestion loss from raising the rate without end.
-	l.path.pacer.Charge(now, float64(size)*(1-min(l.LossRate(), maxRandomLossRate)))
 	for _, f := range slices.Backward(frames) {
 		f.inFlightCount++
 		l.handleFrameSent(f)
@@ -342,7 +364,7 @@ func (l *Link) handlePacketAcknowledged(packet *sentPacket, inFlight bool) {
 		l.claims.isPending = false
 	}
 	if l.isRepresentative() {
-		l.endpoint.recordDeparture(int(packet.size))
+		l.endpoint.recordDeparture(int(packet.flightSize))
 		l.endpoint.stall.acknowledgedSentAt = max(l.endpoint.stall.acknowledgedSentAt, packet.sentAt)
 	}
 	for _, f := range packet.frames {
@@ -352,14 +374,14 @@ func (l *Link) handlePacketAcknowledged(packet *sentPacket, inFlight bool) {
 		l.finishFrame(f)
 	}
 	if inFlight {
-		l.sender.inFlightBytes -= int(packet.size)
+		l.sender.inFlightBytes -= int(packet.flightSize)
 	}
 }
 
 // handlePacketLost requeues the frames of a packet that no other transmission covers, ahead of new frames.
 func (l *Link) handlePacketLost(packet *sentPacket) {
 	s := &l.sender
-	s.inFlightBytes -= int(packet.size)
+	s.inFlightBytes -= int(packet.flightSize)
 	s.pingPending = s.pingPending || packet.ping
 	for _, f := range slices.Backward(packet.frames) {
 		if f.inFlightCount--; f.inFlightCount == 0 && !f.finished && !f.queued {

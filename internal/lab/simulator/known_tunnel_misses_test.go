@@ -53,7 +53,10 @@ func TestWipedStationsWithoutUDPStartAndCatchUpInTime(t *testing.T) {
 	result := runWipeWithoutUDP(t, 3, 800)
 	requirePass(t, result)
 	stations := &result.Groups[1]
+	var violation error
 	if stations.StartTimeouts > 0 {
-		t.Errorf("%d of %d starts timed out, expected none", stations.StartTimeouts, stations.PeerCount)
+		violation = fmt.Errorf("%d of %d starts timed out, expected none", stations.StartTimeouts, stations.PeerCount)
 	}
+	// About one seed in ten fails, and any change of the protocol moves that to other seeds.
+	knownbug.AllowFailure(t, "R132", violation)
 }

@@ -17,6 +17,9 @@ const (
 	requestInterval    = 1500 * time.Millisecond
 	quickRequestCount  = 8
 	maxRequestInterval = 30 * time.Second
+	// A base that has a backlog for less than minSaturationTime suppresses no request for another block. A stream of
+	// small orders would otherwise postpone the repair of a body without end, although the channel has room.
+	minSaturationTime = 3 * time.Second
 )
 
 // partial is a block that a station has yet to decode.
@@ -39,6 +42,8 @@ type receiver struct {
 	partials   []*partial // by ascending number
 	// hasBacklog and hasReplay are those of the last frame.
 	hasBacklog, hasReplay bool
+	// busySince is the first of the consecutive frames with hasBacklog.
+	busySince time.Duration
 	// hasLostBlocks means that the base can no longer repair a block.
 	hasLostBlocks bool
 }
@@ -48,6 +53,9 @@ func (s *Station) handleFrame(now time.Duration, f *frame) error {
 	r := &s.receiver
 	if f.nextNumber < r.nextNumber {
 		return wire.ErrMalformed
+	}
+	if !r.hasBacklog || now > s.shardAt+requestInterval+computeAirTime(s.rate, maxPacketSize) {
+		r.busySince = now
 	}
 	r.hasBacklog, r.hasReplay = f.hasBacklog, f.hasReplay
 	oldestNumber := f.nextNumber - min(f.nextNumber, maxBlockCount)
@@ -136,11 +144,12 @@ func (s *Station) suppressRequests(now time.Duration, f *frame) {
 	if f.remainingCount > 0 { // Other traffic may delay those shards.
 		endAt += 2 * transitTime
 	}
+	isSaturated := endAt > s.receiver.busySince+minSaturationTime
 	for _, p := range s.receiver.partials {
 		switch {
 		case p.number == f.number:
 			p.requestAt = s.drawRequestTime(endAt)
-		case p.class > f.class || p.class == f.class && p.number > f.number:
+		case isSaturated && (p.class > f.class || p.class == f.class && p.number > f.number):
 			p.requestAt = max(p.requestAt, s.drawRequestTime(endAt))
 		}
 	}

@@ -3,6 +3,7 @@ package drafting
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -90,19 +91,25 @@ func checkIssued(chain *record.Chain, device *roster.Device) error {
 
 // listCertificateDrafts covers each named device, and each member or former member of a group that has been enrolled again.
 func listCertificateDrafts(chain *record.Chain, draft Draft, fleet *roster.Roster) (drafts []Draft, err error) {
-	header := record.Header{TargetGroups: draft.Targets}
-	isTargeted := func(certificate *record.Certificate) bool { return header.Targets(certificate.ListTargets()) }
-	for _, target := range draft.Targets {
-		if !fleet.HasTarget(target) && len(fleet.ListFormerTargeted([]string{target})) == 0 {
-			if err := fleet.CheckTargets(draft.Targets); err != nil {
-				return nil, err
-			}
+	devices := map[uint32]*roster.Device{}
+	for _, index := range fleet.ListTargeted(draft.Targets) {
+		devices[fleet.Devices()[index].Serial] = fleet.Devices()[index]
+	}
+	for _, former := range fleet.ListFormerTargeted(draft.Targets) {
+		if device := fleet.FindByKey(former.DeviceKey); device != nil {
+			devices[device.Serial] = device
 		}
 	}
-	for _, device := range fleet.Devices() {
+	isKnown := func(target string) bool {
+		return fleet.HasTarget(target) || len(fleet.ListFormerTargeted([]string{target})) > 0
+	}
+	if slices.ContainsFunc(draft.Targets, func(target string) bool { return !roster.HasKnownSpelling(target, draft.Targets, isKnown) }) {
+		return nil, fleet.CheckTargets(draft.Targets)
+	}
+	for _, serial := range slices.Sorted(maps.Keys(devices)) {
+		device := devices[serial]
 		target := record.FormatDeviceTarget(device.Name)
-		isChanged := len(device.EarlierCertificates) > 0 && slices.ContainsFunc(device.ListCertificates(), isTargeted)
-		if !isChanged && !slices.Contains(draft.Targets, target) {
+		if len(device.EarlierCertificates) == 0 && !slices.Contains(draft.Targets, target) {
 			continue
 		} else if err := checkIssued(chain, device); err != nil {
 			return nil, err

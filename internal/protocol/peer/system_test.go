@@ -1,9 +1,11 @@
 package peer
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"strings"
@@ -317,6 +319,12 @@ func TestNewCertificateFencesOnlyTheSubjectsWhoseHeadsChange(t *testing.T) {
 		certificate := f.issueCertificate(south...)
 		f.waitForReceipt(f.spread(f.signCertificate(certificate)), survey.StateApplied, "", f.station)
 		f.Run(liveDeadline)
+		lacksCertificate := func(w *testPeer) bool {
+			return !bytes.Contains(w.journal[fmt.Sprint(registration.TableKeyPrefix, certificate.Serial)], certificate.Encode())
+		}
+		if count := len(slices.DeleteFunc(slices.Clone(f.oldWitnesses), lacksCertificate)); count < 2 {
+			f.t.Errorf("%d witnesses have a token with the new certificate, expected a majority", count)
+		}
 		f.issue("sound again", record.Header{Subject: "siren", OneShot: true, TargetGroups: south})
 		f.issue("close north", record.Header{TargetGroups: north})
 		f.requireOutcome([]string{"pump on", "dose all", "open north", "open south again", "old head again", "sound again"}, "sound south: fenced")
@@ -333,9 +341,17 @@ func TestReturningStationTakesItsCertificateBeforeAnOrderOfItsFormerGroup(t *tes
 		setOffline(true, append(f.oldWitnesses, f.station)...)
 		order := f.spread(f.signCertificate(f.issueCertificate("south")))
 		f.issue("open north", record.Header{TargetGroups: []string{"north"}})
-		f.issue("pump on", record.Header{Subject: "pump"})
+		disk := newDelayedDisk(f.station, rand.New(f.random))
+		disk.onFlush = func() { // Only the states are slow, so a cursor would be on disk first.
+			for index := range disk.stateWrites {
+				if !f.station.GetEvidence(f.Now()).IsStartAwaited {
+					disk.stateWrites[index].dueAt = max(disk.stateWrites[index].dueAt, f.station.GetEvidence(f.Now()).StartWaitEndedAt+5*time.Second)
+				}
+			}
+		}
 		f.restartAsEnrolled()
 		f.waitForReceipt(order, survey.StateApplied, "", f.station)
+		f.issue("pump on", record.Header{Subject: "pump"})
 		f.settle()
 		f.requireOutcome([]string{"pump on"})
 	})

@@ -16,8 +16,8 @@ const (
 	handoverPollInterval = time.Second
 )
 
-// handover gives a candidate the tokens and heads of a witness that is moving itself. A candidate that has other witnesses
-// than this one, or has copied long ago, would otherwise lack those of the stations that are offline.
+// handover gives a candidate the tokens and heads of a witness or an operator's peer that is moving itself. A candidate that
+// has other witnesses, or has copied long ago, would otherwise lack those of the stations that are offline.
 type handover struct {
 	// nextSerial is that of the page that the candidate has yet to acknowledge. It is sent again at retryAt.
 	nextSerial uint32
@@ -32,7 +32,7 @@ type handover struct {
 // covers all others.
 func (s *Service) advanceHandover(now time.Duration, c *candidate) (isDone bool) {
 	h := &c.handover
-	if h.hasTokens && h.hasHeads || !s.IsNamed() || !s.CanServe() || s.contacts.findByLink(c.link) != nil {
+	if h.hasTokens && h.hasHeads || !s.config.Heads.NeedsFleetHeads() || !s.CanServe() || s.contacts.findByLink(c.link) != nil {
 		return true
 	}
 	if !h.hasHeads && h.comparedLink != c.link {
@@ -47,7 +47,7 @@ func (s *Service) advanceHandover(now time.Duration, c *candidate) (isDone bool)
 		c.link.Send(link.Message{Kind: registration.KindPage, Priority: link.PriorityCatchUp, Body: page.Encode()})
 	}
 	s.wakeAt(now + handoverPollInterval)
-	c.obstacle = "is getting this witness's records"
+	c.obstacle = "is getting this peer's records"
 	return h.hasTokens && h.hasHeads
 }
 

@@ -1,0 +1,55 @@
+# System orders
+
+## The problem
+
+A change of groups needed `device install` and a restart at each station, and a change of witnesses an edit of each `quorumcast.toml`.
+With 60,000 sites, the witnesses of the first enrollment were permanent. [The manual](../docs/system-orders.md) has the result.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who selects the order | `decision.DecideSubject`, with the saved rank as the cursor, no fence, and only the start's wait as evidence | A built-in consumer: its cursor is in `store`, and its fence needs the witnesses that the order is to replace |
+| What marks one | The subject, and a critical extension for earlier releases | A flag in the index and the log: a format change for a fact that the subject already gives |
+| Drafting | The usual subject and payload, which the roster resolves in one function | Two new commands: sheets and the console would have needed their own |
+| How a certificate takes effect | The peer overwrites the one copy that its packages share, updates the actuators' views as a start does, and closes its links | A new core in the same process: that is a start, so commands would wait for witnesses, and every request in progress would end |
+| Where it is saved | One file with the rank, the certificate and the hash of the installed one | Rewriting `device.cert`: two files cannot change atomically, and the enrollment's chain may lack the issuer, so a wiped station would not start |
+| How a list is tried | The ordinary registration, on links, with the answers of the next list counted apart | Switching on trial: a wrong list would supply no time and no checkpoints meanwhile. Datagrams: they need the directory, which must go on naming the old device at a reused address |
+
+Links cost each new witness one handshake for each station, so stations move in slots of 5 ms by serial number: 200 a second, and 5 minutes for 60,000. That figure is calculated, not measured.
+
+A move begins a round at the old list too, and waits up to 20 s for it. Otherwise an image from before the move would find its own token at the old witnesses, and be confirmed.
+
+## A station that was offline
+
+Its old witnesses are gone, so the order must come from a neighbor. Catch-up covers 30 days. Beyond that only a witness supplies heads, so a peer offers the list to each new neighbor once it has left the window.
+Comparing heads with neighbors instead would have marked the comparison as done, and hidden a missing head for 20 hours after an ordinary outage of the witnesses.
+
+The start's wait ends after 20 s without a witness, and the station then takes both orders. Its consumers wait for the certificate, so that it runs no order of a group that it is known to have left.
+
+A spare with the old list has no address book. Nothing in the protocol can help it if no peer answers; the manual names the ways.
+
+## What failed
+
+- **Witnesses that had nothing to copy.** A new witness copies from its own witnesses. Three that were enrolled only with each other counted as founders, and answered at once.
+  In the simulated test, the image of an offline station then repeated a command on 3 of 3 seeds, and at most one of the three had an old head.
+  A station cannot refuse such a list, since that is also what remains after the loss of all witnesses. Putting the old list into the order would need a drafter who knows each station's.
+  Now an old witness or an operator's peer that moves sends its tokens and heads first, and reports `applied` only after that. It does not cover an order whose groups leave out the old witnesses.
+- **Commands starved the move.** Each command begins a round of the registration, which voided the answers of the new list. With two commands a second and distant witnesses, 9 of 20 simulated seeds had not moved after 15 s.
+  Counting a stored token for a minute left 1 of 20, since a round could still end between the read and the store. Postponing the next round while a candidate is being asked left 0 of 40, and needs no such memory.
+
+## Measured
+
+Real processes on one loaded 32-core machine, over loopback with 20% loss: 100 stations, six witnesses and a control room, with 150 orders a minute.
+
+    go test ./test/process -run SystemOrdersReplace -v -system-stations 100
+
+| Three runs | 1 | 2 | 3 |
+|---|---|---|---|
+| From drafting until the 106 online peers had applied both orders | 8.0 s | 8.6 s | 7.7 s |
+| The same before a move postponed the rounds of commands | 23.7 s | 17.7 s | 26.2 s |
+| The offline station's start until it had applied both and run its backlog | 20.5 s | 20.2 s | 20.2 s |
+| The slowest command at an online station | 7.9 s | 5.2 s | 5.0 s |
+| Orders at actuators, none missed and no command repeated | 6,130 | 6,331 | 6,331 |
+
+The wiped station repeats its setpoints once, as attempt 2, as after any wipe. The load pauses during that wipe, whose fence would skip the commands of that time.

@@ -203,7 +203,7 @@ func (b *Base) admitStation(now time.Duration, l *link.Link, m *member, request 
 		b.joiners.add(now, joinerMemory, 1)
 		b.countStations()
 	}
-	b.queueReplay(now, l.Certificate().ListTargets(), request.completeUntil)
+	b.queueReplay(now, l.Certificate().ListTargets(), request)
 	b.sendWelcome(now, l)
 }
 

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 const (
 	// A comparison waits for joins and broadcasts to end, but for no more than maxComparisonDelay.
 	maxComparisonDelay = 3 * time.Minute
-	// A proof that is unsatisfied gapTimeout after the last shard shows a gap.
+	// A proof that is unsatisfied after gapTimeout, although the channel is idle, shows a gap.
 	gapTimeout = 10 * time.Second
 )
 
@@ -30,6 +31,8 @@ type catchUp struct {
 	// neededAt is when a comparison became necessary, or wire.Never. isForced means that the one at comparedAt was overdue.
 	neededAt, comparedAt time.Duration
 	isForced             bool
+	// gapAt is when a gap needs a comparison, or wire.Never.
+	gapAt time.Duration
 	// dropCount is the latest result of OrderSet.DropCount.
 	dropCount int
 }
@@ -51,19 +54,45 @@ func (s *Station) handleAccepted(now time.Duration, write orderset.Write) {
 	}
 }
 
+// requestReplay asks for the orders that a proof names, and for those that were issued after completeUntil.
+func (s *Station) requestReplay(now time.Duration, completeUntil int64) {
+	s.catchUp.isReplaying, s.catchUp.isJoinPending = true, true
+	s.sendJoin(now, s.link, s.base, completeUntil)
+}
+
+// repairGap first asks for a broadcast, which the whole cell may need, and then compares at a random time.
+func (s *Station) repairGap(now time.Duration) {
+	c := &s.catchUp
+	switch hasGap := s.config.Checkpoints.HasUnsatisfiedProof(now, gapTimeout); {
+	case !hasGap:
+		c.gapAt = wire.Never
+	case !s.isIdle() || len(s.held.items) > 0 || now < s.shardAt+beaconInterval/2:
+	case c.gapAt == wire.Never:
+		if c.gapAt = now + gapTimeout + drawDelay(s.config.Random, 4*s.getCellWindow()); len(s.config.Checkpoints.ListMissingOrders()) > 0 {
+			s.requestReplay(now, math.MaxInt64-1)
+		}
+	case now >= c.gapAt:
+		c.gapAt = wire.Never
+		s.requireComparison(now)
+	}
+}
+
 func (s *Station) advanceCatchUp(now time.Duration) {
 	c, r := &s.catchUp, &s.receiver
+	if !s.hasLiveBase(now) || s.dialer.dialAt != wire.Never { // It is leaving this base.
+		return
+	}
 	if r.hasLostBlocks && s.isDue(now, s.joinAt) {
-		r.hasLostBlocks, c.isReplaying, c.isJoinPending = false, true, true
+		r.hasLostBlocks = false
 		s.requireComparison(now)
-		s.sendJoin(now, s.link, s.base)
+		s.requestReplay(now, c.completeUntil)
 	}
 	mayBeReplay := func(p *partial) bool { return p.isReplay || p.shards == nil }
 	c.isReplaying = c.isReplaying && (c.isJoinPending && now < s.joinAt || r.hasReplay || slices.ContainsFunc(r.partials, mayBeReplay))
-	if c.dropCount != s.config.OrderSet.DropCount() || s.isIdle() && s.config.Checkpoints.HasUnsatisfiedProof(now, s.shardAt, gapTimeout) {
+	if c.dropCount != s.config.OrderSet.DropCount() {
 		c.dropCount, c.neededAt = s.config.OrderSet.DropCount(), min(c.neededAt, now)
 	}
-	if c.neededAt == wire.Never || c.isReplaying || now < c.comparedAt+comparisonDuration {
+	if s.repairGap(now); c.neededAt == wire.Never || c.isReplaying || now < c.comparedAt+comparisonDuration {
 		return
 	}
 	isOverdue := now > c.neededAt+maxComparisonDelay
@@ -98,6 +127,8 @@ func (s *Station) FilterIncoming(now time.Duration, l *link.Link, kind wire.Kind
 		return true
 	case l != s.link:
 		return s.MayReconcile(now, l)
+	case s.dialer.dialAt != wire.Never:
+		return false
 	case !s.catchUp.isForced && !s.isIdle():
 		s.requireComparison(now)
 		return false

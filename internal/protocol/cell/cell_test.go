@@ -121,7 +121,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add((&frame{isBeacon: true, nextNumber: 9, number: 3, proofKind: 0x82, data: []byte{1, 2}}).encode())
 	f.Add((&frame{nextNumber: 9, number: 8, size: 3, index: 4, data: []byte{1, 2, 3}}).encode())
 	f.Add(appendItem(appendItem(nil, &item{successors: []uint64{1}, data: []byte{1}, payload: []byte{2}}), &item{kind: itemRotation, key: 5}))
-	f.Add(join{1, 2}.encode())
+	f.Add(join{1, 2, []uint64{3}}.encode())
 	f.Add((&welcome{packetNumber: 300, hasReplay: true}).encode())
 	f.Add(encodeRepairs([]repair{{1, 2}, {3, 0}}))
 	f.Add(append([]byte{typeBroadcast}, make([]byte, sealOverhead+4)...))

@@ -14,10 +14,10 @@ import (
 const (
 	// A handshake and a join take about joinPacketCount packets of joinPacketSize at 20% loss.
 	joinPacketCount, joinPacketSize = 11, 120
-	// A dial sends two initiations, and waits for as long as a full queue delays their response.
+	// A dial sends two initiations, or three to a base that paces the dials, and waits for as long as a full queue delays a response.
 	expectedRoundTrip  = 2 * time.Second
 	retransmitDuration = 4 * time.Second
-	dialTimeout        = 10 * time.Second
+	dialTimeout        = 11 * time.Second
 	// A lone station dials within minDialWindow. The window of a whole cell doubles with each failure, up to maxDialWindow.
 	minDialWindow = 3 * time.Second
 	maxDialWindow = 5 * time.Minute
@@ -113,21 +113,27 @@ func (s *Station) scheduleDial(now time.Duration, isShared bool) {
 	s.wakeAt(s.dialer.dialAt)
 }
 
-// hastenDial follows a broadcast by base. While few stations dial it, each draws its time again and keeps the earlier one.
+// hastenDial follows a broadcast by base. While few stations dial it, one that has failed may end its backoff.
 func (s *Station) hastenDial(now time.Duration, base *baseEntry) {
 	d := &s.dialer
-	if d.dialAt < now && !d.isDialing && s.applicant == nil { // It has waited for this broadcast, like the whole cell.
-		d.dialAt = now + drawDelay(s.config.Random, s.getCellWindow())
-	}
-	if d.dialAt == wire.Never || d.isDialing || now < d.hastenedAt+beaconInterval*3/4 || now < base.suspectUntil ||
-		s.getDialLoad(base) > minDialLoad || base != s.selectBase(now) {
+	if d.dialAt == wire.Never || d.isDialing || s.applicant != nil || now < d.hastenedAt+beaconInterval*3/4 || base != s.selectBase(now) {
 		return
 	}
-	window := s.getCellWindow()
-	if base.dialCount <= 1 && base.stationCount > 0 && base.failureCount > 0 { // Only loss can explain that failure.
+	load, window := s.getDialLoad(base), s.getCellWindow()
+	switch d.hastenedAt = now; {
+	case d.dialAt < now: // It has waited for this broadcast, like the whole cell.
+		d.dialAt = now + drawDelay(s.config.Random, window)
+		return
+	case d.failureCount == 0 || load > minDialLoad || now < base.suspectUntil:
+		return
+	case base.dialCount <= 1 && base.stationCount > 0 && base.failureCount > 0: // Only loss can explain the failure.
 		window = min(window, minDialWindow<<base.failureCount)
+	default:
+		window = time.Duration(float64(window) * max(load/minDialLoad, 0.3) / 2)
 	}
-	d.hastenedAt, d.dialAt = now, min(d.dialAt, now+drawDelay(s.config.Random, window))
+	if delay := drawDelay(s.config.Random, window); delay < beaconInterval {
+		d.dialAt = min(d.dialAt, now+delay)
+	}
 }
 
 // dialBase keeps the present base until another has sent its welcome.
@@ -153,6 +159,9 @@ func (s *Station) dialBase(now time.Duration) {
 	request := session.DialRequest{
 		Address: best.address, Purpose: Purpose, Token: dialToken + uint64(slices.Index(d.bases, best)),
 		Timeout: dialTimeout, RetransmitDuration: retransmitDuration, ExpectedRoundTrip: expectedRoundTrip,
+	}
+	if best.isHeard(now) {
+		request.RetransmitDuration *= 2
 	}
 	if err := s.config.Endpoint.Dial(now, request); err != nil {
 		s.HandleDialFailed(now, request, err)

@@ -30,15 +30,17 @@ type join struct {
 	// packetTag proves that the station hears the channel, so that a device elsewhere can take neither a slot nor air time.
 	packetTag     uint64
 	completeUntil int64
+	// missingPrefixes names further orders.
+	missingPrefixes []uint64
 }
 
 func (j join) encode() []byte {
-	return binary.AppendUvarint(binary.BigEndian.AppendUint64(nil, j.packetTag), uint64(j.completeUntil))
+	return appendPrefixes(binary.AppendUvarint(binary.BigEndian.AppendUint64(nil, j.packetTag), uint64(j.completeUntil)), j.missingPrefixes)
 }
 
 func decodeJoin(body []byte) (join, error) {
 	reader := wire.NewReader(body)
-	j := join{reader.Uint64(), int64(min(reader.Uvarint(), math.MaxInt64-1))}
+	j := join{reader.Uint64(), int64(min(reader.Uvarint(), math.MaxInt64-1)), readPrefixes(reader)}
 	return j, reader.Finish()
 }
 

@@ -21,7 +21,7 @@ const (
 	// A replay waits until no station has dialed for the air time of a few joins, so that a whole cell shares it. That is
 	// replayDelayFactor joins for each recent dial. It waits for at most maxReplayDelayFactor joins.
 	replayDelayFactor    = 1.2
-	maxReplayDelayFactor = 30
+	maxReplayDelayFactor = 40
 	// liveDuration is how long an order or a block counts as new.
 	liveDuration = 30 * time.Second
 )
@@ -126,10 +126,16 @@ func (b *Base) queueOrder(entry *orderset.Entry, targets []string, liveUntil tim
 	}
 }
 
-// queueReplay queues the newest orders that were issued after completeUntil, for a station with targets.
-func (b *Base) queueReplay(now time.Duration, targets []string, completeUntil int64) {
+// queueReplay queues the newest orders that a join asks for, for a station with targets.
+func (b *Base) queueReplay(now time.Duration, targets []string, request join) {
 	q, count, hadReplay := &b.queue, 0, b.hasReplay()
-	from := orderset.Key{IssuedAt: max(completeUntil+1, b.config.OrderSet.WindowStart())}
+	from := orderset.Key{IssuedAt: max(request.completeUntil+1, b.config.OrderSet.WindowStart())}
+	for _, prefix := range request.missingPrefixes {
+		if entry, isHeld := b.config.OrderSet.HeldIndex().FindEntryByPrefix(prefix); isHeld && entry.IsReadable() {
+			count++
+			b.queueOrder(&entry, targets, wire.Past, true)
+		}
+	}
 	for entry := range b.config.OrderSet.HeldIndex().Descending(orderset.Range{From: from, To: orderset.MaxKey}) {
 		if count++; count > maxReplayCount {
 			break
@@ -149,7 +155,11 @@ func (b *Base) queueReplay(now time.Duration, targets []string, completeUntil in
 }
 
 func (b *Base) postponeReplay(now time.Duration) {
-	delay := time.Duration(replayDelayFactor * min(b.dials.add(now, dialMemory, 0), busyDialCount) * float64(computeJoinAirTime(b.rate)))
+	dialCount := min(b.dials.add(now, dialMemory, 0), busyDialCount)
+	if 2*b.joiners.add(now, joinerMemory, 0) > float64(b.stationCount) { // Most stations are new, so more will come.
+		dialCount = 2 * busyDialCount
+	}
+	delay := time.Duration(replayDelayFactor * dialCount * float64(computeJoinAirTime(b.rate)))
 	b.queue.replayAt = min(now+delay, b.queue.replayDeadline)
 }
 

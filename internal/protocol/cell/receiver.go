@@ -158,7 +158,7 @@ func (s *Station) suppressRequests(now time.Duration, f *frame) {
 // requestRepairs asks for the most urgent blocks once one of them is due. A base that is silent gets no request.
 func (s *Station) requestRepairs(now time.Duration) {
 	due := slices.DeleteFunc(slices.Clone(s.receiver.partials), func(p *partial) bool { return !s.isDue(now, p.requestAt) })
-	if len(due) == 0 || now > s.heardAt+probeSilence {
+	if len(due) == 0 || now > s.heardAt+requestSilence {
 		return
 	}
 	slices.SortStableFunc(due, func(a, b *partial) int { return int(a.class) - int(b.class) })

@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// After probeSilence without a broadcast, a station tests its link. After deadSilence, and if that test has failed,
-	// it looks for another base.
-	probeSilence = 3*beaconInterval + time.Second
-	deadSilence  = 5*beaconInterval + time.Second
+	// After deadSilence without a broadcast, a station looks for another base. It stays if it hears its own in the meantime.
+	deadSilence = 5*beaconInterval + time.Second
+	// requestSilence ends the repair requests.
+	requestSilence = 3*beaconInterval + time.Second
 	// standbySilence is deadSilence for a base without stations.
 	standbySilence = 3*standbyInterval + time.Second
 	// joinTimeout ends a link on which no welcome has come. A join is repeated after joinInterval.
@@ -51,8 +51,8 @@ type Station struct {
 	// packetNumber is the highest of a verified broadcast or of a welcome, and welcomeNumber that of the latest welcome.
 	packetNumber, welcomeNumber uint64
 	// heardAt and shardAt are the arrivals of the last verified broadcast and shard.
-	heardAt, shardAt, probedAt time.Duration
-	trustedUntil               time.Duration
+	heardAt, shardAt time.Duration
+	trustedUntil     time.Duration
 	// witnessSeenAt is when the station first had a recent proof since it was last served, or wire.Never.
 	witnessSeenAt time.Duration
 	// hasRestarted means that the base seems to have lost the link.
@@ -68,8 +68,8 @@ type Station struct {
 func NewStation(now time.Duration, config Config) *Station {
 	s := &Station{
 		alarm: alarm{now}, config: config, rate: min(config.Endpoint.GetAccessEstimate().Downlink, link.ConvertKbit(maxKbit)),
-		heardAt: now, shardAt: wire.Past, probedAt: wire.Past, witnessSeenAt: wire.Never, trustedUntil: now + firstTrust,
-		catchUp: catchUp{completeUntil: config.OrderSet.NewestIssuedAt(), dropCount: config.OrderSet.DropCount(), comparedAt: wire.Past, neededAt: wire.Never},
+		heardAt: now, shardAt: wire.Past, witnessSeenAt: wire.Never, trustedUntil: now + firstTrust,
+		catchUp: catchUp{completeUntil: config.OrderSet.NewestIssuedAt(), dropCount: config.OrderSet.DropCount(), comparedAt: wire.Past, neededAt: wire.Never, gapAt: wire.Never},
 	}
 	for _, address := range config.Bases {
 		address = netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
@@ -82,8 +82,13 @@ func NewStation(now time.Duration, config Config) *Station {
 	return s
 }
 
-// GetLink returns the link to the base that has admitted the station, or nil.
-func (s *Station) GetLink() *link.Link { return s.link }
+// GetLink returns the link to the base that has admitted the station, or nil while that is silent.
+func (s *Station) GetLink(now time.Duration) *link.Link {
+	if !s.hasLiveBase(now) {
+		return nil
+	}
+	return s.link
+}
 
 // HandleLinkUp takes a verified link for which IsCellLink is true.
 func (s *Station) HandleLinkUp(now time.Duration, l *link.Link) {
@@ -185,13 +190,6 @@ func (s *Station) HandleBroadcast(now time.Duration, from netip.AddrPort, packet
 	}
 }
 
-func (s *Station) probeLink(now time.Duration) {
-	if now > s.probedAt+deadSilence {
-		s.probedAt = now
-		s.link.Probe()
-	}
-}
-
 // HandleTimer derives all work from the state.
 func (s *Station) HandleTimer(now time.Duration) {
 	s.deadline = wire.Never
@@ -200,7 +198,7 @@ func (s *Station) HandleTimer(now time.Duration) {
 		s.config.Logger.Warn("base has not admitted this station; check that its broadcasts arrive", "base", s.applicant.Certificate().Name)
 		s.applicant.Close(link.ReasonFinished)
 	} else if s.applicant != nil && s.applicantBase.isHeard(now) && s.isDue(now, s.joinAt) {
-		s.sendJoin(now, s.applicant, s.applicantBase)
+		s.sendJoin(now, s.applicant, s.applicantBase, s.catchUp.completeUntil)
 	}
 	if s.link != nil && s.link.IsOpen() {
 		s.processItems(now)
@@ -209,29 +207,29 @@ func (s *Station) HandleTimer(now time.Duration) {
 		s.watchBase(now)
 	}
 	s.dialBase(now)
-	s.config.Checkpoints.SetCellFallback(now, s.isInFallback(now))
-	s.wakeAt(now + standbyInterval)
+	mode := checkpoint.StationJoining
+	if s.isInFallback(now) {
+		mode = checkpoint.StationFallback
+	} else if s.hasLiveBase(now) && s.dialer.dialAt == wire.Never && now > s.budget.joinedAt+deadSilence {
+		mode = checkpoint.StationJoined
+	}
+	s.config.Checkpoints.SetStationMode(now, mode)
+	s.wakeAt(now + beaconInterval)
 }
 
-func (s *Station) sendJoin(now time.Duration, l *link.Link, base *baseEntry) {
-	sendReliably(l, KindJoin, join{base.packetTag, s.catchUp.completeUntil}.encode())
+func (s *Station) sendJoin(now time.Duration, l *link.Link, base *baseEntry, completeUntil int64) {
+	sendReliably(l, KindJoin, join{base.packetTag, completeUntil, s.config.Checkpoints.ListMissingOrders()}.encode())
 	s.joinAt = now + joinInterval
 	s.wakeAt(s.joinAt)
 }
 
-// hasLiveBase reports whether the station has a base that is heard, by broadcast or on its link.
 func (s *Station) hasLiveBase(now time.Duration) bool {
-	return s.link != nil && !s.hasRestarted && (now < s.heardAt+deadSilence || s.link.LastHeard() > s.heardAt+probeSilence && s.link.IsResponsive())
+	return s.link != nil && !s.hasRestarted && now < s.heardAt+deadSilence
 }
 
-// watchBase tests a base that has become silent, and suspects one that does not keep the station current.
+// watchBase suspects a base that does not keep the station current.
 func (s *Station) watchBase(now time.Duration) {
-	if s.isDue(now, s.heardAt+probeSilence) {
-		s.probeLink(now)
-		if s.isDue(now, s.heardAt+deadSilence) && now > s.heardAt+2*deadSilence && !s.hasLiveBase(now) && !s.base.isHeard(now) {
-			s.link.Close(link.ReasonTimeout)
-		}
-	}
+	s.isDue(now, s.heardAt+deadSilence)
 	isServed := s.isServed(now)
 	if isServed || s.config.Checkpoints.IsAwaitingAnchor(now) {
 		s.trustedUntil = max(s.trustedUntil, now+trustMargin)
@@ -239,10 +237,14 @@ func (s *Station) watchBase(now time.Duration) {
 	if isServed && s.catchUp.neededAt == wire.Never && s.isIdle() {
 		s.catchUp.completeUntil = s.config.OrderSet.NewestIssuedAt()
 	}
+	// The stations of another base have had such a proof.
+	hasStations := func(b *baseEntry) bool {
+		return b != s.base && b.stationCount > 0 && b.isHeard(now) && now >= b.suspectUntil
+	}
 	switch proofAge := now - s.config.Checkpoints.FindNewestProofTime(now); {
 	case isServed || proofAge > witnessMemory:
 		s.witnessSeenAt = wire.Never
-	case proofAge < checkpoint.MaxCurrentAge:
+	case proofAge < checkpoint.MaxCurrentAge || slices.ContainsFunc(s.dialer.bases, hasStations):
 		s.witnessSeenAt = min(s.witnessSeenAt, now)
 	}
 	if s.witnessSeenAt != wire.Never && s.isDue(now, max(s.trustedUntil, s.witnessSeenAt+witnessMargin)) &&
@@ -288,7 +290,7 @@ func (s *Station) GetStatus(now time.Duration) Status {
 	status.Silence, status.BacklogCount = now-max(s.heardAt, l.OpenedAt()), len(s.receiver.partials)
 	if s.isServed(now) {
 		status.State = StateServed
-	} else if s.link != nil && status.Silence < deadSilence {
+	} else if s.hasLiveBase(now) {
 		status.State = StateUnserved
 	}
 	return status

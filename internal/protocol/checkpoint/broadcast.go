@@ -24,8 +24,7 @@ const (
 type cellState struct {
 	// followed is the witness whose proofs a base broadcasts.
 	followed *stream
-	// isInFallback lets a station fetch from its witnesses.
-	isInFallback bool
+	mode     StationMode
 	// lacksAnchor selects the witnesses that may have signed a proof which a station could not use at unusableAt, or is nil.
 	lacksAnchor          func(*stream) bool
 	unusableAt, anchorAt time.Duration
@@ -106,17 +105,37 @@ func (s *Service) FindNewestProofTime(now time.Duration) time.Duration {
 	return s.findNewestIssueTime(now)
 }
 
-// HasUnsatisfiedProof reports whether a proof has lacked something for timeout, counted from since at the earliest.
-func (s *Service) HasUnsatisfiedProof(now, since, timeout time.Duration) bool {
-	return slices.ContainsFunc(s.streams, func(w *stream) bool {
-		return len(w.pending) > 0 && now > max(w.pending[0].receivedAt, since)+timeout
-	})
+// HasUnsatisfiedProof reports whether a proof has lacked something for timeout.
+func (s *Service) HasUnsatisfiedProof(now, timeout time.Duration) bool {
+	return slices.ContainsFunc(s.streams, func(w *stream) bool { return len(w.pending) > 0 && now > w.pending[0].receivedAt+timeout })
 }
 
-// SetCellFallback says whether a station fetches from its witnesses what their proofs cover.
-func (s *Service) SetCellFallback(now time.Duration, isInFallback bool) {
-	if s.cell.isInFallback != isInFallback {
-		s.cell.isInFallback = isInFallback
+// ListMissingOrders returns the prefixes of up to MaxPrefixCount orders that the unsatisfied proofs name, and this peer lacks.
+func (s *Service) ListMissingOrders() (prefixes []uint64) {
+	for _, w := range s.streams {
+		for _, p := range w.pending {
+			prefixes = append(prefixes, s.listMissingPrefixes(p.Checkpoint)...)
+		}
+	}
+	slices.Sort(prefixes)
+	prefixes = slices.Compact(prefixes)
+	return prefixes[:min(len(prefixes), MaxPrefixCount)]
+}
+
+// StationMode says what a station of a cell asks its witnesses.
+type StationMode uint8
+
+// The modes.
+const (
+	StationJoining  StationMode = iota // nothing but the anchor for its base's proofs
+	StationJoined                      // also proofs, once it is not current
+	StationFallback                    // also the orders that those cover
+)
+
+// SetStationMode must follow each change of the mode.
+func (s *Service) SetStationMode(now time.Duration, mode StationMode) {
+	if s.cell.mode != mode {
+		s.cell.mode = mode
 		s.wakeAt(now)
 	}
 }
@@ -130,10 +149,10 @@ func (s *Service) handleStationTimer(now time.Duration) {
 		if s.isDue(now, max(c.anchorAt, s.config.Overlay.GetAirTime(now))) && s.startRound(now, &c.anchorRounds, 2*SlotDuration) {
 			s.sendQuery(now, s.selectWitness(c.lacksAnchor))
 		}
-	} else if s.isDue(now, s.config.Overlay.GetAirTime(now)) {
+	} else if c.mode != StationJoining && s.isDue(now, s.config.Overlay.GetAirTime(now)) {
 		s.pollWitnesses(now)
 	}
-	if s.cell.isInFallback && s.isDue(now, s.config.Overlay.GetAirTime(now)) {
+	if c.mode == StationFallback && s.isDue(now, s.config.Overlay.GetAirTime(now)) {
 		s.escape(now)
 	}
 }

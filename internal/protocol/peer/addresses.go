@@ -34,5 +34,5 @@ func (p *Peer) ListFailingContacts() (addresses []netip.AddrPort) {
 
 // HasNeighbors reports whether any link carries broadcast.
 func (p *Peer) HasNeighbors() bool {
-	return p.overlay.NeighborCount() > 0 || p.cell.station != nil && p.cell.station.GetLink() != nil
+	return p.overlay.NeighborCount() > 0 || p.cell.station != nil && p.cell.station.GetLink(p.now) != nil
 }

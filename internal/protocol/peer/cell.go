@@ -122,7 +122,7 @@ func (p *Peer) claimCellLink(now time.Duration, l *link.Link) bool {
 
 // isNeighbor reports whether l carries live orders, directly or by a cell's broadcast.
 func (p *Peer) isNeighbor(l *link.Link) bool {
-	return p.overlay.IsNeighbor(l) || p.cell.station != nil && l == p.cell.station.GetLink()
+	return p.overlay.IsNeighbor(l) || p.cell.station != nil && l == p.cell.station.GetLink(p.now)
 }
 
 // filterCellPacket reports whether a received datagram is for the links.

@@ -372,7 +372,7 @@ func TestDeviceThatDoesNotHearTheChannelGetsNoKey(t *testing.T) {
 	remote.host.Group = netip.AddrPort{}
 	// It pretends to have heard a broadcast.
 	f.RunUntil(time.Minute, func() bool { return remote.endpoint.FindLink(f.bases[0].getSerial()) != nil })
-	remote.sendTo(f.bases[0], link.Message{Kind: cell.KindJoin, Body: make([]byte, 9)})
+	remote.sendTo(f.bases[0], link.Message{Kind: cell.KindJoin, Body: make([]byte, 10)})
 	f.Run(3 * time.Minute)
 	if _, hasKey := f.cellKeys[remote]; hasKey || f.bases[0].Status(f.Now()).Cell.StationCount != 1 {
 		t.Errorf("the device has the key: %t; base %+v, expected one station", hasKey, f.bases[0].Status(f.Now()).Cell)
@@ -420,7 +420,7 @@ func FuzzCellBroadcast(f *testing.F) {
 		previous := fleet.broadcasts[len(fleet.broadcasts)-1]
 		previous = fleet.sealBroadcast(fleet.cellKeys[station], base, previous, nil)
 		station.HandlePacket(fleet.Now(), base.host.Address, fleet.sealBroadcast(fleet.cellKeys[station], base, previous, frame))
-		if l := station.cell.station.GetLink(); l != nil {
+		if l := station.cell.station.GetLink(fleet.Now()); l != nil {
 			_ = (*linkHandler)(station.Peer).HandleMessage(fleet.Now(), l, cell.KindWelcome, block)
 		}
 		fleet.Run(time.Minute)

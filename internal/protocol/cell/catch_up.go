@@ -37,6 +37,13 @@ type catchUp struct {
 	dropCount int
 }
 
+func newCatchUp(orders *orderset.OrderSet) catchUp {
+	return catchUp{
+		completeUntil: orders.NewestIssuedAt(), dropCount: orders.DropCount(),
+		neededAt: wire.Never, comparedAt: wire.Past, gapAt: wire.Never,
+	}
+}
+
 func (s *Station) requireComparison(now time.Duration) {
 	s.catchUp.neededAt = min(s.catchUp.neededAt, now)
 	s.wakeAt(now)

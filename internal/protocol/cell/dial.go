@@ -23,8 +23,12 @@ const (
 	maxDialWindow = 5 * time.Minute
 	// The stations keep the share of the air time that joins take between minDialLoad and maxDialLoad.
 	minDialLoad, maxDialLoad = 0.35, 0.6
-	// A base that is heard is at fault after maxFailureCount dials or joins in vain.
-	maxFailureCount = 8
+	// A base that is heard is the last choice for failureSuspicion after maxFailureCount dials that have failed, or that it has
+	// deferred. A full channel may be the cause.
+	maxFailureCount  = 10
+	failureSuspicion = 2 * time.Minute
+	// It is at fault after maxJoinCount joins, unless it has served the station in between.
+	maxJoinCount = 3
 	// A fault makes a base the last choice for minSuspicion, and each further one for twice as long.
 	minSuspicion = 10 * time.Minute
 	maxSuspicion = 24 * time.Hour
@@ -41,7 +45,7 @@ type baseEntry struct {
 	packetTag               uint64
 
 	dialedAt                time.Duration
-	failureCount            int
+	failureCount, joinCount int
 	suspectUntil, suspicion time.Duration
 }
 
@@ -51,7 +55,19 @@ func (b *baseEntry) isHeard(now time.Duration) bool {
 
 func (b *baseEntry) recordFault(now time.Duration) {
 	b.suspicion = min(max(2*b.suspicion, minSuspicion), maxSuspicion)
-	b.suspectUntil, b.failureCount = now+b.suspicion, 0
+	b.suspectUntil, b.failureCount, b.joinCount = now+b.suspicion, 0, 0
+}
+
+func (b *baseEntry) recordFailure(now time.Duration) {
+	if b.failureCount++; b.failureCount == maxFailureCount {
+		b.failureCount, b.suspectUntil = 0, max(b.suspectUntil, now+failureSuspicion)
+	}
+}
+
+func (b *baseEntry) recordJoin(now time.Duration) {
+	if b.failureCount, b.joinCount = 0, b.joinCount+1; b.joinCount == maxJoinCount {
+		b.recordFault(now)
+	}
 }
 
 // dialer is the state of a station's search for a base.
@@ -63,26 +79,28 @@ type dialer struct {
 	failureCount                 int
 }
 
-// selectBase prefers the base with the most stations, so that a cell that has split between two bases merges again.
-// Of the silent ones, it returns each in turn.
+// selectBase prefers the first base that has stations, so that a cell that has split merges again. A later one cannot
+// take a station from a base that serves it. Of the silent and the suspect ones, it returns each in turn.
 func (s *Station) selectBase(now time.Duration) *baseEntry {
-	getRank := func(b *baseEntry) (rank int) {
+	const rankSilent = 2
+	getRank := func(b *baseEntry) int {
+		isOwn := b == s.base && s.hasLiveBase(now)
 		switch {
-		case now < b.suspectUntil && s.hasLiveBase(now) && b == s.base:
-			return 1
+		case now < b.suspectUntil && isOwn:
+			return rankSilent + 1
 		case now < b.suspectUntil && b.isHeard(now):
-			return 2
+			return rankSilent + 2
 		case now < b.suspectUntil:
-			return 3
-		case s.hasLiveBase(now) && b == s.base:
-			return -1 - max(b.stationCount, 1)
+			return rankSilent + 3
+		case isOwn || b.isHeard(now) && b.stationCount > 0:
+			return 0
 		case b.isHeard(now):
-			return -1 - b.stationCount
+			return 1
 		}
-		return 0
+		return rankSilent
 	}
 	return slices.MinFunc(s.dialer.bases, func(a, b *baseEntry) int {
-		if rank := getRank(a); rank != getRank(b) || rank < 0 {
+		if rank := getRank(a); rank != getRank(b) || rank < rankSilent {
 			return cmp.Compare(rank, getRank(b))
 		}
 		return cmp.Compare(a.dialedAt, b.dialedAt)
@@ -152,6 +170,7 @@ func (s *Station) dialBase(now time.Duration) {
 	if !s.isDue(now, d.dialAt) || !best.isHeard(now) && !s.isDue(now, d.dialedAt+maxDialWindow) {
 		return
 	} else if best.isHeard(now) && s.config.Random.Float64()*s.getDialLoad(best) > maxDialLoad {
+		best.recordFailure(now)
 		s.scheduleDial(now, true)
 		return
 	}
@@ -177,8 +196,6 @@ func (d *dialer) endDial(token uint64) *baseEntry {
 	return nil
 }
 
-func (s *Station) completeDial(l *link.Link) *baseEntry { return s.dialer.endDial(l.Token()) }
-
 // HandleDialFailed ignores the dials of other packages.
 func (s *Station) HandleDialFailed(now time.Duration, request session.DialRequest, err error) {
 	if base := s.dialer.endDial(request.Token); base != nil {
@@ -189,9 +206,7 @@ func (s *Station) HandleDialFailed(now time.Duration, request session.DialReques
 
 func (s *Station) recordFailure(now time.Duration, base *baseEntry) {
 	if base.isHeard(now) {
-		if base.failureCount++; base.failureCount == maxFailureCount {
-			base.recordFault(now)
-		}
+		base.recordFailure(now)
 	}
 	s.dialer.failureCount++
 	s.scheduleDial(now, false)

@@ -19,6 +19,8 @@ const (
 	requestSilence = 3*beaconInterval + time.Second
 	// standbySilence is deadSilence for a base without stations.
 	standbySilence = 3*standbyInterval + time.Second
+	// maxHintedStationCount limits the size of the cell that a station believes before it is served.
+	maxHintedStationCount = 64
 	// joinTimeout ends a link on which no welcome has come. A join is repeated after joinInterval.
 	joinTimeout  = 40 * time.Second
 	joinInterval = 20 * time.Second
@@ -69,13 +71,12 @@ func NewStation(now time.Duration, config Config) *Station {
 	s := &Station{
 		alarm: alarm{now}, config: config, rate: min(config.Endpoint.GetAccessEstimate().Downlink, link.ConvertKbit(maxKbit)),
 		heardAt: now, shardAt: wire.Past, witnessSeenAt: wire.Never, trustedUntil: now + firstTrust,
-		catchUp: catchUp{completeUntil: config.OrderSet.NewestIssuedAt(), dropCount: config.OrderSet.DropCount(), comparedAt: wire.Past, neededAt: wire.Never, gapAt: wire.Never},
+		catchUp: newCatchUp(config.OrderSet), dialer: dialer{dialedAt: wire.Past},
 	}
 	for _, address := range config.Bases {
 		address = netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
 		s.dialer.bases = append(s.dialer.bases, &baseEntry{address: address, heardAt: wire.Past, dialedAt: wire.Past, suspectUntil: wire.Past})
 	}
-	s.dialer.dialedAt = wire.Past
 	s.scheduleDial(now, false)
 	s.updateBudget(now)
 	config.OrderSet.Subscribe(s.handleAccepted)
@@ -92,7 +93,7 @@ func (s *Station) GetLink(now time.Duration) *link.Link {
 
 // HandleLinkUp takes a verified link for which IsCellLink is true.
 func (s *Station) HandleLinkUp(now time.Duration, l *link.Link) {
-	base := s.completeDial(l)
+	base := s.dialer.endDial(l.Token())
 	if base == nil || s.applicant != nil {
 		l.Close(link.ReasonFinished)
 		return
@@ -143,8 +144,8 @@ func (s *Station) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind,
 		s.receiver, s.held, s.packetNumber = receiver{nextNumber: w.nextNumber}, heldItems{}, 0
 		s.catchUp.isReconciling, s.catchUp.neededAt, s.catchUp.comparedAt = false, now, wire.Past
 		s.catchUp.isReplaying, s.heardAt, s.trustedUntil = w.hasReplay, now, now+firstTrust
-		s.base.failureCount, s.hasRestarted = 0, false
-		s.budget = airBudget{joinedAt: now}
+		s.budget, s.hasRestarted = airBudget{joinedAt: now}, false
+		s.base.recordJoin(now)
 		s.counters.Joins++
 	}
 	s.cipher, s.welcomeNumber, s.packetNumber = noise.CipherChaChaPoly.Cipher(w.key), w.packetNumber, max(s.packetNumber, w.packetNumber)
@@ -164,7 +165,7 @@ func (s *Station) HandleBroadcast(now time.Duration, from netip.AddrPort, packet
 	}
 	base := s.dialer.bases[index]
 	base.heardAt, base.stationCount, base.dialCount, base.packetTag = now, header.stationCount, header.dialCount, getPacketTag(packet)
-	s.peakStationCount = max(s.peakStationCount, header.stationCount, header.dialCount)
+	s.peakStationCount = max(s.peakStationCount, min(max(header.stationCount, header.dialCount), maxHintedStationCount))
 	if !s.hasLiveBase(now) {
 		s.rate = header.rate
 	}
@@ -231,8 +232,13 @@ func (s *Station) hasLiveBase(now time.Duration) bool {
 func (s *Station) watchBase(now time.Duration) {
 	s.isDue(now, s.heardAt+deadSilence)
 	isServed := s.isServed(now)
-	if isServed || s.config.Checkpoints.IsAwaitingAnchor(now) {
+	isAwaitingReplay := s.catchUp.isReplaying && now < s.budget.joinedAt+maxReplayDelayFactor*computeJoinAirTime(s.rate)
+	if isServed || isAwaitingReplay || s.config.Checkpoints.IsAwaitingAnchor(now) {
 		s.trustedUntil = max(s.trustedUntil, now+trustMargin)
+	}
+	if isServed {
+		s.base.joinCount, s.base.suspectUntil = 0, wire.Past
+		s.peakStationCount = max(s.peakStationCount, s.base.stationCount)
 	}
 	if isServed && s.catchUp.neededAt == wire.Never && s.isIdle() {
 		s.catchUp.completeUntil = s.config.OrderSet.NewestIssuedAt()
@@ -260,7 +266,10 @@ func (s *Station) isServed(now time.Duration) bool {
 
 // extendTrust credits the base with the air time of a shard, and the time that it has left for joins.
 func (s *Station) extendTrust(now time.Duration, size int) {
-	factor := trustFactor * (1 + min(float64(s.base.dialCount)/busyDialCount, 1))
+	factor := trustFactor
+	if now < s.budget.joinedAt+startDuration {
+		factor *= 1 + min(float64(s.base.dialCount)/busyDialCount, 1)
+	}
 	credit := time.Duration(factor * float64(computeAirTime(s.rate, size)))
 	s.trustedUntil = max(s.trustedUntil, min(max(s.trustedUntil, now)+credit, now+firstTrust))
 }

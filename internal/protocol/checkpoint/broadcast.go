@@ -107,7 +107,9 @@ func (s *Service) FindNewestProofTime(now time.Duration) time.Duration {
 
 // HasUnsatisfiedProof reports whether a proof has lacked something for timeout.
 func (s *Service) HasUnsatisfiedProof(now, timeout time.Duration) bool {
-	return slices.ContainsFunc(s.streams, func(w *stream) bool { return len(w.pending) > 0 && now > w.pending[0].receivedAt+timeout })
+	return slices.ContainsFunc(s.streams, func(w *stream) bool {
+		return len(w.pending) > 0 && now > w.pending[0].receivedAt+timeout
+	})
 }
 
 // ListMissingOrders returns the prefixes of up to MaxPrefixCount orders that the unsatisfied proofs name, and this peer lacks.

@@ -280,6 +280,35 @@ func TestSecondBaseTakesOver(t *testing.T) {
 	}
 }
 
+func TestBaseThatKeepsClosingItsLinksLosesItsStations(t *testing.T) {
+	t.Parallel()
+	f := newCellFleet(t, 18, 2, 2)
+	base := f.bases[0]
+	base.filterIncoming = func(l *link.Link, _ wire.Kind, _ []byte) bool { return cell.IsCellLink(l) }
+	order := f.publishOrder(100)
+	for range 12 { // Each welcome would renew the trust.
+		for l := range base.endpoint.Links() {
+			if cell.IsCellLink(l) && f.stations[0].endpoint.FindLink(f.bases[1].getSerial()) == nil {
+				l.Close(link.ReasonEvicted)
+			}
+		}
+		f.Run(18 * time.Second)
+	}
+	f.requireDelivery(order, 0, f.stations[0])
+}
+
+func TestSplitCellMergesAtItsFirstBase(t *testing.T) {
+	t.Parallel()
+	f := newCellFleet(t, 19, 2, 3)
+	f.isLost = func(station *testPeer, packet []byte) bool {
+		return station != f.stations[0] && decryptBroadcast(f.cellKeys[f.stations[0]], packet) != nil
+	}
+	f.requireServed(3*time.Minute, f.bases[1], f.stations[1:]...)
+	f.requireServed(0, f.bases[0], f.stations[0])
+	f.isLost = nil
+	f.requireServed(3*time.Minute, f.bases[0], f.stations...)
+}
+
 // restartAsCensor makes the first base pass on proofs and all orders but hidden.
 func (f *cellFleet) restartAsCensor(hidden record.OrderID) {
 	base := f.bases[0]

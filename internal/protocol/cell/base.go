@@ -22,6 +22,7 @@ const (
 	maxApplicantCount = 256
 	// applicantTimeout ends a link that has not joined.
 	applicantTimeout = 2 * time.Minute
+	departureDelay   = 20 * time.Second
 	// maxTagAge limits the age of the broadcast that a join names, and maxTagCount the broadcasts that are remembered.
 	maxTagAge   = time.Minute
 	maxTagCount = 4096
@@ -73,6 +74,9 @@ type Base struct {
 	rate         link.Rate
 	members      link.Table[member]
 	stationCount int
+	// peakStationCount is the highest since the base had none, and probeAt is departureDelay after the last departure.
+	peakStationCount int
+	probeAt          time.Duration
 	// targets is the union of the stations' targets.
 	targets []string
 
@@ -102,7 +106,7 @@ type Base struct {
 func NewBase(now time.Duration, config Config) *Base {
 	b := &Base{
 		alarm: alarm{now}, config: config, rate: link.ConvertKbit(cmp.Or(config.Kbit, DefaultKbit)),
-		startedAt: now, freeAt: now, pausedUntil: now, beaconAt: now, blocks: blockStore{lossRate: initialLossRate},
+		probeAt: wire.Never, startedAt: now, freeAt: now, pausedUntil: now, beaconAt: now, blocks: blockStore{lossRate: initialLossRate},
 		queue: queue{generation: config.Chain.Chain().Generation(), replayAt: wire.Never},
 	}
 	b.replaceKey(now)
@@ -148,6 +152,7 @@ func (b *Base) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReaso
 		return
 	}
 	b.countStations()
+	b.probeAt = now + departureDelay
 	isSame := func(c *record.Certificate) bool { return slices.Equal(c.Signature, l.Certificate().Signature) }
 	if !slices.ContainsFunc(b.formerHolders, isSame) {
 		b.formerHolders = append(b.formerHolders, l.Certificate())
@@ -166,6 +171,7 @@ func (b *Base) countStations() {
 	}
 	slices.Sort(b.targets)
 	if b.targets = slices.Compact(b.targets); b.stationCount == 0 {
+		b.peakStationCount = 0
 		b.queue.clear()
 		b.blocks.retained, b.blocks.byteCount = nil, 0
 	}
@@ -287,6 +293,7 @@ func (b *Base) HandleTimer(now time.Duration) {
 	if now > b.keyedAt+keyLifetime {
 		b.replaceKey(now)
 	}
+	b.probeLastStations(now)
 	isPaused := !b.isDue(now, b.pausedUntil)
 	for l, m := range b.members.All() {
 		if !m.isAdmitted && now > l.OpenedAt()+applicantTimeout {
@@ -305,6 +312,19 @@ func (b *Base) HandleTimer(now time.Duration) {
 		b.sendFrame(now, b.buildBeacon(now))
 	} else if !isPaused {
 		b.sendNextShard(now)
+	}
+}
+
+// probeLastStations follows the departure of most stations. The notice of the others may have been lost, and the base would
+// go on broadcasting for them.
+func (b *Base) probeLastStations(now time.Duration) {
+	if b.peakStationCount = max(b.peakStationCount, b.stationCount); now < b.probeAt {
+		return
+	}
+	if b.probeAt = wire.Never; 2*b.stationCount <= b.peakStationCount {
+		for l := range b.members.All() {
+			l.Probe()
+		}
 	}
 }
 

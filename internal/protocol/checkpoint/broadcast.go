@@ -14,8 +14,8 @@ import (
 const (
 	// maxCellPollDelay spreads the queries of a cell whose base has stopped bringing proofs.
 	maxCellPollDelay = 15 * time.Second
-	// After maxAnchorRoundCount queries, proofs that a station still cannot use count against its base.
-	maxAnchorRoundCount = 12
+	// After maxAnchorQueryCount queries, proofs that a station still cannot use count against its base, and it asks rarely.
+	maxAnchorQueryCount = 12
 	// cellIntroductionPause separates a station's first queries to the witnesses that its base does not follow.
 	cellIntroductionPause = 5 * time.Minute
 )
@@ -28,7 +28,7 @@ type cellState struct {
 	// lacksAnchor selects the witnesses that may have signed a proof which a station could not use at unusableAt, or is nil.
 	lacksAnchor          func(*stream) bool
 	unusableAt, anchorAt time.Duration
-	anchorRounds         rounds
+	anchorQueryCount     int
 }
 
 // SelectBroadcastProof returns a recent satisfied proof of another witness. It keeps to one witness, whose ticks then suffice.
@@ -61,10 +61,19 @@ func (s *Service) HandleBroadcast(now time.Duration, base *record.Certificate, k
 	} else if kind != KindProof {
 		return nil
 	}
+	for _, w := range s.streams { // A start's questions may have brought it.
+		if w.certificate == nil && kind == KindProof {
+			w.certificate = s.loadCertificate(w.Address)
+		}
+	}
 	w, proof, err := resolve(body)
 	switch {
 	case w == nil && kind == KindProof && err == nil: // It may be by a witness whose certificate this peer lacks.
-		s.seekAnchor(now, func(w *stream) bool { return w.certificate == nil })
+		id := WitnessID(wire.NewReader(body).Uint16())
+		s.seekAnchor(now, func(w *stream) bool {
+			return w.certificate == nil && (w.applicant == nil || GetWitnessID(w.applicant) == id) ||
+				w.certificate != nil && GetWitnessID(w.certificate) == id && !w.isAnchored
+		})
 	case w == nil && s.cell.lacksAnchor != nil:
 		s.cell.unusableAt = now
 	case w == nil || witness.IsSameDevice(w.certificate, base):
@@ -73,7 +82,7 @@ func (s *Service) HandleBroadcast(now time.Duration, base *record.Certificate, k
 	default:
 		s.addProof(now, w, proof)
 		if issuedAt := min(w.getIssueTime(proof), now); issuedAt > s.feed.relayedAt {
-			s.feed.source, s.feed.relayedAt, s.cell.anchorRounds, s.cell.lacksAnchor = w, issuedAt, rounds{}, nil
+			s.feed.source, s.feed.relayedAt, s.cell.anchorQueryCount, s.cell.lacksAnchor = w, issuedAt, 0, nil
 		}
 	}
 	return err
@@ -82,7 +91,7 @@ func (s *Service) HandleBroadcast(now time.Duration, base *record.Certificate, k
 // seekAnchor makes a station query the witnesses that lacksAnchor selects, until a broadcast proof is of use again.
 func (s *Service) seekAnchor(now time.Duration, lacksAnchor func(*stream) bool) {
 	if c := &s.cell; slices.ContainsFunc(s.streams, lacksAnchor) {
-		if c.lacksAnchor == nil && c.anchorRounds.count == 0 {
+		if c.lacksAnchor == nil && c.anchorQueryCount == 0 {
 			c.anchorAt = now + time.Duration(s.config.Random.Int64N(int64(maxCellPollDelay/2)))
 		}
 		c.lacksAnchor, c.unusableAt = lacksAnchor, now
@@ -90,9 +99,15 @@ func (s *Service) seekAnchor(now time.Duration, lacksAnchor func(*stream) bool) 
 	}
 }
 
+func (s *Service) isAnchorSought(now time.Duration) bool {
+	c := &s.cell
+	return c.lacksAnchor != nil && now < c.unusableAt+MaxCurrentAge && slices.ContainsFunc(s.streams, c.lacksAnchor) &&
+		(c.anchorQueryCount < maxAnchorQueryCount || now >= c.anchorAt)
+}
+
 // IsAwaitingAnchor reports whether a station cannot date the proofs of its base yet, through no fault of that base.
 func (s *Service) IsAwaitingAnchor(now time.Duration) bool {
-	return s.cell.lacksAnchor != nil && now < s.cell.unusableAt+MaxCurrentAge && s.cell.anchorRounds.count < maxAnchorRoundCount
+	return s.isAnchorSought(now) && s.cell.anchorQueryCount < maxAnchorQueryCount
 }
 
 // IsCurrentByBroadcast reports whether the peer is current, and its base has brought a proof that could make it so.
@@ -147,9 +162,14 @@ func (s *Service) SetStationMode(now time.Duration, mode StationMode) {
 func (s *Service) handleStationTimer(now time.Duration) {
 	s.isQuiet = now > s.connectedAt+dormancyDelay && !s.hasAcceptedSince(now-dormancyDelay)
 	c := &s.cell
-	if c.lacksAnchor != nil && now < c.unusableAt+MaxCurrentAge && slices.ContainsFunc(s.streams, c.lacksAnchor) {
-		if s.isDue(now, max(c.anchorAt, s.config.Overlay.GetAirTime(now))) && s.startRound(now, &c.anchorRounds, 2*SlotDuration) {
+	if s.isAnchorSought(now) {
+		// The millisecond puts it ahead of the questions of a start, which wait for the same air time.
+		if s.isDue(now, max(c.anchorAt, s.config.Overlay.GetAirTime(now)-time.Millisecond)) {
 			s.sendQuery(now, s.selectWitness(c.lacksAnchor))
+			if c.anchorAt, c.anchorQueryCount = now+2*SlotDuration, c.anchorQueryCount+1; c.anchorQueryCount >= maxAnchorQueryCount {
+				c.anchorAt = now + wire.AddJitter(s.config.Random, cellIntroductionPause)
+			}
+			s.wakeAt(c.anchorAt)
 		}
 	} else if c.mode != StationJoining && s.isDue(now, s.config.Overlay.GetAirTime(now)) {
 		s.pollWitnesses(now)

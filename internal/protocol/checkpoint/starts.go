@@ -13,7 +13,9 @@ import (
 
 // NeedsAnswer reports whether this peer has no anchor yet, and asks the witness at address first.
 func (s *Service) NeedsAnswer(now time.Duration, address netip.AddrPort) bool {
-	s.refreshStreams(now)
+	if s.refreshStreams(now); s.isAnchorSought(now) {
+		return slices.ContainsFunc(s.streams, func(w *stream) bool { return w.Address == address && s.cell.lacksAnchor(w) })
+	}
 	return len(s.streams) > 0 && s.streams[0].Address == address &&
 		!slices.ContainsFunc(s.streams, func(w *stream) bool { return w.isAnchored })
 }

@@ -306,7 +306,16 @@ func TestSplitCellMergesAtItsFirstBase(t *testing.T) {
 	f.requireServed(3*time.Minute, f.bases[1], f.stations[1:]...)
 	f.requireServed(0, f.bases[0], f.stations[0])
 	f.isLost = nil
+	// The second base gets no notice of the departure of one station.
+	f.Filter = func(from, to *virtualnet.Host, _ []byte) bool {
+		return from != f.stations[1].host || to != f.bases[1].host
+	}
 	f.requireServed(3*time.Minute, f.bases[0], f.stations...)
+	f.Filter = nil
+	f.Run(2 * time.Minute)
+	if status := f.bases[1].Status(f.Now()).Cell; status.State != cell.StateStandby {
+		t.Errorf("the second base has %+v, expected the state %s", status, cell.StateStandby)
+	}
 }
 
 // restartAsCensor makes the first base pass on proofs and all orders but hidden.

@@ -274,10 +274,10 @@ func (r *report) checkPath(link client.LinkStatus) {
 	r.pass(checkPath, "%s", link.DescribePath())
 }
 
-// checkCell adds warnings. The status has reported the faults.
+// checkCell adds nothing if the status has reported a fault.
 func (r *report) checkCell(cell *client.CellStatus) {
 	switch {
-	case cell == nil:
+	case cell == nil || slices.ContainsFunc(*r, func(finding Finding) bool { return finding.Check == checkCell }):
 		return
 	case cell.State == client.CellStandby && cell.Source != "":
 		r.add(checkCell, LevelWarning, "%s; unless this is a second base, check that the stations' cell.bases has %s", cell.Describe(), cell.Source)

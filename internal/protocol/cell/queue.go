@@ -18,6 +18,8 @@ const (
 	// less redundancy, but delays its first order. So the limit grows with the class.
 	maxBlockAirTime   = 5 * time.Second
 	maxBlockItemCount = 128
+	// Other orders fill a live block only up to filledBlockAirTime, beyond which they would make the stations' own late.
+	filledBlockAirTime = 3 * time.Second
 	// A replay waits until no station has dialed for the air time of a few joins, so that a whole cell shares it. That is
 	// replayDelayFactor joins for each recent dial. It waits for at most maxReplayDelayFactor joins.
 	replayDelayFactor    = 1.2
@@ -186,6 +188,9 @@ func (b *Base) buildBlock(now time.Duration, limit class) {
 	if index < 0 {
 		return
 	}
+	if lanes[index].class == classLive {
+		b.fillLiveBlock()
+	}
 	d, waiting := &draft{lane: lanes[index]}, q.orders[lanes[index]]
 	sizeLimit := min(b.rate.ComputeBytesIn(maxBlockAirTime*time.Duration(1+2*min(d.class, 2))), maxBlockSize/2)
 	for size := 0; d.unreadCount < min(len(waiting), maxBlockItemCount); d.unreadCount++ {
@@ -212,6 +217,19 @@ func (b *Base) buildBlock(now time.Duration, limit class) {
 		b.config.OrderSet.Read(now, order.id, func(now time.Duration, result orderset.ReadResult) {
 			finishItem(now, index, b.buildItem(now, order, result))
 		})
+	}
+}
+
+// fillLiveBlock lets orders that target no station share the next live block. A short block needs up to three times
+// its size, so a stream of them would leave those orders no air time.
+func (b *Base) fillLiveBlock() {
+	orders, live, other := b.queue.orders, lane{class: classLive}, lane{class: classOther}
+	room := b.rate.ComputeBytesIn(filledBlockAirTime)
+	for _, order := range orders[live] {
+		room -= order.size
+	}
+	for ; len(orders[other]) > 0 && orders[other][0].size <= room; orders[other] = orders[other][1:] {
+		orders[live], room = append(orders[live], orders[other][0]), room-orders[other][0].size
 	}
 }
 

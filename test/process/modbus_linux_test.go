@@ -372,7 +372,9 @@ func TestModbusPageWorks(t *testing.T) {
 	clone, err := filepath.Abs("../..")
 	requireSuccess(t, err)
 	const waitForDaemons = "for serial in 1 14; do until quorumcast status --data fleet/$serial &> /dev/null; do sleep 0.1; done; done"
-	script := strings.NewReplacer("CLONE", clone, "127.0.0.1:5020", "127.0.0.1:"+reserveTCPPort(t), "sleep 2", waitForDaemons,
+	port := reserveTCPPort(t)
+	script := strings.NewReplacer("CLONE", clone, "127.0.0.1:5020", "127.0.0.1:"+port, "sleep 2", waitForDaemons,
+		"sleep 3", "until (: > /dev/tcp/127.0.0.1/"+port+") 2> /dev/null; do sleep 0.1; done",
 		"sleep 5", "until grep -q 'not at its setpoint' bridge.log; do sleep 0.1; done",
 	).Replace(strings.Join(listCodeBlocks(string(page), "sh"), ""))
 	output := runManualScript(t, script)

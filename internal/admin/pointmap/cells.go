@@ -90,7 +90,7 @@ func (c *Connection) setParameter(name, text string) (err error) {
 }
 
 var (
-	addressPattern = regexp.MustCompile(`^(?:(coil)|(holding)(?:[ _-]register)?|(discrete)(?:[ _-]input)?|(input)(?:[ _-]register)?)[ :]*(\d+)$`)
+	addressPattern = regexp.MustCompile(`^(?:(coil)|(holding)(?:[ _-]register)?|(discrete)(?:[ _-]input)?|(input)(?:[ _-]register)?)[ :]*(\d+|0x[0-9a-f]{1,4})$`)
 	numberPattern  = regexp.MustCompile(`^[+-]?(\d+|\d*[.,]\d+)([eE][+-]?\d{1,2})?$`)
 	// groupedPattern matches a number whose separator marks decimals in some countries, and thousands in others.
 	groupedPattern = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}[.,]\d{3}$`)
@@ -98,13 +98,29 @@ var (
 	namedValuePattern = regexp.MustCompile(`^(\pL[^=,;|\n]*?)\s*=\s*([+-]?\d+(?:[.,]\d+)?)(?:[\s,;|]+|$)`)
 )
 
+// referencePrefixes has the first digit with which manuals number each table from 1, such as 40001 for holding register 0.
+var referencePrefixes = map[Table]byte{TableCoil: '0', TableDiscrete: '1', TableInput: '3', TableHolding: '4'}
+
+// parseAddress refuses a decimal number that may be such a reference, since a write to the wrong address would pass its read-back.
 func parseAddress(cell string) (Address, error) {
 	match := addressPattern.FindStringSubmatch(strings.Join(strings.Fields(strings.ToLower(cell)), " "))
 	if match == nil {
 		return Address{}, errors.New(`expected coil, holding, discrete or input, and an address from 0, such as "holding 10" for the register 40011`)
 	}
-	index, err := parseInteger(match[5], 0, math.MaxUint16)
-	return Address{Table(cmp.Or(match[1:5]...)), uint16(index)}, err
+	table, digits := Table(cmp.Or(match[1:5]...)), match[5]
+	if hexadecimal, isHexadecimal := strings.CutPrefix(digits, "0x"); isHexadecimal {
+		index, err := strconv.ParseUint(hexadecimal, 16, 16)
+		return Address{table, uint16(index)}, err
+	}
+	if number, _ := strconv.Atoi(digits[1:]); len(digits) >= 5 && digits[0] == referencePrefixes[table] && number > 0 && number <= math.MaxUint16+1 {
+		hint := fmt.Sprintf("that is a reference counted from 1; write %q", Address{table, uint16(number - 1)})
+		if index, err := strconv.ParseUint(digits, 10, 16); err == nil {
+			hint += fmt.Sprintf(`, or "%s 0x%04X" if the address itself is %d`, table, index, index)
+		}
+		return Address{}, errors.New(hint)
+	}
+	index, err := parseInteger(digits, 0, math.MaxUint16)
+	return Address{table, uint16(index)}, err
 }
 
 // parseNumber accepts a decimal point or comma.

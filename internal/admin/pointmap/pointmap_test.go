@@ -77,6 +77,11 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expected string }{
 		{"scale", "scael", `line 1: the column "scael" is unknown`},
 		{"holding 0", "40001", `line 2: write is "40001": expected coil, holding`},
+		{"holding 0", "holding 40011", `line 2: write is "holding 40011": that is a reference counted from 1; write "holding 10", or "holding 0x9C4B" if`},
+		{"holding 0", "holding 400011", `line 2: write is "holding 400011": that is a reference counted from 1; write "holding 10"`},
+		{"coil 3", "coil 00004", `line 3: write is "coil 00004": that is a reference counted from 1; write "coil 3"`},
+		{"holding 2", "holding 0xFFFF", `line 4: write is "holding 0xFFFF": the second register`},
+		{"input 0", "input 30001", `line 2: read_back is "input 30001": that is a reference`},
 		{"holding 0", "input 0", `line 2: write is "input 0": only a coil`},
 		{"holding 2", "holding 65535", "line 4: write is \"holding 65535\": the second register"},
 		{"holding 4", "holding 3", "line 5: line 4 writes holding 3 of unit 1 too"},

@@ -1,9 +1,12 @@
 package modbus
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"marrowbasin.example/quorumcast/client"
 )
@@ -11,6 +14,8 @@ import (
 const (
 	// confirmationCount consecutive rereads must agree before a drift, its end or a failure is reported.
 	confirmationCount = 2
+	// maxReportCount reports of one connection are in progress at once, so that they share a sync when a whole PLC fails.
+	maxReportCount = 16
 )
 
 type condition int
@@ -52,13 +57,14 @@ func (w *writer) monitorEquipment(ctx context.Context, monitored []*equipment, i
 				setpointIDs[status.Subject] = status.ID
 			}
 		}
-		startedAt := time.Now()
+		startedAt, reports := time.Now(), new(errgroup.Group)
+		reports.SetLimit(maxReportCount)
 		for _, e := range monitored {
 			if id := setpointIDs[e.Subject]; err == nil && id != "" {
-				err = w.rereadSetpoint(ctx, e, id, startedAt)
+				err = w.rereadSetpoint(ctx, e, id, startedAt, reports)
 			}
 		}
-		if err != nil && ctx.Err() == nil { // An error that lasts ends the loop of the orders.
+		if err = cmp.Or(reports.Wait(), err); err != nil && ctx.Err() == nil { // An error that lasts ends the loop of the orders.
 			w.Logger.Warn("a reread was not reported", "error", err)
 		}
 	}
@@ -73,8 +79,8 @@ func (e *equipment) getAttemptCount() (count int, isIdle bool) {
 	return e.attemptCount, true
 }
 
-// rereadSetpoint reports a change of the condition, or of the value by more than the tolerance. Each report costs the station a sync.
-func (w *writer) rereadSetpoint(ctx context.Context, e *equipment, orderID string, startedAt time.Time) error {
+// rereadSetpoint reports a change of the condition, or of the value by more than the tolerance. It adds that request to reports.
+func (w *writer) rereadSetpoint(ctx context.Context, e *equipment, orderID string, startedAt time.Time, reports *errgroup.Group) error {
 	o := &e.observation
 	attemptCount, isIdle := e.getAttemptCount()
 	if !isIdle {
@@ -107,14 +113,17 @@ func (w *writer) rereadSetpoint(ctx context.Context, e *equipment, orderID strin
 	if o.rereadCount < confirmationCount || report == o.report || report.Drifted == o.report.Drifted && o.report.ID != "" && e.IsWithinTolerance(value, o.reportedValue) {
 		return nil
 	}
-	if err := w.Consumer.Acknowledge(ctx, report); err != nil {
-		return err
-	}
-	if logger := w.Logger.With("order_id", orderID, "subject", e.Subject); readErr != nil {
-		logger.Warn("the equipment cannot be read", "error", readErr)
-	} else if report.Drifted && !o.report.Drifted {
-		logger.Warn("the equipment is not at its setpoint", "value", report.Value)
-	}
-	o.report, o.reportedValue = report, value
+	reports.Go(func() error {
+		if err := w.Consumer.Acknowledge(ctx, report); err != nil {
+			return err
+		}
+		if logger := w.Logger.With("order_id", orderID, "subject", e.Subject); readErr != nil {
+			logger.Warn("the equipment cannot be read", "error", readErr)
+		} else if report.Drifted && !o.report.Drifted {
+			logger.Warn("the equipment is not at its setpoint", "value", report.Value)
+		}
+		o.report, o.reportedValue = report, value
+		return nil
+	})
 	return nil
 }

@@ -463,3 +463,25 @@ func TestOrderOfAnAbandonedBranchOutranksNoGenuineOne(t *testing.T) {
 	f.publishAt(genuine, misled)
 	f.waitForReceipt(genuine, survey.StateApplied, "", misled)
 }
+
+func TestCellStationsTakeSystemOrdersButNoListOfOnlyTheirBase(t *testing.T) {
+	t.Parallel()
+	radio := newCellFleet(t, 1, 1, 4)
+	f := &systemFleet{plantFleet: &plantFleet{testFleet: radio.testFleet, station: radio.stations[0], labels: map[record.OrderID]string{}}}
+	f.witnesses, f.enrolled, f.newWitnesses = radio.witnesses, f.station.GetCertificate(), f.addPeers(3, wiredClass)
+	for index, w := range f.newWitnesses {
+		w.config.Bootstrap = listAddresses(f.witnesses)
+		f.enrollAnew(w, slices.Concat(radio.witnesses, radio.bases, f.newWitnesses[:index])...)
+	}
+	f.settle()
+	refused := f.spread(f.signList(buildWitnessList(radio.bases), record.FormatDeviceTarget(f.enrolled.Name)))
+	f.waitForReceipt(refused, survey.StateFailed, "only witness", f.station)
+	f.waitForReceipt(f.spread(f.signList(buildWitnessList(f.newWitnesses))), survey.StateApplied, "", f.peers...)
+	setOffline(true, radio.witnesses...)
+	f.witnesses = f.newWitnesses
+	f.waitForReceipt(f.spread(f.signCertificate(f.issueCertificate("south"))), survey.StateApplied, "", f.station)
+	order := f.signPlantOrder("open", 0, record.Header{TargetGroups: []string{"south"}})
+	f.publishAt(order, f.newWitnesses...)
+	f.requireDelivery(order, liveDeadline, radio.stations...)
+	radio.requireServed(5*time.Minute, radio.bases[0], radio.stations...)
+}

@@ -18,6 +18,9 @@ import (
 // namespaceVariable is set in a test process that has its own user, mount and network namespaces.
 const namespaceVariable = "QUORUMCAST_TEST_NAMESPACE"
 
+// namespaceTestTimeout exceeds the deadlines within a test, so that the one that is missed shows in the output.
+const namespaceTestTimeout = 3 * catchUpDeadline
+
 // enterNamespaces returns true inside new namespaces, where no packet can reach a real interface.
 // Outside, it runs the test again in such namespaces and returns false.
 func enterNamespaces(t *testing.T) bool {
@@ -26,7 +29,10 @@ func enterNamespaces(t *testing.T) bool {
 		prepareNamespaces(t)
 		return true
 	}
-	runProgram(t, "unshare", listUnshareArguments(t, "-test.run", "^"+t.Name()+"$")...)
+	arguments := listUnshareArguments(t, "-test.run", "^"+t.Name()+"$", "-test.timeout", namespaceTestTimeout.String())
+	if output, err := exec.Command("unshare", arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("unshare %q: %v\n%s", arguments, err, output)
+	}
 	return false
 }
 

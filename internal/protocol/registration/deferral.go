@@ -1,6 +1,7 @@
 package registration
 
 import (
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -8,29 +9,36 @@ import (
 )
 
 // A busy witness confirms the token of an authenticated sender before it checks the signature, which is half of its work
-// for a start. It keeps the previous token until then, and neither states nor replaces an unchecked one. So a false
-// signature deceives only its sender, and erases no evidence.
+// for a start. It keeps the previous tokens until then, and states no unchecked one. So a false signature deceives
+// only its sender, and erases no evidence.
 
 const (
 	// The checks begin deferralTime after the latest token that was deferred, and take checkCPUShare of a core, checkBurst at a time.
 	deferralTime  = 3 * time.Second
 	checkCPUShare = 0.2
 	checkBurst    = 2 * time.Millisecond
+	// maxPreviousCount limits entry.previous.
+	maxPreviousCount = 3
 )
 
-func (t *Table) deferCheck(now time.Duration, e *entry, previous Token) {
-	if e.previous, t.checkAt = &previous, now+deferralTime; !e.isListed {
+func (t *Table) deferCheck(now time.Duration, e *entry) {
+	if t.checkAt = now + deferralTime; !e.isListed {
 		e.isListed, t.unchecked = true, append(t.unchecked, e)
 	}
 }
 
-// checkToken restores the previous token of e if the signature of a deferred one is false.
+// checkToken leaves e with its latest token whose signature is true.
 func (t *Table) checkToken(e *entry) {
-	if e.previous == nil {
+	if len(e.previous) == 0 {
 		return
 	}
-	if signer, err := record.DecodeCertificate(e.token.Certificate); err != nil || !t.isSignedBy(signer, e.token) {
-		e.token, e.isSynced, e.onSynced = *e.previous, false, nil
+	signer, err := record.DecodeCertificate(e.token.Certificate)
+	for _, previous := range slices.Backward(e.previous) {
+		if err == nil && t.isSignedBy(signer, e.token) {
+			break
+		}
+		previous.Certificate = e.token.Certificate
+		e.token, e.isSynced, e.onSynced = previous, false, nil
 	}
 	e.previous = nil
 	t.markUnsaved(e)

@@ -384,10 +384,10 @@ func TestDeferredFalseSignatureIsNeverStatedAndErasesNoToken(t *testing.T) {
 			return n.witnesses[0].entries[0].token.Value
 		},
 	} {
-		for _, lastValidValue := range []int64{1, 2, 3} {
+		for _, lastValidValue := range []int64{1, 2, 3, 4, 5, 6} {
 			n := newTestNetwork(t)
 			w, device := n.witnesses[0], n.enroll("station")
-			for value := int64(1); value <= 3; value++ {
+			for value := int64(1); value <= 6; value++ {
 				token, status := Token{Value: value, Signature: make([]byte, ed25519.SignatureSize)}, StatusUnavailable
 				if value <= lastValidValue {
 					token.Signature = ed25519.Sign(device.Key, buildSignedMessage(n.authority.Network, device.Certificate.Serial, token))
@@ -395,8 +395,8 @@ func TestDeferredFalseSignatureIsNeverStatedAndErasesNoToken(t *testing.T) {
 				n.now += time.Second
 				_ = w.HandleRequest(n.now, device.Certificate, &Request{Floor: value - 1, Token: &token}, true, func(answer Answer) { status = answer.Status })
 				w.WriteBatch(n.now)
-				if w.journal.sync(n.now, nil); status != StatusStored || w.GetCheckCount() != int(max(1, value-1)) {
-					t.Fatalf("token %d: status %d after %d checks, expected it stored, and only the first or earlier ones checked", value, status, w.GetCheckCount())
+				if w.journal.sync(n.now, nil); status != StatusStored || value <= 1+maxPreviousCount && w.GetCheckCount() != 1 {
+					t.Fatalf("token %d: status %d after %d checks, expected it stored, and only the first one checked", value, status, w.GetCheckCount())
 				}
 			}
 			if value := getValue(n, device.Certificate); value != lastValidValue {

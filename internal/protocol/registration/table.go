@@ -50,9 +50,9 @@ type entry struct {
 	// isUnsaved means that the entry is in Table.unsaved, and isSynced that token is on disk.
 	isUnsaved, isSynced bool
 	token               Token
-	// previous is not nil while the signature of token is unchecked. Both have the same certificate.
-	// isListed means that the entry is in Table.unchecked.
-	previous   *Token
+	// previous is empty unless the signature of token is unchecked. It has the tokens before that, from the latest checked one on,
+	// without their certificate, which is the same. isListed means that the entry is in Table.unchecked.
+	previous   []Token
 	isListed   bool
 	wrappedKey []byte // as of the start
 	budget     wire.Budget
@@ -74,9 +74,8 @@ func NewTable(now time.Duration, authority Authority, journal map[string][]byte,
 		if reader.Len() > 0 {
 			e.wrappedKey = reader.LengthPrefixed()
 		}
-		if reader.Len() > 0 {
-			e.previous = new(readToken(reader))
-			e.previous.Certificate = e.token.Certificate
+		for reader.Len() > 0 {
+			e.previous = append(e.previous, readToken(reader))
 		}
 		if err == nil && reader.Finish() == nil {
 			t.entries = append(t.entries, e)
@@ -84,8 +83,8 @@ func NewTable(now time.Duration, authority Authority, journal map[string][]byte,
 	}
 	slices.SortFunc(t.entries, func(a, b *entry) int { return cmp.Compare(a.serial, b.serial) })
 	for _, e := range t.entries {
-		if e.previous != nil {
-			t.deferCheck(now, e, *e.previous)
+		if len(e.previous) > 0 {
+			t.deferCheck(now, e)
 		}
 	}
 	return t
@@ -143,10 +142,12 @@ func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, req
 	replyStatus := func(status Status) { reply(Answer{Status: status}) }
 	isStore := request.Token != nil
 	isHeld := isStore && e.token.Value == request.Token.Value && bytes.Equal(e.token.Signature, request.Token.Signature)
-	if !isHeld && (isStore || e.token.Value > request.Floor && e.token.Value != request.Seen) {
+	isDeferred := isStore && isBusy && bytes.Equal(e.token.Certificate, sender.Encode())
+	mayFollow := isDeferred && request.Token.Value > e.token.Value && len(e.previous) < maxPreviousCount
+	if !isHeld && (isStore && !mayFollow || e.token.Value > request.Floor && e.token.Value != request.Seen) {
 		t.checkToken(e)
 	}
-	previous, isDeferred := e.token, isStore && isBusy && bytes.Equal(e.token.Certificate, sender.Encode())
+	previous := Token{Value: e.token.Value, Note: e.token.Note, Signature: e.token.Signature}
 	isUnseen := e.token.Value > request.Floor && e.token.Value != request.Seen && t.isVerifiable(e.token, sender)
 	switch {
 	case isHeld && e.isSynced:
@@ -169,7 +170,8 @@ func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, req
 		return fmt.Errorf("%w: token %d has no signature of its sender", wire.ErrMisbehavior, request.Token.Value)
 	case t.setToken(e, Token{request.Token.Value, request.Token.Note, request.Token.Signature, sender.Encode()}):
 		if e.onSynced = replyStatus; isDeferred {
-			t.deferCheck(now, e, previous)
+			e.previous = append(e.previous, previous)
+			t.deferCheck(now, e)
 		}
 	default:
 		replyStatus(StatusUnavailable)
@@ -224,8 +226,8 @@ func (t *Table) encodeEntry(e *entry) []byte {
 		wrappedKey = e.wrappedKey
 	}
 	encoded := wire.AppendLengthPrefixed(e.token.appendTo(nil), wrappedKey)
-	if e.previous != nil {
-		return Token{Value: e.previous.Value, Note: e.previous.Note, Signature: e.previous.Signature}.appendTo(encoded)
+	for _, previous := range e.previous {
+		encoded = previous.appendTo(encoded)
 	}
 	return encoded
 }

@@ -47,9 +47,7 @@ type Request struct {
 	// IsNamed means that the sender's configuration names the receiver, which is otherwise just a neighbor.
 	IsNamed bool
 	// IsUrgent means that the sender holds an order for want of the answer, or has a slow link.
-	IsUrgent bool
-	// IsSpare means that the sender expects a majority of its witnesses to answer without this one.
-	IsSpare                    bool
+	IsUrgent                   bool
 	NeedsHead, NeedsCheckpoint bool
 	Token                      *registration.Request
 	Heads                      *heads.Digest
@@ -67,7 +65,7 @@ func (r *Request) GetSalt() uint32 { return uint32(r.Nonce >> 32) }
 // Encode returns the body of a message of KindRequest.
 func (r *Request) Encode() []byte {
 	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, 2*minRequestSize), r.Nonce)
-	encoded = append(encoded, wire.EncodeFlags(r.IsNamed, r.IsUrgent, r.NeedsHead, r.NeedsCheckpoint, r.Token != nil, r.Heads != nil, r.IsSpare))
+	encoded = append(encoded, wire.EncodeFlags(r.IsNamed, r.IsUrgent, r.NeedsHead, r.NeedsCheckpoint, r.Token != nil, r.Heads != nil))
 	if r.Token != nil {
 		encoded = r.Token.Append(encoded)
 	}
@@ -81,7 +79,7 @@ func (r *Request) Encode() []byte {
 func DecodeRequest(body []byte) (r Request, err error) {
 	reader, hasToken, hasHeads := wire.NewReader(body), false, false
 	r.Nonce = reader.Uint64()
-	if reader.Flags(&r.IsNamed, &r.IsUrgent, &r.NeedsHead, &r.NeedsCheckpoint, &hasToken, &hasHeads, &r.IsSpare); hasToken {
+	if reader.Flags(&r.IsNamed, &r.IsUrgent, &r.NeedsHead, &r.NeedsCheckpoint, &hasToken, &hasHeads); hasToken {
 		r.Token = new(registration.ReadRequest(reader))
 	}
 	if hasHeads {

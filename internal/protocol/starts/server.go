@@ -50,8 +50,6 @@ const (
 	queueUrgent
 	queueOrdinary
 	queueStranger
-	// queueSpare is served only while the others are empty.
-	queueSpare
 	queueCount
 )
 
@@ -94,7 +92,6 @@ type Server struct {
 	jobs        map[jobKey]*job
 	queues      [queueCount][]*job
 	takenCounts [queueCount]int
-	spareCount  int // of jobs, in queueSpare
 	// continuedCount jobs of queueContinued have been served since turn has advanced.
 	turn, continuedCount int
 	// serviceTime is the mean time of the budgets that one job takes, in seconds.
@@ -255,8 +252,6 @@ func (s *Server) enqueue(update *job) {
 	switch c := update.client; {
 	case update.key.isStranger:
 		update.queue = queueStranger
-	case update.IsSpare:
-		update.queue = queueSpare
 	case c != nil && c.answerKey != nil && c.ephemeralKey == update.EphemeralKey, update.Token != nil && update.Token.Token != nil:
 		update.queue = queueContinued
 	case update.IsUrgent:
@@ -270,8 +265,6 @@ func (s *Server) enqueue(update *job) {
 		update.queue, update.position = j.queue, j.position
 		*j = *update
 	default: // A job that becomes urgent leaves a stale one in the other queue.
-		s.countSpare(j, -1)
-		s.countSpare(update, 1)
 		j, s.jobs[update.key] = update, update
 		j.position = s.takenCounts[j.queue] + len(s.queues[j.queue])
 		s.queues[j.queue] = append(s.queues[j.queue], j)
@@ -283,19 +276,11 @@ func (s *Server) enqueue(update *job) {
 	}
 }
 
-func (s *Server) countSpare(j *job, change int) {
-	if j != nil && j.queue == queueSpare {
-		s.spareCount += change
-	}
-}
-
 // estimateDelay returns the time until a job is served that has precedingCount others before it in its queue.
 func (s *Server) estimateDelay(queue, precedingCount int) time.Duration {
 	count := float64(precedingCount)
 	switch queue {
 	case queueContinued:
-	case queueSpare:
-		count = float64(len(s.jobs)-s.spareCount) * (1 + s.continuedRatio)
 	case queueUrgent:
 		count *= 1 + s.continuedRatio
 	default:
@@ -305,7 +290,7 @@ func (s *Server) estimateDelay(queue, precedingCount int) time.Duration {
 }
 
 // IsBusy reports whether a new request would have to wait.
-func (s *Server) IsBusy() bool { return s.estimateDelay(queueSpare, 0) >= minBusyDelay }
+func (s *Server) IsBusy() bool { return s.estimateDelay(queueUrgent, len(s.jobs)) >= minBusyDelay }
 
 func (s *Server) getReadyTime() time.Duration {
 	return max(s.cpuBudget.ReadyAt(s.now, 0), s.uplinkBudget.ReadyAt(s.now, 0))
@@ -334,9 +319,6 @@ func (s *Server) HandleTimer(now time.Duration) {
 
 // dequeue requires a job.
 func (s *Server) dequeue() (j *job) {
-	if len(s.jobs) == s.spareCount {
-		return s.takeJob(queueSpare)
-	}
 	for j == nil {
 		if s.continuedCount < continuedPerTurn {
 			if j = s.takeJob(queueContinued); j != nil {
@@ -345,7 +327,7 @@ func (s *Server) dequeue() (j *job) {
 			}
 		}
 		j, s.turn = s.takeJob(turns[s.turn]), (s.turn+1)%len(turns)
-		if j != nil || len(s.jobs)-s.spareCount <= len(s.queues[queueContinued]) {
+		if j != nil || len(s.jobs) <= len(s.queues[queueContinued]) {
 			s.continuedRatio, s.continuedCount = s.continuedRatio+(float64(s.continuedCount)-s.continuedRatio)/smoothingCount, 0
 		}
 	}
@@ -359,7 +341,6 @@ func (s *Server) takeJob(queueIndex int) *job {
 		s.takenCounts[queueIndex]++
 		if (*queue)[0], *queue = nil, (*queue)[1:]; s.jobs[j.key] == j {
 			delete(s.jobs, j.key)
-			s.countSpare(j, -1)
 			return j
 		}
 	}

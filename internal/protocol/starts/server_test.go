@@ -218,18 +218,6 @@ func TestFurtherRequestOfAStartOvertakesUrgentOnesWithoutStarvingThem(t *testing
 	}
 }
 
-func TestSpareRequestWaitsForAllOthersUntilItsSenderNeedsIt(t *testing.T) {
-	w := newTestWitness(5)
-	w.askAll()
-	for serial := uint32(1); serial <= 5; serial++ {
-		w.ask(serial, nil, Request{IsSpare: serial <= 2, IsUrgent: true})
-	}
-	w.ask(2, nil, Request{IsUrgent: true})
-	if w.run(time.Second); !slices.Equal(w.served, []uint32{3, 4, 5, 2, 1}) {
-		t.Errorf("served %v, expected 3, 4, 5, 2 and 1", w.served)
-	}
-}
-
 func TestSavedKeySparesARestartedWitnessTheKeyAgreement(t *testing.T) {
 	earlier, w := newTestWitness(2), newTestWitness(2)
 	earlier.askAll()

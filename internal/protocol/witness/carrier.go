@@ -29,8 +29,6 @@ const (
 	unregisteredSilenceCount = 2
 	// Up to maxCopyCount copies follow a datagram that precedes a long backoff, so that loss does not cost that time.
 	maxCopyCount = 3
-	// maxQueueRetryDelay limits the delay between two reads while another witness has named a delay.
-	maxQueueRetryDelay = 3 * time.Second
 	// busyTime is how long an answer shows that the witnesses are busy.
 	busyTime = 8 * time.Second
 )
@@ -61,15 +59,14 @@ type carrier struct {
 
 // question describes the parts of a request, so that a new one need not wait for the next repetition.
 type question struct {
-	token                                    tokenStep
-	needsTime, needsHead, hasDigest, isSpare bool
-	round                                    int
+	token                           tokenStep
+	needsTime, needsHead, hasDigest bool
+	round                           int
 }
 
 type tokenStep struct {
-	nonce  uint64
-	seen   int64
-	isRead bool
+	nonce uint64
+	seen  int64
 }
 
 type sentRequest struct {
@@ -90,7 +87,7 @@ type sentRequest struct {
 // narrow drops the parts that q lacks, and reports whether q has further ones.
 func (last *question) narrow(q question) (isNew bool) {
 	isNew = q.token != last.token && q.token != tokenStep{} || q.needsTime && !last.needsTime || q.needsHead && !last.needsHead ||
-		last.isSpare && !q.isSpare || q.hasDigest && (!last.hasDigest || q.round != last.round)
+		q.hasDigest && (!last.hasDigest || q.round != last.round)
 	*last = q
 	return isNew
 }
@@ -106,7 +103,7 @@ func (s *Service) sendQuestion(now time.Duration, w *contact) {
 	needsDigest := s.needsDigest(now, w)
 	q := question{needsTime: st.clock.NeedsSample(w.key), needsHead: !hasLink && s.lacksStatement(w), hasDigest: needsDigest, round: st.scope.Round}
 	if needsToken = needsToken && s.isDue(now, &e.refusals); needsToken {
-		q.token, q.isSpare = tokenStep{token.Nonce, token.Seen, token.Token == nil}, s.isSpare(w)
+		q.token = tokenStep{token.Nonce, token.Seen}
 	}
 	if e.last.narrow(q) {
 		e.linkRequest, e.attempts, e.queuedUntil = request{}, backoff{}, wire.Past
@@ -131,9 +128,8 @@ func (s *Service) sendQuestion(now time.Duration, w *contact) {
 		// A restored snapshot has the state of Config.Random too.
 		Nonce: s.config.Random.Uint64() ^ uint64(st.clock.ReadWallClock(now)), IsNamed: !s.contacts.usesNeighbors(),
 		IsUrgent:        s.config.Endpoint.GetAccessEstimate().IsSlow() || s.config.IsOrderWaiting(),
-		IsSpare:         q.isSpare,
 		NeedsHead:       needsDigest || !hasLink && (s.config.Chain.IsComparing() || q.needsTime || token.Token == nil),
-		NeedsCheckpoint: !hasLink && (!q.token.isRead || !s.mayBeOverloaded(now, w)) && s.config.NeedsCheckpoint(now, w.Address),
+		NeedsCheckpoint: !hasLink && (!needsToken || token.Token != nil || !s.mayBeOverloaded(now, w)) && s.config.NeedsCheckpoint(now, w.Address),
 	}}
 	if needsToken {
 		sent.Token = &token
@@ -180,11 +176,6 @@ func (s *Service) takeDatagramTurn(now time.Duration, w *contact) bool {
 		return false
 	}
 	minDelay := minDatagramDelay + min(access.Uplink, access.Downlink).ComputeTransmitTime(datagramRetryBytes)
-	// The queue of one witness stands for those of the others, and a repetition gains nothing if the request is in it.
-	if e.last.token.isRead && e.attempts.count > 0 && !access.IsSlow() {
-		minDelay = max(minDelay, min((s.start.queuedUntil-e.attempts.failedAt)/2, maxQueueRetryDelay))
-		e.attempts.delay = max(e.attempts.delay, minDelay)
-	}
 	maxDelay := max(s.start.maxRetryDelay, minDelay)
 	isDue := now >= e.attempts.getRetryTime(maxDelay)
 	switch {
@@ -378,9 +369,6 @@ func (s *Service) handleAnswer(now time.Duration, w *contact, sent *sentRequest,
 	if answer.RetryAfter > 0 {
 		if sent.Token == nil || sent.Token.Nonce == e.last.token.nonce {
 			e.queuedUntil, e.linkRequest.sentCount = now+min(answer.RetryAfter, maxUrgentRetryDelay)+minDatagramDelay, 1
-		}
-		if !sent.IsSpare {
-			st.queuedUntil = min(now+answer.RetryAfter, st.busyUntil)
 		}
 		return nil
 	}

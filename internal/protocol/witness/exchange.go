@@ -149,23 +149,6 @@ func (s *Service) askForTokens(now time.Duration, count int, progressAt time.Dur
 	s.selectForQuestion(now, demand{count, progressAt, st.maxRetryDelay, hasQuestion})
 }
 
-// isSpare reports whether a majority of the witnesses precede w in the order of preference, and have not failed.
-// A slow station has no spare, since each loss costs it seconds.
-func (s *Service) isSpare(w *contact) bool {
-	if s.config.Endpoint.GetAccessEstimate().IsSlow() {
-		return false
-	}
-	count := 0
-	for _, other := range s.contacts.listDistinct() {
-		if other == w {
-			break
-		} else if e := &other.exchange; e.silenceCount < registeredSilenceCount/2 && e.silences.count+e.refusals.count+other.visits.count == 0 {
-			count++
-		}
-	}
-	return count >= fence.CountMajority(s.contacts.count())
-}
-
 // selectForQuestion marks the witnesses that d needs, and returns them.
 func (s *Service) selectForQuestion(now time.Duration, d demand) []*contact {
 	selected := s.selectWitnesses(now, d)

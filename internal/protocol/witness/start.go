@@ -54,8 +54,6 @@ type start struct {
 	isRoutineDue bool
 	// busyUntil is busyTime after the latest answer of a busy witness.
 	busyUntil time.Duration
-	// queuedUntil is the end of the latest delay that a witness has named.
-	queuedUntil time.Duration
 	// quietUntil follows the latest datagram that has asked for a checkpoint, or that has preceded every answer.
 	quietUntil time.Duration
 	// The latest answers to the registration and to the requests for heads came at these times.
@@ -91,7 +89,7 @@ func (s *Service) restoreStart(now time.Duration, journal map[string][]byte) {
 		st.hasOldOrder = st.hasOldOrder || write.Origin == orderset.OriginCatchUp
 		s.probeForCommand(now, write.Order.Header())
 	})
-	st.busyUntil, st.queuedUntil, st.quietUntil = wire.Past, wire.Past, wire.Past
+	st.busyUntil, st.quietUntil = wire.Past, wire.Past
 	s.server = s.newServer(registration.NewTable(now, authority, journal, s.writeTokens))
 }
 

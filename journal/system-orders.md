@@ -44,12 +44,14 @@ Real processes on one loaded 32-core machine, over loopback with 20% loss: 100 s
 
     go test ./test/process -run SystemOrdersReplace -v -system-stations 100
 
-| Three runs | 1 | 2 | 3 |
-|---|---|---|---|
-| From drafting until the 106 online peers had applied both orders | 8.0 s | 8.6 s | 7.7 s |
-| The same before a move postponed the rounds of commands | 23.7 s | 17.7 s | 26.2 s |
-| The offline station's start until it had applied both and run its backlog | 20.5 s | 20.2 s | 20.2 s |
-| The slowest command at an online station | 7.9 s | 5.2 s | 5.0 s |
-| Orders at actuators, none missed and no command repeated | 6,130 | 6,331 | 6,331 |
+| Four overlapping runs | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| From drafting until the 106 online peers had applied both orders | 6.0 s | 5.2 s | 8.7 s | 11.1 s |
+| The offline station's start until it had applied both and run its backlog | 20.2 s | 20.4 s | 20.1 s | 20.2 s |
+| The slowest command at an online station | 7.9 s | 7.7 s | 5.5 s | 7.2 s |
+| Orders at actuators, none missed and no command repeated | 5,627 | 6,532 | 6,129 | 5,728 |
+
+The first row was 18 to 26 s in three runs while commands starved the move. After that fix it was 6 to 9 s in five runs, and 22 to 24 s in four.
+In the two of those that were traced, one station was late by about the 20 s for the old list, which it asked with the backoff of an idle peer. It now asks as at a start.
 
 The wiped station repeats its setpoints once, as attempt 2, as after any wipe. The load pauses during that wipe, whose fence would skip the commands of that time.

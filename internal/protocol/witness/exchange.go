@@ -75,7 +75,7 @@ func (e *exchange) resetBackoff() {
 // getMaxRetryDelay returns how long the device may leave a witness alone.
 func (s *Service) getMaxRetryDelay(needsHeads bool) time.Duration {
 	switch {
-	case s.start.tracker.IsStartAwaited() || s.needsHead():
+	case s.start.tracker.IsStartAwaited() || s.needsHead() || s.move != nil && s.move.isOldListAwaited:
 		return maxStartRetryDelay
 	case needsHeads || s.config.IsOrderWaiting():
 		return maxUrgentRetryDelay

@@ -44,7 +44,8 @@ type move struct {
 	// The candidates are asked from askAt on. Until oldListDeadline, the present witnesses may still reveal a later token,
 	// and get one that exposes every image of this disk from before the move.
 	askAt, oldListDeadline time.Duration
-	isComplete             bool
+	// isOldListAwaited makes that round as hasty as a start's, so that lost packets do not use up the time.
+	isOldListAwaited, isComplete bool
 }
 
 type candidate struct {
@@ -114,6 +115,7 @@ func (s *Service) advanceMove(now time.Duration, distinct []*contact) {
 	if m == nil {
 		return
 	}
+	m.isOldListAwaited = now >= m.askAt && now < m.oldListDeadline && !registrar.IsStored()
 	configured, _ := s.config.Overlay.ListContacts()
 	var keys []linkKey
 	readCount, isStoring := 0, false

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// minStartWait is how long a start waits at least for witnesses that do not answer.
+const minStartWait = 10 * time.Second
+
 // actuation is an order that a device's default consumer received, on any disk.
 type actuation struct {
 	order entry
@@ -131,14 +134,16 @@ func (c *checker) reportEarlierActuation(rule string, observed event, actuations
 }
 
 // isUnsuppliedAbovePostdated reports whether a postdated order looks newer than disk, and so needs no fence, while no majority of
-// the witnesses could supply the higher order that a lost disk had run.
+// the witnesses could supply the higher order that a lost disk had run, and the start's bounded wait has ended.
 func (c *checker) isUnsuppliedAbovePostdated(observed event, disk *diskHistory, previous actuation) bool {
 	id := observed.Entry.ID
 	seenAt, isInLog := disk.seenAt[previous.order.ID]
-	if previous.disk >= disk.disk || isInLog && seenAt < observed.Time || c.signedAt[id] > disk.startedAt || c.issuedAt[id] < disk.startedAt {
+	isPostdated := c.signedAt[id] <= disk.startedAt && disk.startedAt <= c.issuedAt[id] && c.issuedAt[id]-overtakingMargin <= observed.Time
+	if !isPostdated || previous.order.ID == id || previous.disk >= disk.disk || isInLog && seenAt < observed.Time ||
+		observed.Time < disk.startedAt+minStartWait {
 		return false
 	}
-	end := min(observed.Time, disk.resumedAt+lowerOrderTimeout)
+	end := disk.resumedAt + minStartWait
 	return !disk.isOnline(disk.resumedAt+overtakingMargin, end) || !c.hasServingMajority(disk.peer, disk.startedAt, end)
 }
 

@@ -37,7 +37,7 @@ sys.path.insert(0, sys.argv[1])
 import mqtt_subscriber
 apply_order = mqtt_subscriber.apply_order
 def apply_and_report_order(database, topic, rank, fence, payload):
-    apply_order(database, topic, rank, fence, payload)
+    apply_order(database, topic, rank, fence, int(payload) % 100)
     with open(sys.argv[2], "w") as pipe:
         pipe.write(f"acted {rank.rpartition('-')[2]} {hashlib.sha256(payload).hexdigest()}\n")
 mqtt_subscriber.apply_order = apply_and_report_order
@@ -48,7 +48,7 @@ mqtt_subscriber.run_subscriber(*sys.argv[3:])
 const subscriberPipeline = `host=$1 port=$2; shift 2
 while :; do mosquitto_sub -h "$host" -p "$port" -c -i subscriber -q 1 -t 'quorumcast/orders/#' -F '%t\t%P\t%x'; sleep 0.2; done | python3 -B "$@"`
 
-// service is a process on a device that outlives the daemon: a bridge, a broker or a subscriber.
+// service is a process on a device that outlives the daemon: a bridge, a broker, a subscriber or the console.
 type service struct {
 	name      string
 	arguments []string
@@ -79,6 +79,7 @@ var bridgeKinds = []bridgeKind{
 		return []*service{p.createBridgeService("exec", "--", "/bin/sh", "-c", handlerScript, "handler", p.bridge.actionPath)}
 	}},
 	{"mqtt", []string{"mosquitto", "mosquitto_sub", "python3"}, (*peer).createMQTTServices},
+	{"modbus", nil, (*peer).createModbusServices},
 }
 
 func (p *peer) createBridgeService(kind string, arguments ...string) *service {
@@ -129,7 +130,7 @@ func (p *peer) startBridge(kind bridgeKind) {
 }
 
 func (p *peer) startService(s *service) {
-	logFile, err := os.OpenFile(filepath.Join(p.bridge.directory, s.name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	logFile, err := os.OpenFile(p.getArtifactPath("."+s.name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	p.run.requireSuccess(err)
 	defer func() { _ = logFile.Close() }() // The log is only for diagnosis.
 	command := exec.Command(s.arguments[0], s.arguments[1:]...)
@@ -202,6 +203,9 @@ func (p *peer) forwardRequest(writer http.ResponseWriter, request *http.Request)
 		p.recordEvent(acknowledged)
 	}
 	code, response := p.sendRequest(request.Context(), request.Method, strings.TrimPrefix(request.URL.RequestURI(), "/v1/"), body)
+	if isNext && (code == http.StatusOK || code == http.StatusNoContent) {
+		p.recordQueuedResults(body, response)
+	}
 	switch {
 	case code == 0:
 		if isNext {
@@ -222,4 +226,18 @@ func (p *peer) forwardRequest(writer http.ResponseWriter, request *http.Request)
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(code)
 	_, _ = io.Copy(writer, bytes.NewReader(response)) // The client may have been killed.
+}
+
+// recordQueuedResults records the acknowledgements that a request for an order has carried, once they are on disk.
+func (p *peer) recordQueuedResults(requestBody, responseBody []byte) {
+	var request struct{ Applied, Forwarded []entry }
+	var response struct{ Unsynced bool }
+	if json.Unmarshal(requestBody, &request) != nil || json.Unmarshal(responseBody, &response) == nil && response.Unsynced {
+		return
+	}
+	for result, orders := range map[string][]entry{resultApplied: request.Applied, "": request.Forwarded} {
+		for _, acknowledged := range orders {
+			p.recordEvent(event{Kind: kindAcknowledged, Entry: acknowledged, Detail: actuatorConsumer, Reason: result})
+		}
+	}
 }

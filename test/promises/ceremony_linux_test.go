@@ -65,6 +65,9 @@ func (r *run) createNetwork() {
 			"--name", getDeviceName(index), "--serial", strconv.Itoa(index), "--group", getDeviceGroup(index),
 			fmt.Sprintf("--nat=%t", device.port.isBehindNAT), fmt.Sprintf("--operator=%t", index == controlRoomIndex || r.deployment != nil && index == secondDeskIndex),
 		}
+		if device == r.forger { // Drafting refuses a group that the roster lacks.
+			arguments = append(arguments, "--group", zoneGroup)
+		}
 		if link := device.port.link; link != nil {
 			arguments = append(arguments, link.getEnrollmentFlags()...)
 			device.recordEvent(event{Kind: kindSlowLink, DownlinkKbit: link.downlinkKbit})

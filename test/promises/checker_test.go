@@ -38,6 +38,7 @@ const (
 	ruleRunning      = "running"
 	ruleInForce      = "in_force"
 	ruleUpgrade      = "upgrade"
+	ruleGroups       = "groups"
 )
 
 type violation struct {
@@ -55,6 +56,8 @@ type verdict struct {
 	// whose deadline at the consumer was postponed for the witnesses, and skipCounts the skipped ones by reason.
 	targetedCount, heldCount int
 	skipCounts               map[string]int
+	// outrankedCount counts the overtaken pairs whose order was signed after the command had run, which no wait can prevent.
+	outrankedCount int
 	// actionCounts counts the actions of handlers and subscribers by the kind of bridge.
 	actionCounts map[string]int
 }
@@ -143,6 +146,7 @@ type peerHistory struct {
 	isRevoked, hasDiskCap, isCapBelowHeads bool
 	revokedAt                              time.Duration
 	downlinkKbit                           float64 // 0 unless the link is slow
+	zone                                   membership
 }
 
 type checker struct {
@@ -287,6 +291,7 @@ func (c *checker) checkEvent(observed event) {
 		}
 		if observed.Detail == diskImage {
 			disk.imageCreatedAt = observed.RequestedAt
+			peer.zone.recordImage(observed.Time)
 		}
 	case kindPublished, kindReplayed, kindForged:
 		c.checkResponse(observed, disk)
@@ -312,6 +317,10 @@ func (c *checker) checkEvent(observed event) {
 	case kindStatus:
 		c.checkStatus(observed, disk)
 		c.checkHealth(observed, disk)
+		c.checkGroups(observed, &peer.zone, disk)
+	case kindRegrouping:
+		peer.zone.certificateIDs = append(peer.zone.certificateIDs, id)
+		peer.zone.beginPeriod(observed.Time)
 	case kindResumed, kindCursorRefused, kindFollowed:
 		c.checkFollower(observed, peer, disk)
 	case kindHanded:
@@ -319,6 +328,9 @@ func (c *checker) checkEvent(observed event) {
 	case kindAcknowledged:
 		// A handler can outlive the disk of its handout. The fence then rightly repeats its setpoint.
 		consumer := disk.consumers[observed.Detail]
+		if attempt := observed.Entry.Attempt; peer.bridgeKind != "" && attempt != 0 && attempt != consumer.attempts[id] { // The peer ignores it.
+			break
+		}
 		consumer.acknowledged[id] = peer.bridgeKind == "" || consumer.attempts[id] > 0
 		disk.isReportedApplied[id] = disk.isReportedApplied[id] || observed.Reason == resultApplied
 	case kindResultStored:
@@ -491,8 +503,9 @@ func isSuperseded(order entry, others []entry, peerIndex int) bool {
 func (c *checker) checkHandedOrder(observed event, peer *peerHistory, disk *diskHistory) {
 	order, name, consumer := observed.Entry, observed.Detail, disk.consumers[observed.Detail]
 	c.checkAuthentic(observed, order)
-	if consumer.acknowledged[order.ID] || order.Attempt <= consumer.attempts[order.ID] && !consumer.isReturned[order.ID] || order.Unavailable != "" || order.Held != "" ||
-		!isTargeted(order, observed.Peer) {
+	isRepeated := consumer.acknowledged[order.ID] || order.Attempt <= consumer.attempts[order.ID] && !consumer.isReturned[order.ID]
+	mayReturn := isZoneOrder(order) && !order.OneShot && len(peer.zone.certificateIDs) > 2 // Joining again is a fence.
+	if isRepeated && !mayReturn || order.Unavailable != "" || order.Held != "" || !c.mayBeTargeted(observed, disk) {
 		c.reportViolation(ruleConsumer, observed, "%s received %+v after attempt %d, acknowledged %t",
 			name, order, consumer.attempts[order.ID], consumer.acknowledged[order.ID])
 	}
@@ -547,7 +560,8 @@ func (c *checker) checkFinalLog(observed event, peer *peerHistory, disk *diskHis
 		superseded := isSuperseded(order, observed.Log, observed.Peer)
 		// Without a known time, or at the moment of the expiry, the flag may be unset.
 		expired := c.expiresAt[order.ID] < observed.Time && (order.Expired || !order.ExpiryUnknown && c.expiresAt[order.ID] < observed.Time-startMargin)
-		if order.Targeted != targeted || order.Superseded != superseded || order.Expired != expired {
+		if isZoneOrder(order) && order.Targeted != peer.zone.isMember() ||
+			hasFixedTargets(order) && (order.Targeted != targeted || order.Superseded != superseded) || order.Expired != expired {
 			c.reportViolation(ruleFlags, observed, "%+v, expected targeted %t, superseded %t, expired %t", order, targeted, superseded, expired)
 		}
 		if peer.isRevoked {
@@ -565,11 +579,12 @@ func (c *checker) checkFinalLog(observed event, peer *peerHistory, disk *diskHis
 		}
 	}
 	c.checkSkips(observed, disk)
+	c.checkZoneSkips(observed, &peer.zone, disk)
 }
 
-// isReadableByOldRelease is false for a tombstone, and for an order outside the retention window.
+// isReadableByOldRelease is false for a tombstone, a system order, and an order outside the retention window.
 func isReadableByOldRelease(order entry, now time.Time) bool {
-	return !order.Tombstone && now.Sub(order.IssuedAt) < 30*24*time.Hour
+	return !order.Tombstone && order.Subject != certificateSubject && now.Sub(order.IssuedAt) < 30*24*time.Hour
 }
 
 func (c *checker) checkOldLog(observed event) {

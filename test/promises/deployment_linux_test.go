@@ -30,12 +30,26 @@ const (
 	deploymentSubjectCount = 60
 	// Of the stations, every cappedStride-th has a disk cap, and there is a device of the old release for every oldDeviceStride peers.
 	cappedStride, oldDeviceStride = 5, 4
-	ordinaryFaultIntervalFactor   = 3
-	maxOrdinaryFaultDuration      = 30 * time.Second
-	maxStaggerDelay               = 3 * time.Second
+	// Every tunneledStride-th peer has no UDP.
+	tunneledStride              = 7
+	ordinaryFaultIntervalFactor = 3
+	maxOrdinaryFaultDuration    = 30 * time.Second
+	maxStaggerDelay             = 3 * time.Second
 )
 
-// deployment turns a run into a fleet with bridges, disk caps, named witnesses, two desks, uneven traffic and an aged history.
+var agedOrderAges = []time.Duration{100 * day, 37 * day}
+
+func listDeploymentSubjects() (subjects []string) {
+	for prefix, count := range map[string]int{"intake": deploymentSubjectCount, "aged": len(agedOrderAges), "zone": zoneSubjectCount} {
+		for index := range count {
+			subjects = append(subjects, fmt.Sprintf("%s/%d", prefix, index))
+		}
+	}
+	return subjects
+}
+
+// deployment turns a run into a fleet with bridges, disk caps, tunnels, named witnesses, two desks, a console,
+// changes of groups, uneven traffic and an aged history.
 type deployment struct {
 	// With isHarsh, every fault can hit the second desk too, drafting clocks are wrong, and keys are rotated.
 	// Otherwise the clocks are right, faults are rarer, shorter and affect one peer, and both desks publish at their own peers.
@@ -86,16 +100,20 @@ func (r *run) executeDeployment(random *rand.Rand) {
 		p.syncVolume()
 	}
 	r.startDevices()
-	for index, age := range []time.Duration{100 * day, 37 * day} {
+	r.startConsole()
+	for index, age := range agedOrderAges {
 		r.actuateOrder(random, func(drafted *entry) {
 			backdateOrder(makeNewSetpoint, age)(drafted)
 			drafted.Subject = fmt.Sprintf("aged/%d", index)
 		})
 		r.waitForEqualLogs()
 	}
-	actors := append(r.listOrderActors(), r.injectFaults, func(random *rand.Rand) {
-		r.repeatAction(random, r.faultInterval*oldDeviceStride, r.restartOldDevice)
-	})
+	repeat := func(interval time.Duration, action func(*rand.Rand)) func(*rand.Rand) {
+		return func(random *rand.Rand) { r.repeatAction(random, interval, action) }
+	}
+	actors := append(r.listOrderActors(), r.injectFaults, repeat(r.faultInterval*oldDeviceStride, r.restartOldDevice),
+		repeat(r.faultInterval*consoleFaultIntervalFactor, r.console.restartProcess), repeat(*orderInterval*withheldIntervalFactor, r.console.withholdSignature),
+		repeat(r.faultInterval*groupChangeIntervalFactor, r.changeGroups), repeat(*orderInterval*zoneOrderIntervalFactor, r.publishZoneOrder))
 	if r.deployment.isHarsh {
 		actors = append(actors, r.runCeremonies)
 	}
@@ -109,8 +127,12 @@ func (r *run) executeDeployment(random *rand.Rand) {
 
 func (r *run) equipStations() {
 	for _, station := range r.peers[secondDeskIndex+1:] {
-		if kindIndex := station.index % (len(r.deployment.bridgeKinds) + 1); kindIndex > 0 {
+		// The second term gives each kind stations of both groups, with and without NAT.
+		if kindIndex := (station.index + station.index/4) % (len(r.deployment.bridgeKinds) + 1); kindIndex > 0 {
 			station.startBridge(r.deployment.bridgeKinds[kindIndex-1])
+		}
+		if (station.index+1)%tunneledStride == 0 {
+			station.blockUDP()
 		}
 		if station.isCapBelowHeads = station.index%cappedStride == 0; station.isCapBelowHeads {
 			station.changeSetting("max_mib", "1")
@@ -193,12 +215,12 @@ func (d *deployment) adaptOrder(random *rand.Rand, drafted *entry, now time.Time
 	}
 }
 
-// encodeAsPercentage makes payload a number that the example subscriber accepts, followed by random white space.
-func encodeAsPercentage(payload []byte) {
+// encodeNumber makes payload a number, by which a PLC's register identifies the order, followed by random white space.
+func encodeNumber(payload []byte, number int64) {
 	for index, value := range payload {
 		payload[index] = " \t\n\r"[value%4]
 	}
-	copy(payload, "40")
+	copy(payload, strconv.FormatInt(number, 10))
 }
 
 // createVolume gives a peer a file system on a loop device, and returns the directory at which it is mounted.

@@ -96,3 +96,39 @@ func TestRevokedDeviceSkipsOnlyOrdersThatMayWait(t *testing.T) {
 		}
 	}
 }
+
+// The station runs a lower order and a higher command, which both are signed at 10 s, and starts on an empty disk at 15 s.
+func TestOnlyAnUnsuppliedOrderExcusesAPostdatedOneAfterAWipe(t *testing.T) {
+	for _, testCase := range []struct {
+		name, rule string
+		// commandSeconds is when the new log has the command.
+		issueSeconds, handoutSeconds, commandSeconds int64
+		areWitnessesAway                             bool
+		violationCount                               int
+	}{
+		{"unsupplied", ruleReverted, 30, 31, 32, true, 0},
+		{"the witnesses serve", ruleReverted, 30, 31, 32, false, 1},
+		{"the command is in the log", ruleReverted, 30, 31, 30, true, 1},
+		{"dated before the wipe", ruleReverted, 14, 31, 32, true, 1},
+		{"before its issue time", ruleReverted, 35, 31, 32, true, 1},
+		{"during the start's wait", ruleReverted, 20, 24, 32, true, 1},
+		{"a postdated command runs twice", ruleRepeated, 30, 31, 32, true, 1},
+	} {
+		lower, command := createCommand("lower", testCase.issueSeconds), createCommand("command", 10)
+		lower.OneShot, command.Version = testCase.rule == ruleRepeated, lower.Version+1
+		h := newStationHistory(lower, command)
+		h.handOut(11, lower)
+		h.handOut(12, command)
+		if h.disk++; testCase.areWitnessesAway {
+			h.interruptWitnesses(14)
+		}
+		for _, kind := range []eventKind{kindDiskReplaced, kindStarted, kindResumed, kindOnline} {
+			h.addEvent(15, event{Kind: kind, Detail: diskEmpty})
+		}
+		h.handOut(testCase.handoutSeconds, lower)
+		h.appendToLog(testCase.commandSeconds, command)
+		if count := h.countViolations(testCase.rule); count != testCase.violationCount {
+			t.Errorf("%s: %d violations of rule %q, expected %d", testCase.name, count, testCase.rule, testCase.violationCount)
+		}
+	}
+}

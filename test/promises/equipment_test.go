@@ -8,7 +8,7 @@ import (
 // checkAction checks what a bridge's handler or subscriber did. Its decision is at most overtakingMargin old, unless a fault delayed it.
 func (c *checker) checkAction(observed event, peer *peerHistory, disk *diskHistory) {
 	order, isSigned := c.orders[observed.Entry.ID]
-	if !isSigned || observed.Entry.PayloadHash != order.PayloadHash || !isTargeted(order, observed.Peer) || order.Tombstone {
+	if !isSigned || observed.Entry.PayloadHash != order.PayloadHash || !c.mayBeTargeted(observed, disk) || order.Tombstone {
 		c.reportViolation(ruleAuthentic, observed, "acted on %+v, expected a targeted order with the payload of %+v", observed.Entry, order)
 	}
 	if decidedAt := observed.Time - overtakingMargin; disk.isOnline(decidedAt, observed.Time) {
@@ -67,7 +67,7 @@ func (c *checker) checkOrdersInForce(observed event, disk *diskHistory) {
 	}
 	for _, listed := range observed.Log {
 		isPruned := listed.Unavailable == unavailablePruned && !isState && c.peers[disk.peer].isCapBelowHeads
-		if _, isAllowed := isRequired[listed.ID]; !isAllowed || !isPruned && listed.PayloadHash != c.orders[listed.ID].PayloadHash {
+		if _, isAllowed := isRequired[listed.ID]; !isAllowed && hasFixedTargets(c.orders[listed.ID]) || !isPruned && listed.PayloadHash != c.orders[listed.ID].PayloadHash {
 			c.reportViolation(ruleInForce, observed, "%s lists %+v, which is not in force with that payload", observed.Detail, listed)
 		}
 		delete(isRequired, listed.ID)

@@ -45,7 +45,7 @@ const (
 	kindSurveyed      eventKind = "surveyed"       // the coverage report for Entry has the state in Detail, and Reason
 	kindAborted       eventKind = "aborted"        // the run ended early, so later deadlines are not judged
 	kindRevoking      eventKind = "revoking"       // this peer's revocation is about to be published
-	kindDraftRefused  eventKind = "draft_refused"  // drafting with the second desk's directory failed with Detail
+	kindDraftRefused  eventKind = "draft_refused"  // drafting with the console or the second desk's directory failed with Detail
 	kindBridged       eventKind = "bridged"        // the bridge of the kind in Detail is this peer's default consumer
 	kindReturned      eventKind = "returned"       // the bridge or its subscriber reports that the handout of Entry had no effect
 	kindResultStored  eventKind = "result_stored"  // the peer confirmed a subscriber's result for Entry, which is in Reason
@@ -53,6 +53,8 @@ const (
 	kindOverlapped    eventKind = "overlapped"     // the handler of Entry began while another of its subject ran
 	kindInForce       eventKind = "in_force"       // the command in Detail lists Log as the orders in force at this peer
 	kindOldLog        eventKind = "old_log"        // a device of the old release has OrderIDs at the end
+	kindRegrouping    eventKind = "regrouping"     // the system order Entry makes this peer join or leave zoneGroup
+	kindConsoleKilled eventKind = "console_killed" // the console is about to be killed and restarted
 	kindRevoked       eventKind = "revoked"        // every other peer reports this peer's revocation
 )
 
@@ -120,6 +122,7 @@ type peerStatus struct {
 	Generation         int       `json:"generation"`
 	OrderCount         int       `json:"order_count"`
 	RevokedDeviceCount int       `json:"revoked_device_count"`
+	Groups             []string  `json:"device_groups,omitzero"`
 	Synchronized       bool      `json:"synchronized"`
 	Recovering         bool      `json:"recovering"`
 	SnapshotOpen       bool      `json:"snapshot_open"`
@@ -161,6 +164,8 @@ type event struct {
 const (
 	unknownDisk   = -1
 	resultApplied = "applied"
+	// publishedByConsole is a Detail of kindPublished.
+	publishedByConsole = "console"
 	// capBelowHeads marks a disk cap that the orders in force can exceed.
 	capBelowHeads = "below the heads"
 	// unavailablePruned is a value of entry.Unavailable.
@@ -171,7 +176,7 @@ const (
 	faultFullDisk   = "full disk"
 )
 
-// getDeviceGroup returns the one group in the certificate of a peer.
+// getDeviceGroup returns the fixed group in the certificate of a peer.
 func getDeviceGroup(peerIndex int) string { return []string{"intakes", "pumps"}[peerIndex%2] }
 
 // history is the list of events in the order of their times. It is safe for concurrent use.

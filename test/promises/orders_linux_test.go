@@ -29,7 +29,9 @@ const (
 // order is a record file, and what its author put into it.
 type order struct {
 	entry
-	path      string
+	path string
+	// number is the payload in a deployment.
+	number    int64
 	payload   []byte
 	unsigned  []byte
 	draftedAt time.Duration
@@ -52,7 +54,8 @@ func makeNewCommand(drafted *entry) {
 // draftOrder creates an unsigned order at one of two desks, of which only one knows earlier versions. Issue times imitate
 // clocks that are weeks behind, or nearly as far ahead as publish allows.
 func (r *run) draftOrder(random *rand.Rand, authority generation, overrides ...func(*entry)) order {
-	drafted := order{path: fmt.Sprintf("orders/%d", r.fileCount.Add(1))}
+	drafted := order{number: r.fileCount.Add(1)}
+	drafted.path = fmt.Sprintf("orders/%d", drafted.number)
 	sizes := []int{16, 256, 256, 256, 1024, 1025, 1025 + random.IntN(maxPayloadSize-1025), maxPayloadSize}
 	if r.slowPeerCount > 0 {
 		sizes = slowPayloadSizes
@@ -80,7 +83,7 @@ func (r *run) draftOrder(random *rand.Rand, authority generation, overrides ...f
 		drafted.payload[index] = byte(random.Uint32())
 	}
 	if r.deployment != nil {
-		encodeAsPercentage(drafted.payload)
+		encodeNumber(drafted.payload, drafted.number)
 	}
 	drafted.PayloadHash = hashPayload(drafted.payload)
 	r.writeFile(drafted.path+".payload", drafted.payload)
@@ -96,7 +99,9 @@ func (r *run) draftOrder(random *rand.Rand, authority generation, overrides ...f
 	} else {
 		arguments = append(arguments, "--no-expiry")
 	}
-	if drafted.IsInformed {
+	if drafted.IsInformed && r.console != nil && drafted.DeskIndex == controlRoomIndex {
+		_, drafted.IsInformed = r.createRecord(&drafted, slices.Concat(arguments, r.console.listFlags())...)
+	} else if drafted.IsInformed {
 		_, drafted.IsInformed = r.createRecord(&drafted, append(arguments, "--data", r.peers[drafted.DeskIndex].directory)...)
 	}
 	if !drafted.IsInformed {
@@ -115,7 +120,7 @@ func (r *run) createRecord(drafted *order, arguments ...string) (issuedAt time.T
 	if drafted.deskDisk != int(desk.disk.Load()) {
 		drafted.deskDisk = unknownDisk
 	}
-	if err != nil && drafted.IsInformed && drafted.DeskIndex != controlRoomIndex && !r.isOrdinary() {
+	if err != nil && (slices.Contains(arguments, "--console") || drafted.IsInformed && drafted.DeskIndex != controlRoomIndex && !r.isOrdinary()) {
 		r.history.append(event{Kind: kindDraftRefused, Peer: desk.index, Disk: drafted.deskDisk, Detail: err.Error()})
 		return time.Time{}, false
 	}

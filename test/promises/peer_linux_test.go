@@ -62,6 +62,10 @@ type peer struct {
 	// With areConsumersDeleted, the consumers do not open their names again either.
 	areConsumersDeleted atomic.Bool
 
+	// groupMutex is held during a change of the peer's groups, and protects isInZone.
+	groupMutex sync.Mutex
+	isInZone   bool
+
 	mutex       sync.Mutex // protects the fields below
 	cursor      string
 	followedIDs []string
@@ -93,6 +97,9 @@ func (p *peer) startProcess() {
 	logFile, err := os.OpenFile(p.getArtifactPath(".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	p.run.requireSuccess(err)
 	command := exec.Command(p.executable, "run", "--data", p.directory, "--listen", p.port.listenAddress.String())
+	if p.run.deployment != nil && p.index < witnessCount {
+		command.Args = append(command.Args, "--tunnel-listen", p.port.listenAddress.String())
+	}
 	// The wrapper makes standard error a pipe, to which the file size limit of a full disk does not apply.
 	command.Stderr = struct{ io.Writer }{logFile}
 	// Without Setsid, the kernel sends SIGHUP to the test's process group if its shell exits while a daemon is paused.

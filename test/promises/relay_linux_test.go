@@ -35,6 +35,7 @@ type relayPort struct {
 	sentAt, arrivesAt map[*relayPort]time.Time
 	uplink, downlink  linkQueue
 	receivedBytes     map[*relayPort]int
+	isUDPBlocked      bool
 	// Packets flow between equal partitions. The main one is 0.
 	partition int
 	// canSendAcross and canReceiveAcross make a partition one-way.
@@ -100,7 +101,7 @@ func (r *relay) forwardPacket(source netip.AddrPort, to *relayPort, packet []byt
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	from := r.ports[source]
-	if from == nil || len(packet) == 0 {
+	if from == nil || len(packet) == 0 || from.isUDPBlocked || to.isUDPBlocked {
 		return
 	}
 	var uplinkDelay time.Duration

@@ -99,6 +99,7 @@ type run struct {
 	peerCount, slowPeerCount int
 	duration, faultInterval  time.Duration
 	deployment               *deployment // nil for a uniform fleet
+	console                  *console    // nil if the control room's desk uses files
 	// filterVerdict, if set, removes the violations of a known bug from the verdict.
 	filterVerdict func(*verdict)
 	history       history
@@ -111,6 +112,7 @@ type run struct {
 
 	authorityMutex      sync.RWMutex // held for reading while an order is signed
 	authority           generation
+	rosterMutex         sync.Mutex // held from an enrollment until its system order is signed
 	fileCount           atomic.Int64
 	orders, replayPaths sync.Map // by order ID
 }
@@ -121,6 +123,12 @@ func (r *run) requireSuccess(err error) {
 		r.abort(err)
 		runtime.Goexit()
 	}
+}
+
+func (r *run) getAuthority() generation {
+	r.authorityMutex.RLock()
+	defer r.authorityMutex.RUnlock()
+	return r.authority
 }
 
 func (r *run) tryCommand(arguments ...string) ([]byte, error) {
@@ -203,7 +211,11 @@ func (r *run) startDevices() {
 func (r *run) listOrderActors() []func(*rand.Rand) {
 	return []func(*rand.Rand){
 		func(random *rand.Rand) {
-			r.repeatAction(random, *orderInterval, func(random *rand.Rand) { r.publishOrder(random, r.issueOrder(random)) })
+			r.repeatAction(random, *orderInterval, func(random *rand.Rand) {
+				if issued := r.issueOrder(random); r.console == nil || issued.DeskIndex != controlRoomIndex || !r.console.publishOrder(random, issued) {
+					r.publishOrder(random, issued)
+				}
+			})
 		},
 		func(random *rand.Rand) {
 			r.repeatAction(random, rivalIntervalFactor**orderInterval, r.publishRivalOrders)
@@ -281,6 +293,10 @@ func (r *run) recordFinalState() {
 	if r.deployment != nil {
 		r.recordOrdersInForce()
 		r.recordOldLogs()
+		r.waitForTunnels()
+	}
+	if r.console != nil {
+		r.console.checkEvents()
 	}
 	r.surveyWithoutConsumers()
 	// The final logs are read from the files, after a kill.
@@ -321,7 +337,9 @@ func checkRun(t *testing.T, r *run, seed uint64, executeTimeline func(*run, *ran
 		r.history.append(event{Kind: kindAborted, Detail: err.Error()})
 		r.saveStatuses(t)
 	}
-	r.abort(nil)
+	if r.abort(nil); r.console != nil {
+		r.console.service.stopProcess(syscall.SIGKILL)
+	}
 	for _, device := range r.devices {
 		device.stopBridge()
 		if device.stopProcess(syscall.SIGKILL); device.volumePath != "" {
@@ -372,8 +390,13 @@ func reportVerdict(t *testing.T, events []event, result verdict) {
 		t.Logf("outside the assumption of recovery: %s: %s", found.rule, found.message)
 	}
 	faultCounts, receiptCounts := map[string]int{}, map[string]int{}
+	proposalCount := 0
 	for _, observed := range events {
 		switch eventCounts[observed.Kind]++; observed.Kind {
+		case kindPublished:
+			if observed.Detail == publishedByConsole {
+				proposalCount++
+			}
 		case kindOffline:
 			faultCounts[observed.Detail]++
 		case kindSurveyed:
@@ -383,13 +406,15 @@ func reportVerdict(t *testing.T, events []event, result verdict) {
 		}
 	}
 	t.Logf("faults %v", faultCounts)
+	t.Logf("%d orders published by the console, %d kills of it; %d changes of groups", proposalCount, eventCounts[kindConsoleKilled], eventCounts[kindRegrouping])
 	t.Logf("states in receipts %v; actions behind bridges %v", receiptCounts, result.actionCounts)
 	t.Logf("%d orders (%d adopted), %d faults, %d forgeries, %d replays, %d handed to consumers, %d outside the assumption; violations %v",
 		eventCounts[kindSigned], eventCounts[kindAdopted], eventCounts[kindOffline], eventCounts[kindForged], eventCounts[kindReplayed],
 		eventCounts[kindHanded], len(result.outsideAssumption), violationCounts)
-	t.Logf("%d targeted deliveries: %d held for witnesses, %d overtaken (%.1f in 1,000), %d fenced, %d interrupted", result.targetedCount, result.heldCount,
+	t.Logf("%d targeted deliveries: %d held for witnesses, %d overtaken (%.1f in 1,000; %d signed after the command had run), %d fenced, %d interrupted",
+		result.targetedCount, result.heldCount,
 		result.skipCounts[skipOvertaken], 1000*float64(result.skipCounts[skipOvertaken])/float64(max(result.targetedCount, 1)),
-		result.skipCounts[skipFenced], result.skipCounts[skipInterrupted])
+		result.outrankedCount, result.skipCounts[skipFenced], result.skipCounts[skipInterrupted])
 	for _, downlinkKbit := range slices.Sorted(maps.Keys(result.times)) {
 		linkName, times := "fast links", result.times[downlinkKbit]
 		if downlinkKbit > 0 {

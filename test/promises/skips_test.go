@@ -162,7 +162,9 @@ func (c *checker) countOutcomes() {
 			c.targetedCount++
 			if _, isActuated := disk.actuatedAt[id]; !isActuated {
 				if found := c.findExcuse(id, disk); found.reason != skipObsolete {
-					c.skipCounts[found.reason]++
+					if c.skipCounts[found.reason]++; found.reason == skipOvertaken && found.at < c.signedAt[id] {
+						c.outrankedCount++
+					}
 				}
 			}
 		}

@@ -25,6 +25,12 @@ func (p *process) pauseProcess() {
 
 func (c *cluster) waitForConsumer(description string, isSatisfied func(client.ConsumerStatus) bool) {
 	c.t.Helper()
+	defer func() {
+		if c.t.Failed() {
+			status, _ := c.Peers[0].Client.GetStatus(c.t.Context())
+			c.t.Logf("consumer %+v, evidence %+v, log:\n%s", c.getConsumerStatus(), status.Evidence, c.Peers[0].ReadLogTail())
+		}
+	}()
 	waitUntil(c.t, description, func() bool {
 		consumers, _ := c.Peers[0].Client.ListConsumers(c.t.Context())
 		return len(consumers) == 1 && isSatisfied(consumers[0])

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/osutil/unixsocket"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // descendantScript starts, for "open", a child process with the launcher $1, and then runs the command $2.
@@ -25,6 +27,7 @@ func TestDescendantOfHandlerEndsBeforeNextOrderOfItsSubject(t *testing.T) {
 	for name, test := range map[string]struct{ launcher, ending string }{
 		"reaper is killed":                      {"", "sleep 0.5; kill -9 $PPID; wait"},
 		"setsid and reaper is killed":           {"setsid", "sleep 0.5; kill -9 $PPID; wait"},
+		"setsid and both are killed":            {"setsid", "sleep 0.5; bridge=" + bridgeID + "; kill -STOP $PPID; kill -9 $bridge $PPID"},
 		"handler is killed":                     {"", "kill $$"},
 		"handler succeeds":                      {"", "exit 0"},
 		"setsid and handler fails":              {"setsid", "exit 1"},
@@ -50,8 +53,14 @@ func TestDescendantOfHandlerEndsBeforeNextOrderOfItsSubject(t *testing.T) {
 				_ = consumer.waitForExit()
 				consumer = c.startConsumer("exec", arguments...)
 			}
+			var violation error
 			if consumer.waitForOutput("child: "); strings.Contains(consumer.output.String(), "alive") {
-				t.Error("the handler of close ran beside a child process of the handler of open")
+				violation = errors.New("the handler of close ran beside a child process of the handler of open")
+			}
+			if name == "setsid and both are killed" { // A delegated cgroup prevents it.
+				knownbug.AllowFailure(t, "K16", violation)
+			} else if violation != nil {
+				t.Error(violation)
 			}
 		})
 	}

@@ -151,6 +151,16 @@ func (b *broker) subscribe(arguments ...string) (subscriber *process) {
 	return subscriber
 }
 
+// readRetainedMessages kills a mosquitto_sub that hangs. The signal handler of its option -W takes a lock that the interrupted
+// code may hold: https://github.com/eclipse-mosquitto/mosquitto/issues/3175.
+func (b *broker) readRetainedMessages() string {
+	const killTimeout = 5 * time.Second
+	subscriber := startProcess(b.t, b.buildSubscriberCommand("--retained-only", "-W", "1"))
+	defer time.AfterFunc(killTimeout, func() { _ = subscriber.command.Process.Kill() }).Stop()
+	_ = subscriber.waitForExit() // The timeout of -W is a failure.
+	return subscriber.output.String()
+}
+
 // waitForRetainedMessages waits until a new subscription gets exactly the sorted lines expected.
 func (b *broker) waitForRetainedMessages(expected ...string) {
 	b.t.Helper()
@@ -161,8 +171,7 @@ func (b *broker) waitForRetainedMessages(expected ...string) {
 		}
 	}()
 	waitUntil(b.t, fmt.Sprintf("the retained messages %q", expected), func() bool {
-		output, _ := b.buildSubscriberCommand("--retained-only", "-W", "1").Output() // The timeout is a failure.
-		lines = slices.Sorted(strings.SplitSeq(strings.ReplaceAll(string(output), orderTopicPrefix, ""), "\n"))[1:]
+		lines = slices.Sorted(strings.SplitSeq(strings.ReplaceAll(b.readRetainedMessages(), orderTopicPrefix, ""), "\n"))[1:]
 		return slices.Equal(lines, expected)
 	})
 }

@@ -234,7 +234,7 @@ func TestBrokerThatReturnsToAnEarlierSaveRevertsNothing(t *testing.T) {
 			c.startBridge(b, flag)
 			c.waitForResults(4, 0)
 			subscriber.expectActions("intake 10")
-			if retained, _ := b.buildSubscriberCommand("--retained-only", "-W", "1").Output(); strings.Contains(string(retained), "orders/gate") {
+			if retained := b.readRetainedMessages(); strings.Contains(retained, "orders/gate") {
 				t.Errorf("retained messages %q, expected no setpoint from before the command", retained)
 			}
 		})

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 func TestCommandStaysOvertakenAfterTheReturnToItsGroup(t *testing.T) {
@@ -90,8 +91,23 @@ func TestPeriodicConsumersThatWereServedTogetherEachGetEveryCommand(t *testing.T
 	}
 }
 
-// A rename that overlaps and is later undone makes the same calls as two programs, of which one has an outage.
-// So each name gets the command, and neither gets it twice.
+// The new name starts before the old one stops, and the change is later undone.
+func TestReturnAfterAnOverlappingRenameRepeatsNoCommand(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	d.open("b", Options{})
+	d.requireActions("a")
+	d.publish("gate", "dose", asCommand)
+	d.requireActions("b", "dose")
+	d.restart()
+	d.open("a", Options{})
+	var violation error
+	if handout := d.takeNext("a"); handout != nil {
+		violation = fmt.Errorf("the name a gets %q, which the name b has run", d.describeHandout(handout))
+	}
+	knownbug.ExpectFailure(t, "R103", violation)
+}
+
+// Two programs, of which one has an outage, make the same calls today. Each gets the command, and neither gets it twice.
 func TestNameThatWasServedBesideAnotherGetsTheCommandOfItsAbsenceOnce(t *testing.T) {
 	d := newOpenDevice(t, Options{})
 	d.open("b", Options{})

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fmt"
 	"maps"
 	"net/netip"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -177,6 +179,11 @@ func TestResumedSnapshotReportsACommandThatWasDueInIt(t *testing.T) {
 	if len(status.Unresolved) != 1 || status.Unresolved[0].ID != command.ID || status.Unresolved[0].Reason != actuator.ReasonFenced {
 		t.Errorf("actions %q and reports %+v, expected the command as fenced", s.station.actuator.actions, status.Unresolved)
 	}
+	var violation error
+	if actions := s.station.actuator.actions; len(actions) != 1 {
+		violation = fmt.Errorf("actions %q, expected the command once", actions)
+	}
+	knownbug.ExpectFailure(t, "K90", violation)
 }
 
 // A host that is restored from a backup brings back a witness and a station together.

@@ -144,6 +144,7 @@ type peerHistory struct {
 	actuations, actions                    []actuation
 	bridgeKind                             string
 	isRevoked, hasDiskCap, isCapBelowHeads bool
+	isTunneled                             bool
 	revokedAt                              time.Duration
 	downlinkKbit                           float64 // 0 unless the link is slow
 	zone                                   membership
@@ -295,6 +296,8 @@ func (c *checker) checkEvent(observed event) {
 		}
 	case kindPublished, kindReplayed, kindForged:
 		c.checkResponse(observed, disk)
+	case kindTunneled:
+		peer.isTunneled = true
 	case kindSlowLink:
 		peer.downlinkKbit = observed.DownlinkKbit
 	case kindOnline:
@@ -316,8 +319,8 @@ func (c *checker) checkEvent(observed event) {
 		c.reportViolation(ruleRunning, observed, "the process ended: %s", observed.Detail)
 	case kindStatus:
 		c.checkStatus(observed, disk)
-		c.checkHealth(observed, disk)
 		c.checkGroups(observed, &peer.zone, disk)
+		c.checkHealth(observed, disk)
 	case kindRegrouping:
 		peer.zone.certificateIDs = append(peer.zone.certificateIDs, id)
 		peer.zone.beginPeriod(observed.Time)

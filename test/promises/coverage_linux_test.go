@@ -54,7 +54,11 @@ func (r *run) runCoverage(ids []string, devices []*peer) (report coverageReport,
 	rosterPath := fmt.Sprintf("roster-%d.csv", r.fileCount.Add(1))
 	r.writeFile(rosterPath, selected)
 
-	output, failure := r.tryCommand(append([]string{"coverage", "--wait", "--json", "--data", r.peers[controlRoomIndex].directory, "--roster", rosterPath}, ids...)...)
+	desk := r.peers[controlRoomIndex]
+	if r.console != nil { // Its surveys use up the rate limit of its peer, so each further one would wait 20 s.
+		desk = r.peers[secondDeskIndex]
+	}
+	output, failure := r.tryCommand(append([]string{"coverage", "--wait", "--json", "--data", desk.directory, "--roster", rosterPath}, ids...)...)
 	if err := json.Unmarshal(output, &report); err != nil {
 		r.requireSuccess(errors.Join(failure, err))
 	}

@@ -28,11 +28,16 @@ type membership struct {
 	appliedCount   int
 	// periods are those in which it may have been a member.
 	periods []onlineInterval
-	// joinedAt is the time of the first status of the latest membership.
-	joinedAt time.Duration
+	// changedAt is the time of the first status with the present groups, or 0.
+	changedAt time.Duration
 }
 
 func (m *membership) isMember() bool { return m.appliedCount%2 == 1 }
+
+// isReconnecting reports whether the device may be replacing its sessions, as it does for a new certificate.
+func (m *membership) isReconnecting(at time.Duration) bool {
+	return m.changedAt != 0 && at < m.changedAt+liveDeadline
+}
 
 func (m *membership) beginPeriod(at time.Duration) {
 	if len(m.periods) == 0 || m.periods[len(m.periods)-1].end != never {
@@ -57,7 +62,7 @@ func (c *checker) checkGroups(observed event, m *membership, disk *diskHistory) 
 	case isChanged && m.appliedCount == len(m.certificateIDs):
 		c.reportViolation(ruleGroups, observed, "the groups have changed to %q without a new certificate", observed.Status.Groups)
 	case isChanged:
-		m.appliedCount, m.joinedAt = m.appliedCount+1, observed.Time
+		m.appliedCount, m.changedAt = m.appliedCount+1, observed.Time
 	}
 	pendingIDs := m.certificateIDs[m.appliedCount:]
 	if last := len(m.periods) - 1; len(pendingIDs) == 0 && !m.isMember() && last >= 0 {
@@ -90,7 +95,7 @@ func (c *checker) checkZoneSkips(observed event, m *membership, disk *diskHistor
 		return
 	}
 	zone, fencedDisk := *c, *disk
-	zone.orders, zone.violations, fencedDisk.datingStart = maps.Clone(c.orders), nil, max(disk.datingStart, m.joinedAt)
+	zone.orders, zone.violations, fencedDisk.datingStart = maps.Clone(c.orders), nil, max(disk.datingStart, m.changedAt)
 	observed.Log = slices.DeleteFunc(slices.Clone(observed.Log), func(order entry) bool { return !isZoneOrder(order) })
 	for id, order := range zone.orders {
 		if isZoneOrder(order) {

@@ -122,7 +122,7 @@ func (c *checker) listArrivals(disk *diskHistory) map[string]time.Duration {
 	arrivals := map[string]time.Duration{}
 	for id, seenAt := range disk.seenAt {
 		decidedAt, isActuated := disk.actuatedAt[id]
-		if !isActuated {
+		if !isActuated || isZoneOrder(c.orders[id]) { // That can run long after its delivery, when the device joins the group.
 			decidedAt = c.findExcuse(id, disk).at
 		}
 		if decidedAt != never {

@@ -52,6 +52,7 @@ func (c *checker) checkHealth(observed event, disk *diskHistory) {
 		start := observed.RequestedAt - timeout
 		isExplained := c.peers[disk.peer].isRevoked || (status.Recovering || len(status.Evidence.Awaited) > 0) && !c.canReachWitnesses(disk.peer, start, observed.Time)
 		isExplained = isExplained || reported.Code == problemDiskCapExceeded && c.peers[disk.peer].isCapBelowHeads
+		isExplained = isExplained || reported.Code == "no_neighbors" && c.peers[disk.peer].zone.isReconnecting(observed.RequestedAt)
 		// checkNotCurrent judges the problem that also follows the faults of the witnesses.
 		if reported.isTransient() && reported.Code != problemNotCurrent && disk.isOnline(start, observed.Time) && !isExplained {
 			c.reportViolation(ruleHealthy, observed, "reports %s after %s without a fault", reported.Code, timeout)

@@ -14,6 +14,7 @@ const retransmissionTimeout = 200 * time.Millisecond
 // blockUDP leaves a station only TCP connections to its witnesses. It dials a port of its own, so partitions apply to those too.
 func (p *peer) blockUDP() {
 	p.run.relay.updatePorts(func() { p.port.isUDPBlocked = true })
+	p.recordEvent(event{Kind: kindTunneled})
 	tunnelPort := 0
 	for _, witness := range p.run.peers[:witnessCount] {
 		listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: witness.port.socket.LocalAddr().(*net.UDPAddr).IP, Port: tunnelPort})

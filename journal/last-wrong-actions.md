@@ -1,6 +1,6 @@
 # The last known wrong actions
 
-Each was fixed, or is shown to be two histories with the same evidence. The [threat model](../docs/threat-model.md#what-a-peer-cannot-tell-apart) lists those.
+Each was fixed, or was taken for two histories with the same evidence. A [review](review-of-the-last-wrong-actions.md) has since returned K16, K90, R102 and R103 to the known issues.
 
 | ID | Outcome | Test |
 |---|---|---|

@@ -32,6 +32,11 @@ The check's excuse was too wide: it also covered a repeated command, a handout b
 A seeded simulation reported a skip after a wait of 8.8 s. The product counted the 10 s from the command's acceptance, and the checker from its write, which had been held for 1.2 s.
 The checker was right: an order arrives when it is on disk, and a failing disk could use up the whole wait. `TestDelayedWriteDoesNotShortenTheWaitForALowerOrder` failed before the fix.
 
+## An attempt in a restored journal
+
+`TestBackupDuringSlowHandlerBlocksNoSubject` failed once, by 0.2 s. Such an attempt blocked its subject for 30 s from the start, so a new order met its deadline only if it was published over half a second later.
+The wait is now 20 s, which is two heartbeats of a bridge.
+
 ## Overtaken orders under the harsh load
 
 Real processes, 20 peers. The check now counts the orders that were signed after the higher command had already run at that station.

@@ -204,12 +204,12 @@ func (s *Set) updateSubject(a *actuator, subject string, selected scope) {
 	// An attempt in a restored journal may have ended long ago, unless its process confirms it.
 	if w := a.watches[subject]; a.attempts.contains(subject) && e.Decision.Cursor.Result == decision.ResultFenced &&
 		(w == nil || !w.isAttemptConfirmed) {
-		if s.now >= s.startedAt+presenceTimeout {
+		if s.now >= s.startedAt+restoredAttemptTimeout {
 			s.interruptAttempt(a, subject)
 			s.updateSubject(a, subject, selected)
 			return
 		}
-		e.ReviewAt = min(e.ReviewAt, s.startedAt+presenceTimeout)
+		e.ReviewAt = min(e.ReviewAt, s.startedAt+restoredAttemptTimeout)
 	}
 	s.updateFloor(a, &e)
 	s.updateGroupCommand(a, &e)

@@ -265,7 +265,7 @@ func TestAttemptOfARestoredJournalEndsUnlessItIsConfirmed(t *testing.T) {
 		if d.requireActions("a"); isConfirmed {
 			d.respond("a", order, ResponseRunning)
 		}
-		if d.advance(presenceTimeout); isConfirmed {
+		if d.advance(20 * time.Second); isConfirmed {
 			d.requireActions("a")
 			d.respond("a", order, ResponseApplied)
 		}

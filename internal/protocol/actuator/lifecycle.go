@@ -19,6 +19,9 @@ const (
 	maxEpochGap = 1 << 24
 	// presenceTimeout is the time within which a process that serves an actuator makes a request.
 	presenceTimeout = 30 * time.Second
+	// restoredAttemptTimeout is the time after a start within which the process of an attempt in a restored journal reports it as
+	// running. It covers two heartbeats of a bridge, and leaves a new order of that subject a third of its live deadline.
+	restoredAttemptTimeout = 20 * time.Second
 )
 
 var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_.-]*$`)

@@ -304,7 +304,8 @@ func TestSplitCellMergesAtItsFirstBase(t *testing.T) {
 		return station != f.stations[0] && decryptBroadcast(f.cellKeys[f.stations[0]], packet) != nil
 	}
 	f.requireServed(3*time.Minute, f.bases[1], f.stations[1:]...)
-	f.requireServed(0, f.bases[0], f.stations[0])
+	f.Run(3 * time.Minute) // No message of the joins is pending then.
+	f.requireServed(time.Minute, f.bases[0], f.stations[0])
 	f.isLost = nil
 	// The second base gets no notice of the departure of one station.
 	f.Filter = func(from, to *virtualnet.Host, _ []byte) bool {

@@ -1,0 +1,35 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+
+	"marrowbasin.example/quorumcast/internal/lab/checker"
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+)
+
+// findLateCellOrders returns an error if a deadline is missed. It fails the test if an order is lost or a promise violated.
+func findLateCellOrders(t *testing.T, events ...scenario.Event) error {
+	description := buildNarrowCell(false, events...)
+	description.DurationSeconds = 400
+	result := finishRun(t, newSimulation(t, description, Options{WorkerCount: 1}))
+	stations := result.FindGroup("radio")
+	if result.Violations != (checker.Violations{}) || stations.Undelivered > 0 {
+		t.Fatalf("violations %v and %d undelivered orders, expected none", result.Violations, stations.Undelivered)
+	} else if stations.Missed > 0 {
+		return fmt.Errorf("%d missed deadlines", stations.Missed)
+	}
+	return nil
+}
+
+func TestCellMeetsItsDeadlinesAfterARestartOfItsBase(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "R290", findLateCellOrders(t, scenario.NewEvent(5, scenario.EventStop, "base"),
+		scenario.NewEvent(15, scenario.EventStart, "base"), scenario.NewPublishEvent(20, "wired", 4, scenario.NewStream(4, 128))))
+}
+
+func TestFullCellMeetsTheExtendedDeadline(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "R291", findLateCellOrders(t, scenario.NewPublishEvent(5, "wired", 1, scenario.NewStream(1, 65536))))
+}

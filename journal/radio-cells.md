@@ -17,6 +17,8 @@ A join takes about 1.6 s of a narrow channel, a restart's questions to three wit
 
 ## Decisions
 
+The costs of the rejected options are calculated.
+
 | Question | Choice | Rejected, and why |
 |---|---|---|
 | Who may write a packet | The base signs each one, inside the session cipher's tag | With the shared key alone, one station could poison every block. The signature costs 11% of a full packet. |
@@ -35,7 +37,7 @@ The first version passed at a tenth of the scenario's size, and missed 22,750 de
 
 | Step | Result |
 |---|---|
-| A token bucket for questions to witnesses, for a fixed share of the channel | 5,400 to 21,600 missed on three seeds. Pings and initiations of visits passed it. |
+| Visits without pings; questions to witnesses keep to a fixed share, and pause while broadcasts are delayed | 5,400 to 21,600 missed on three seeds. The dials to the base alone filled a wide channel. |
 | Dial windows that grow with the cell; two copies of a repeated repair request | 0 to 4 missed. 50 stations on 9.6 kbit/s still collapsed, at 251% offered load. |
 | Each station adapts its share to the delay of broadcasts and answers (branch `exp-cell-delay-feedback`) | Failed: 163% offered, and a restart of a narrow cell took over 590 s. A station that starts during congestion takes that delay for the least, and attributes late answers to its latest retry. |
 | The base states its free air time and its new stations; links on a channel back off to 12 s | The restart took 417 s. Joins still collapsed: a dial gave up after 7 s, and a full queue's round trip is 8 s. |

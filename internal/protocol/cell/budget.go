@@ -75,6 +75,9 @@ type airBudget struct {
 	// allowance is the latest of the base, which has admitted the station at joinedAt.
 	allowance allowance
 	joinedAt  time.Duration
+	// heldAt is the last time of isFenceHeld, and heldJoinerCount the highest allowance.joinerCount until then.
+	heldAt          time.Duration
+	heldJoinerCount int
 	// silenceCount counts the datagrams since the last one from a witness.
 	silenceCount int
 	isDialing    bool
@@ -86,12 +89,15 @@ func (s *Station) estimateStationCount() int { return max(minStationCount, s.pea
 // updateBudget ignores the allowance of a base that has lost the station's trust, which could otherwise silence it.
 func (s *Station) updateBudget(now time.Duration) {
 	b, burst, stationCount := &s.budget, burstBytes, float64(s.estimateStationCount())
+	if s.isFenceHeld(now) { // It shares its start with the stations that have joined since.
+		b.heldAt, b.heldJoinerCount = now, max(b.heldJoinerCount, int(b.allowance.joinerCount))
+	}
 	wasDialing := b.isDialing
 	b.isDialing = false
 	switch {
 	case s.hasLiveBase(now) && now < s.trustedUntil:
-		freeShare, joinerCount := max(float64(b.allowance.freePercent)/100, minFreeShare), max(int(b.allowance.joinerCount), 1)
-		if b.share = freeShare * (1 - joinerShare) / float64(max(s.base.stationCount, 2)); now < b.joinedAt+startDuration {
+		freeShare, joinerCount := max(float64(b.allowance.freePercent)/100, minFreeShare), max(int(b.allowance.joinerCount), b.heldJoinerCount, 1)
+		if b.share = freeShare * (1 - joinerShare) / float64(max(s.base.stationCount, 2)); now < max(b.joinedAt, b.heldAt)+startDuration {
 			b.share += freeShare * joinerShare / float64(joinerCount)
 			burst = joinerBytes / joinerCount / max(s.base.dialCount, 1)
 		}
@@ -124,11 +130,15 @@ func (s *Station) ObserveDatagram(now time.Duration, address netip.AddrPort, dat
 	b.Charge(now, max(min(cost*factor, b.Available(now)+max(b.share*maxDebtTime.Seconds(), cost)), 0))
 }
 
+// isFenceHeld reports whether the fence waits for the replay. It would otherwise fetch each missing head from a witness.
+func (s *Station) isFenceHeld(now time.Duration) bool {
+	return (s.link == nil || s.catchUp.isReplaying || !s.catchUp.isReconciling) && now < s.trustedUntil && s.config.IsRecovering()
+}
+
 // GetAirTime returns the earliest time, not before now, at which the station may ask or visit a witness. The share
 // may grow, so the result is at most one beaconInterval ahead.
 func (s *Station) GetAirTime(now time.Duration) time.Duration {
-	// A fence would fetch each missing head from a witness, although the base is about to broadcast it.
-	if (s.link == nil || s.catchUp.isReplaying || !s.catchUp.isReconciling) && now < s.trustedUntil && s.config.IsRecovering() {
+	if s.isFenceHeld(now) {
 		return now + time.Second
 	}
 	return min(s.budget.ReadyAt(now, 0), now+beaconInterval)

@@ -31,5 +31,6 @@ func TestCellMeetsItsDeadlinesAfterARestartOfItsBase(t *testing.T) {
 
 func TestFullCellMeetsTheExtendedDeadline(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "R291", findLateCellOrders(t, scenario.NewPublishEvent(5, "wired", 1, scenario.NewStream(1, 65536))))
+	knownbug.ExpectFailure(t, "R291", findLateCellOrders(t, scenario.NewPublishEvent(5, "wired", 1, scenario.NewStream(1, 65536)),
+		scenario.NewPublishEvent(10, "wired", 6, scenario.NewStream(12, 128))))
 }

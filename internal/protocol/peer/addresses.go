@@ -12,7 +12,7 @@ import (
 // SetLocalNetwork tells the peer the interfaces on which it listens. Without it, the peer searches no LAN.
 func (p *Peer) SetLocalNetwork(now time.Duration, local overlay.LocalNetwork) {
 	p.setTime(now)
-	p.overlay.SetLocalNetwork(now, p.excludeChannel(local))
+	p.overlay.SetLocalNetwork(now, local)
 }
 
 // SetContactEntries replaces the configured addresses, for host names that resolve after the start.

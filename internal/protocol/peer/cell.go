@@ -5,13 +5,11 @@ import (
 	"crypto/sha256"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/cell"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
@@ -141,19 +139,4 @@ func (p *Peer) chargeAirTime(address netip.AddrPort, datagram []byte, isSent boo
 	if p.cell.role != nil {
 		p.cell.role.ObserveDatagram(p.now, address, datagram, isSent)
 	}
-}
-
-// excludeChannel removes the subnet of a station's bases from local. It is the radio channel, and no site.
-func (p *Peer) excludeChannel(local overlay.LocalNetwork) overlay.LocalNetwork {
-	for _, base := range p.config.Cell.Bases {
-		for _, subnet := range local.LANs {
-			if subnet.Contains(base.Addr().Unmap()) {
-				local.LANs = slices.DeleteFunc(slices.Clone(local.LANs), func(other netip.Prefix) bool { return other == subnet })
-				local.BroadcastAddresses = slices.DeleteFunc(slices.Clone(local.BroadcastAddresses), func(address netip.AddrPort) bool {
-					return subnet.Contains(address.Addr())
-				})
-			}
-		}
-	}
-	return local
 }

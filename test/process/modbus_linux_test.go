@@ -384,3 +384,16 @@ func TestModbusPageWorks(t *testing.T) {
 		}
 	}
 }
+
+func TestSetpointWhoseRowLeftTheMapIsUnreadable(t *testing.T) {
+	t.Parallel()
+	p, c := newPLC(t, false).start(), startCluster(t, 2)
+	flags := []string{"--map", p.mapPath, "--subject", "*", "--reread-interval", "100ms"}
+	bridge := c.startConsumer("modbus", flags...)
+	c.publishCurrentSetpoint("gate", "40")
+	c.waitForResults(1, 0)
+	requireSuccess(t, bridge.endWithSignal(syscall.SIGTERM))
+	requireSuccess(t, os.WriteFile(p.mapPath, []byte("subject,connection,write\npump,tcp://127.0.0.1:"+p.port+",coil 1\n"), 0o600))
+	c.startConsumer("modbus", flags...).waitForOutput("the map has no row")
+	c.requireState(c.writeRoster(2, nil), `"40" applied .* ALARM unreadable; unreadable\n`, "--survey", "--device", "station-1")
+}

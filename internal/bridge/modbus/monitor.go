@@ -52,9 +52,11 @@ func (w *writer) monitorEquipment(ctx context.Context, monitored []*equipment, i
 		}
 		list, err := w.Consumer.ListSubjects(ctx, subjects.Revision)
 		if err == nil && list.Revision != subjects.Revision {
-			subjects, setpointIDs = list, map[string]string{}
-			for _, status := range list.Subjects {
-				setpointIDs[status.Subject] = status.ID
+			if err = w.reportUnmappedSetpoints(ctx, list, setpointIDs); err == nil {
+				subjects, setpointIDs = list, map[string]string{}
+				for _, status := range list.Subjects {
+					setpointIDs[status.Subject] = status.ID
+				}
 			}
 		}
 		startedAt, reports := time.Now(), new(errgroup.Group)
@@ -68,6 +70,19 @@ func (w *writer) monitorEquipment(ctx context.Context, monitored []*equipment, i
 			w.Logger.Warn("a reread was not reported", "error", err)
 		}
 	}
+}
+
+// reportUnmappedSetpoints withdraws the values that an earlier map has left, for the setpoints of list that knownIDs lacks.
+func (w *writer) reportUnmappedSetpoints(ctx context.Context, list client.SubjectList, knownIDs map[string]string) error {
+	for _, status := range list.Subjects {
+		if status.ID == "" || status.ID == knownIDs[status.Subject] || w.bySubject[status.Subject] != nil {
+			continue
+		} else if err := w.Consumer.Acknowledge(ctx, client.Acknowledgement{ID: status.ID, Result: client.ResultObserved, Unreadable: true}); err != nil {
+			return err
+		}
+		w.Logger.Warn("the map has no row for a setpoint in force", "order_id", status.ID, "subject", status.Subject)
+	}
+	return nil
 }
 
 // getAttemptCount returns false during an attempt.

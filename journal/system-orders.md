@@ -37,6 +37,10 @@ A spare with the old list has no address book. Nothing in the protocol can help 
   Now an old witness or an operator's peer that moves sends its tokens and heads first, and reports `applied` only after that. It does not cover an order whose groups leave out the old witnesses.
 - **Commands starved the move.** Each command begins a round of the registration, which voided the answers of the new list. With two commands a second and distant witnesses, 9 of 20 simulated seeds had not moved after 15 s.
   Counting a stored token for a minute left 1 of 20, since a round could still end between the read and the store. Postponing the next round while a candidate is being asked left 0 of 40, and needs no such memory.
+- **A device that awaited itself.** It recognized its own entry only by reaching itself. With a wrong address there, or a NAT without hairpinning, a list of one or two left it without a majority. The key now decides.
+- **An order that undid a later visit.** Certificates had no sequence, so a station that was offline for an order, and then got a later certificate by `device install`, went back to the order's groups.
+  A return to a former group also reissued equal bytes, which `sign` showed as no change. Each reissue now has a revision.
+- **A wrong list above a missed one (R280).** Falling back to the superseded list was rejected: the administrators may have replaced it because its witnesses are compromised.
 
 ## Measured
 

@@ -196,7 +196,9 @@ func (c *SystemChange) describeCertificate(chain *record.Chain, header *record.H
 	if device := c.checkKey(certificate.Name, certificate.ComputeFingerprint(), fleet); device != nil {
 		known := device.ListCertificates()
 		index := slices.IndexFunc(known, func(other *record.Certificate) bool { return slices.Equal(other.Encode(), payload) })
-		if index < 0 || index < len(known)-1 {
+		if index >= 0 && slices.Equal(known[len(known)-1].Encode(), payload) { // An earlier release reissued equal bytes.
+			index = len(known) - 1
+		} else {
 			c.addWarning("this is NOT the roster's latest certificate of %q", certificate.Name)
 			index = len(known)
 		}

@@ -285,14 +285,18 @@ func (i *Issuer) isCurrent(issued *record.Certificate, template record.Certifica
 	if issued == nil {
 		return false
 	}
-	template.Issuer, template.Signature = i.issuerID, issued.Signature
+	template.Issuer, template.Signature, template.Extensions = i.issuerID, issued.Signature, issued.Extensions
 	return bytes.Equal(template.Encode(), issued.Encode())
 }
 
 // sign gives entry a certificate, unless it has one that the chain verifies.
 func (i *Issuer) sign(entry *roster.Device) (err error) {
 	if entry.Issued == nil || i.Chain.VerifyCertificate(entry.Issued, nil) != nil {
-		entry.Issued, err = i.Chain.IssueCertificate(entry.Certificate, i.Signer)
+		template := entry.Certificate
+		for _, earlier := range entry.EarlierCertificates {
+			template.SetRevision(max(template.GetRevision(), earlier.GetRevision()+1))
+		}
+		entry.Issued, err = i.Chain.IssueCertificate(template, i.Signer)
 	}
 	return err
 }

@@ -13,7 +13,7 @@ type Contact struct {
 	Address netip.AddrPort
 	// Link, in either direction, leads to the device that has answered at Address. It may be nil.
 	Link *link.Link
-	// IsOwn means that Address has led to this peer itself.
+	// IsOwn means that Address has led to this peer itself, or is an argument of SetOwnAddresses.
 	IsOwn, IsConnecting bool
 	// IsFailing means that there is no Link, and that the last attempt has failed.
 	IsFailing bool
@@ -27,6 +27,7 @@ func (o *Overlay) ListContacts() (bootstrap, pinned []Contact) {
 			if state := o.findConfiguredLink(c); state != nil {
 				contact.Link, contact.IsOwn = state.link, false
 			}
+			contact.IsOwn = contact.IsOwn || slices.Contains(o.discovery.ownAddresses, c.address)
 			contact.IsFailing = contact.Link == nil && c.failureCount > 0
 			contacts = append(contacts, contact)
 		}
@@ -34,6 +35,9 @@ func (o *Overlay) ListContacts() (bootstrap, pinned []Contact) {
 	}
 	return describe(o.discovery.bootstrap), describe(o.pinned)
 }
+
+// SetOwnAddresses names the configured addresses that stand for this peer, even if it cannot reach itself there.
+func (o *Overlay) SetOwnAddresses(addresses []netip.AddrPort) { o.discovery.ownAddresses = addresses }
 
 // HasPongSince reports whether a configured address has answered a ping at or after since.
 func (o *Overlay) HasPongSince(address netip.AddrPort, since time.Duration) bool {

@@ -38,6 +38,9 @@ const (
 
 // discovery holds the state of the search for descriptors.
 type discovery struct {
+	// ownAddresses is the argument of SetOwnAddresses.
+	ownAddresses []netip.AddrPort
+
 	bootstrap []*candidate
 	visits    []*linkState // the links with roleWitness and roleBootstrap
 	// contacts holds the bootstrap peers that have been queried in the current or the last round.

@@ -124,6 +124,13 @@ func (p *Peer) updateContacts(now time.Duration) {
 			pins = nil
 		}
 		p.witnesses.SetPins(pins)
+		var ownAddresses []netip.AddrPort
+		for index, text := range current.ListAddresses() {
+			if !slices.ContainsFunc(current, func(w system.Witness) bool { return w.Address == text && w.Fingerprint != own }) {
+				ownAddresses = append(ownAddresses, entries.Bootstrap[index]...)
+			}
+		}
+		p.overlay.SetOwnAddresses(ownAddresses)
 	}
 	p.witnesses.SetCandidates(now, candidates)
 	p.checkpoints.HandleContactsChanged(now)

@@ -28,6 +28,9 @@ const retryDelay = 5 * time.Second
 // ErrOtherDevice is the result of a certificate that another device's order holds, as at a spare.
 var ErrOtherDevice = errors.New("the certificate is for another device key")
 
+// errOutdated is the result of an order that the device gets only after a visit has brought it a later certificate.
+var errOutdated = errors.New("'device install' has brought a later certificate")
+
 // Device is the part of actuator.Device that a Service reads.
 type Device interface {
 	ListOrders(subject string, targets []string, floor record.Rank) []actuator.Order
@@ -242,6 +245,8 @@ func (s *Service) checkCertificate(payload []byte) error {
 		return ErrOtherDevice
 	case certificate.Serial != own.Serial || record.FormatDeviceTarget(certificate.Name) != record.FormatDeviceTarget(own.Name):
 		return fmt.Errorf("the certificate has name %q and serial %d, expected the device's own", certificate.Name, certificate.Serial)
+	case !s.usesOrderedCertificate() && certificate.GetRevision() < own.GetRevision():
+		return errOutdated
 	}
 	return s.config.VerifyCertificate(certificate)
 }
@@ -312,7 +317,7 @@ const reasonAwaitsDisk = "awaits the disk"
 
 func (s *Service) describeDueOrder(sub *subject) (state survey.State, reason string) {
 	switch err := sub.due.err; {
-	case errors.Is(err, ErrOtherDevice):
+	case errors.Is(err, ErrOtherDevice) || errors.Is(err, errOutdated):
 		return survey.StateSkipped, err.Error()
 	case err != nil:
 		return survey.StateFailed, err.Error()

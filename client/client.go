@@ -40,29 +40,25 @@ func New(dataDirectory string) *Client {
 }
 
 // GetStatus returns the peer's state and health.
-func (c *Client) GetStatus(ctx context.Context) (status Status, err error) {
-	err = c.Call(ctx, http.MethodGet, "/v1/status", nil, &status)
-	return status, err
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	return callEndpoint[Status](ctx, c, http.MethodGet, "/v1/status", nil)
 }
 
 // GetChain returns the peer's current chain, text-armored.
 func (c *Client) GetChain(ctx context.Context) (armoredChain []byte, err error) {
-	err = c.Call(ctx, http.MethodGet, "/v1/chain", nil, &armoredChain)
-	return armoredChain, err
+	return callEndpoint[[]byte](ctx, c, http.MethodGet, "/v1/chain", nil)
 }
 
 // PinChain makes the peer follow a text-armored chain that the caller vouches
 // for, and clears its fork alarm. It returns the status after the change.
-func (c *Client) PinChain(ctx context.Context, armoredChain []byte) (status Status, err error) {
-	err = c.Call(ctx, http.MethodPost, "/v1/chain/pin", armoredChain, &status)
-	return status, err
+func (c *Client) PinChain(ctx context.Context, armoredChain []byte) (Status, error) {
+	return callEndpoint[Status](ctx, c, http.MethodPost, "/v1/chain/pin", armoredChain)
 }
 
 // CloseSnapshot makes a recovering peer stop waiting for the witnesses that have not answered. That can
 // revert an actuator. It returns the status after the change.
-func (c *Client) CloseSnapshot(ctx context.Context) (status Status, err error) {
-	err = c.Call(ctx, http.MethodPost, "/v1/recovery/close", nil, &status)
-	return status, err
+func (c *Client) CloseSnapshot(ctx context.Context) (Status, error) {
+	return callEndpoint[Status](ctx, c, http.MethodPost, "/v1/recovery/close", nil)
 }
 
 // Call makes one request to any endpoint of the API. A request of type []byte
@@ -70,19 +66,13 @@ func (c *Client) CloseSnapshot(ctx context.Context) (status Status, err error) {
 // type *[]byte receives the body as is, and any other non-nil response is
 // decoded from JSON. An empty body leaves response unchanged.
 func (c *Client) Call(ctx context.Context, method, path string, request, response any) error {
-	content, isRaw := request.([]byte)
-	if !isRaw && request != nil {
-		var err error
-		if content, err = json.Marshal(request); err != nil {
-			return fmt.Errorf("encode request: %w", err)
-		}
-	}
-	body, err := c.openResponse(ctx, method, path, content)
+	received, err := c.sendRequest(ctx, method, path, request)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = body.Close() }()
-	if content, err = io.ReadAll(body); err != nil {
+	defer func() { _ = received.Body.Close() }()
+	content, err := io.ReadAll(received.Body)
+	if err != nil {
 		return c.wrapConnectionError(ctx, err)
 	}
 	if rawResponse, isRaw := response.(*[]byte); isRaw {
@@ -98,17 +88,20 @@ func (c *Client) Call(ctx context.Context, method, path string, request, respons
 	return nil
 }
 
-// openResponse returns the body of a successful response.
-func (c *Client) openResponse(ctx context.Context, method, path string, content []byte) (io.ReadCloser, error) {
-	response, err := c.sendRequest(ctx, method, path, content)
-	if err != nil {
-		return nil, err
-	}
-	return response.Body, nil
+// callEndpoint is Client.Call, and returns the response.
+func callEndpoint[Response any](ctx context.Context, c *Client, method, path string, request any) (response Response, err error) {
+	err = c.Call(ctx, method, path, request, &response)
+	return response, err
 }
 
-// sendRequest returns a successful response, whose body the caller must close.
-func (c *Client) sendRequest(ctx context.Context, method, path string, content []byte) (*http.Response, error) {
+// sendRequest encodes body as Call does. It returns a successful response, whose body the caller must close.
+func (c *Client) sendRequest(ctx context.Context, method, path string, body any) (_ *http.Response, err error) {
+	content, isRaw := body.([]byte)
+	if !isRaw && body != nil {
+		if content, err = json.Marshal(body); err != nil {
+			return nil, fmt.Errorf("encode request: %w", err)
+		}
+	}
 	request, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, bytes.NewReader(content))
 	if err != nil {
 		return nil, err

@@ -23,16 +23,14 @@ const maxLineSize = 256 << 10
 
 // GetOrder returns the log entry of the order with the given ID, or an Error
 // with CodeNotFound.
-func (c *Client) GetOrder(ctx context.Context, id string) (order Order, err error) {
-	err = c.Call(ctx, http.MethodGet, "/v1/orders/"+url.PathEscape(id), nil, &order)
-	return order, err
+func (c *Client) GetOrder(ctx context.Context, id string) (Order, error) {
+	return callEndpoint[Order](ctx, c, http.MethodGet, "/v1/orders/"+url.PathEscape(id), nil)
 }
 
 // GetOrderRecord returns the signed, text-armored record of an order, or an
 // Error with CodeNotFound.
 func (c *Client) GetOrderRecord(ctx context.Context, id string) (armoredRecord []byte, err error) {
-	err = c.Call(ctx, http.MethodGet, "/v1/orders/"+url.PathEscape(id)+"/record", nil, &armoredRecord)
-	return armoredRecord, err
+	return callEndpoint[[]byte](ctx, c, http.MethodGet, "/v1/orders/"+url.PathEscape(id)+"/record", nil)
 }
 
 // ReadOrders iterates over the log, from the entry after the cursor to the
@@ -67,11 +65,11 @@ func (c *Client) ReadIncompleteHeads(ctx context.Context) iter.Seq2[Order, error
 // ends. It waits while the daemon is down, and resumes without a gap or a
 // repetition.
 func (c *Client) FollowOrders(ctx context.Context, afterCursor string) iter.Seq2[Order, error] {
-	return func(yield func(Order, error) bool) {
+	return iterateScan(func(handle func(Order) bool) error {
 		cursor, isStopped := afterCursor, false
-		err := c.retryWhileUnavailable(ctx, func() error {
+		return c.retryWhileUnavailable(ctx, func() error {
 			err := c.scanOrders(ctx, "/v1/events?after="+url.QueryEscape(cursor), func(order Order) bool {
-				cursor, isStopped = order.Cursor, !yield(order, nil)
+				cursor, isStopped = order.Cursor, !handle(order)
 				return !isStopped
 			})
 			if err == nil && !isStopped {
@@ -79,10 +77,7 @@ func (c *Client) FollowOrders(ctx context.Context, afterCursor string) iter.Seq2
 			}
 			return err
 		})
-		if err != nil {
-			yield(Order{}, err)
-		}
-	}
+	})
 }
 
 func (c *Client) iterateOrders(ctx context.Context, path string) iter.Seq2[Order, error] {

@@ -110,12 +110,11 @@ func (c *Client) Publish(ctx context.Context, armoredRecord []byte) (PublishResu
 	return c.publish(ctx, "/v1/records", armoredRecord)
 }
 
-func (c *Client) publish(ctx context.Context, path string, request any) (result PublishResult, err error) {
+func (c *Client) publish(ctx context.Context, path string, request any) (PublishResult, error) {
 	if c.SkipsConfirmation {
 		path += "?wait=local"
 	}
-	err = c.Call(ctx, http.MethodPost, path, request, &result)
-	return result, err
+	return callEndpoint[PublishResult](ctx, c, http.MethodPost, path, request)
 }
 
 // Confirm waits, once for all of ids, until other peers have those records or their transfer makes no more progress.

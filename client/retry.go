@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/wait"
 )
 
 const (
@@ -26,10 +28,8 @@ func (c *Client) retryWhileUnavailable(ctx context.Context, request func() error
 			reportTime = time.Now()
 			c.OnRetry(err)
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, retryInterval) {
 			return ctx.Err()
-		case <-time.After(retryInterval):
 		}
 	}
 }

@@ -49,7 +49,6 @@ type StationStateList struct {
 }
 
 // ListStationStates returns the next states that have changed after cursor, which starts at 0. It asks no station.
-func (c *Client) ListStationStates(ctx context.Context, cursor uint64) (listed StationStateList, err error) {
-	err = c.Call(ctx, http.MethodGet, "/v1/states?after="+strconv.FormatUint(cursor, 10), nil, &listed)
-	return listed, err
+func (c *Client) ListStationStates(ctx context.Context, cursor uint64) (StationStateList, error) {
+	return callEndpoint[StationStateList](ctx, c, http.MethodGet, "/v1/states?after="+strconv.FormatUint(cursor, 10), nil)
 }

@@ -21,7 +21,6 @@ type StoreResult struct {
 
 // StoreOrders is Publish with SkipsConfirmation for each of request.Orders in sequence, but they share their syncs.
 // A daemon of an earlier release answers with CodeNotFound.
-func (c *Client) StoreOrders(ctx context.Context, request StoreRequest) (results []StoreResult, err error) {
-	err = c.Call(ctx, http.MethodPost, "/v1/batches", request, &results)
-	return results, err
+func (c *Client) StoreOrders(ctx context.Context, request StoreRequest) ([]StoreResult, error) {
+	return callEndpoint[[]StoreResult](ctx, c, http.MethodPost, "/v1/batches", request)
 }

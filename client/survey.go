@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"iter"
 	"net/http"
 	"slices"
@@ -161,9 +160,8 @@ type SavedResultList struct {
 }
 
 // ListSavedResults returns the results of this peer's earlier surveys for 1 to 1,000 orders. It asks no station.
-func (c *Client) ListSavedResults(ctx context.Context, orderIDs []string) (saved SavedResultList, err error) {
-	err = c.Call(ctx, http.MethodPost, "/v1/results", SurveyRequest{OrderIDs: orderIDs}, &saved)
-	return saved, err
+func (c *Client) ListSavedResults(ctx context.Context, orderIDs []string) (SavedResultList, error) {
+	return callEndpoint[SavedResultList](ctx, c, http.MethodPost, "/v1/results", SurveyRequest{OrderIDs: orderIDs})
 }
 
 // Receipt is a device's signed statement in one survey.
@@ -211,16 +209,12 @@ func (c *Client) Survey(ctx context.Context, request SurveyRequest) iter.Seq2[Su
 }
 
 func (c *Client) scanUpdates(ctx context.Context, request SurveyRequest, handle func(SurveyUpdate) bool) error {
-	content, err := json.Marshal(request)
-	if err != nil {
-		return fmt.Errorf("encode request: %w", err)
-	}
-	body, err := c.openResponse(ctx, http.MethodPost, "/v1/surveys", content)
+	response, err := c.sendRequest(ctx, http.MethodPost, "/v1/surveys", request)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = body.Close() }()
-	for decoder := json.NewDecoder(body); ; {
+	defer func() { _ = response.Body.Close() }()
+	for decoder := json.NewDecoder(response.Body); ; {
 		var update SurveyUpdate
 		if err := decoder.Decode(&update); err != nil {
 			return c.wrapConnectionError(ctx, err)

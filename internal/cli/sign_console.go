@@ -23,6 +23,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/console"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/parallel"
+	"marrowbasin.example/quorumcast/internal/wait"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -124,10 +125,7 @@ func (b *inbox) update(change func()) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	change()
-	select {
-	case b.changed <- struct{}{}:
-	default:
-	}
+	wait.Notify(b.changed)
 }
 
 // serveCommands returns at the end of the input or, without --follow, once no proposal waits.
@@ -201,7 +199,7 @@ func (b *inbox) getProgress(isInputEnded bool, onLoaded func()) (isDone bool, er
 
 // followSource keeps the proposals of one console current, until ctx ends or the console refuses the key.
 func (b *inbox) followSource(ctx context.Context, source *proposalSource) {
-	for isEnded := false; !isEnded && ctx.Err() == nil; console.Sleep(ctx, reconnectionDelay) {
+	for isEnded := false; !isEnded && ctx.Err() == nil; wait.Sleep(ctx, reconnectionDelay) {
 		err := wrapConsoleError(source.Client, b.readSource(ctx, source))
 		if ctx.Err() != nil {
 			return

@@ -13,6 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/console"
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/wait"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -167,7 +168,7 @@ func (b *inbox) sendQueuedAnswers(ctx context.Context, source *proposalSource) {
 			b.update(func() { hasRetry = b.recordAttempt(source, a, proposal, err) || hasRetry })
 		}
 		if hasRetry {
-			console.Sleep(ctx, reconnectionDelay)
+			wait.Sleep(ctx, reconnectionDelay)
 		}
 	}
 }

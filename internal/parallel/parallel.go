@@ -2,6 +2,7 @@
 package parallel
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,25 @@ import (
 // ForEach calls process for each index below count, on every processor.
 func ForEach(count int, process func(index int) error) error {
 	return ForEachWith(runtime.GOMAXPROCS(0), count, process)
+}
+
+// Map is slicesx.MapOrFail on every processor. After an error, the results are incomplete.
+func Map[In, Out any](elements []In, convert func(In) (Out, error)) ([]Out, error) {
+	converted := make([]Out, len(elements))
+	return converted, ForEach(len(elements), func(index int) (err error) {
+		converted[index], err = convert(elements[index])
+		return err
+	})
+}
+
+// TryEach is ForEach, but continues after a failure. It returns the result of each call.
+func TryEach(count int, process func(index int) error) []error {
+	failures := make([]error, count)
+	_ = ForEach(count, func(index int) error { // This function never fails.
+		failures[index] = process(index)
+		return nil
+	})
+	return failures
 }
 
 // ForEachWith calls process for each index below count, on up to workerCount
@@ -34,10 +54,5 @@ func ForEachWith(workerCount, count int, process func(index int) error) error {
 		})
 	}
 	workers.Wait()
-	for _, err := range failures {
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return cmp.Or(failures...)
 }

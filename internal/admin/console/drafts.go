@@ -195,8 +195,5 @@ func (d *drafter) findOrdersToCancel(log *inforce.Log, idPrefix string) (orders 
 	case proposal.State == StateOpen:
 		d.warnings = append(d.warnings, fmt.Sprintf("proposal %.12s can still be signed before its cancellation; withdraw it now", proposal.ID))
 	}
-	for _, file := range document.Files() {
-		orders = append(orders, inforce.NewOrder(record.OrderID(file.ID()), file.Header(), file.Payload(), d.getTime().UnixMilli()))
-	}
-	return orders, nil
+	return inforce.NewOrders(document, d.getTime().UnixMilli()), nil
 }

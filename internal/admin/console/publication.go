@@ -12,6 +12,8 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/parallel"
+	"marrowbasin.example/quorumcast/internal/slicesx"
+	"marrowbasin.example/quorumcast/internal/wait"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -38,10 +40,7 @@ func (s *Server) runPublications(ctx context.Context) {
 				defer stored.Delete(id)
 				s.completePublication(ctx, id, func() {
 					stored.Store(id, true)
-					select {
-					case progress <- struct{}{}:
-					default:
-					}
+					wait.Notify(progress)
 				})
 			})
 		}
@@ -111,7 +110,7 @@ func (s *Server) completePublication(ctx context.Context, id string, onStored fu
 			}
 			return nil
 		})
-		if s.SetProblem("record a publication", err); err == nil && proposal.State != StatePublishing || !Sleep(ctx, pollInterval) {
+		if s.SetProblem("record a publication", err); err == nil && proposal.State != StatePublishing || !wait.Sleep(ctx, pollInterval) {
 			return
 		}
 	}
@@ -164,10 +163,7 @@ func (s *Server) storeOrders(ctx context.Context, files []*record.File, deadline
 
 // confirmOrders returns an error as storeOrders does. The warnings say why stations will not act on some of the orders.
 func (s *Server) confirmOrders(ctx context.Context, files []*record.File, onStored func()) (warnings []string, err error) {
-	ids := make([]string, len(files))
-	for index, file := range files {
-		ids[index] = file.ID().String()
-	}
+	ids := slicesx.Map(files, func(file *record.File) string { return file.ID().String() })
 	firstEffects, err := s.peer.GetEffects(ctx, ids)
 	if err != nil {
 		return nil, err

@@ -17,6 +17,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/internal/protocol/system"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -46,11 +47,10 @@ func (s *Server) readHeads(ctx context.Context, subjects map[string]bool) (map[s
 	return inforce.GroupBySubject(heads), nil
 }
 
-func listScopes(document *record.Document) (scopes []OrderScope) {
-	for _, file := range document.Files() {
-		scopes = append(scopes, OrderScope{file.Header().Subject, file.Header().TargetGroups})
-	}
-	return scopes
+func listScopes(document *record.Document) []OrderScope {
+	return slicesx.Map(document.Files(), func(file *record.File) OrderScope {
+		return OrderScope{file.Header().Subject, file.Header().TargetGroups}
+	})
 }
 
 // replacedOrders describes the orders in force for a list of scopes. The zero value has none.
@@ -60,10 +60,9 @@ type replacedOrders struct {
 }
 
 func (s *Server) findReplacedOrders(ctx context.Context, scopes []OrderScope) (replaced replacedOrders, err error) {
-	drafts := make([]drafting.Draft, len(scopes))
-	for index, scope := range scopes {
-		drafts[index] = drafting.Draft{Subject: scope.Subject, Targets: scope.TargetGroups}
-	}
+	drafts := slicesx.Map(scopes, func(scope OrderScope) drafting.Draft {
+		return drafting.Draft{Subject: scope.Subject, Targets: scope.TargetGroups}
+	})
 	if replaced.heads, err = s.readHeads(ctx, drafting.ListSubjects(drafts)); err == nil {
 		replaced.replacements, _ = drafting.LearnVersions(s.chain.Load(), drafts, replaced.heads, s.options.GetRoster()) // The peer has verified them.
 	}
@@ -86,10 +85,7 @@ func (r replacedOrders) listOrders() (orders []*inforce.Order) {
 
 // readRecords returns the signed record of each distinct order. After an error, it still returns the others.
 func (s *Server) readRecords(ctx context.Context, orders []*inforce.Order) (records []string, failure error) {
-	var ids []string
-	for _, order := range orders {
-		ids = append(ids, order.Rank.ID.String())
-	}
+	ids := slicesx.Map(orders, func(order *inforce.Order) string { return order.Rank.ID.String() })
 	slices.Sort(ids)
 	ids = slices.Compact(ids)
 	records, failures := make([]string, len(ids)), make([]error, len(ids))
@@ -144,8 +140,7 @@ func summarizeOrder(order *inforce.Order) OrderSummary {
 
 func (s *Server) describeOrders(document *record.Document, replaced replacedOrders) []Order {
 	orders, fleet := make([]Order, len(document.Files())), s.options.GetRoster()
-	for index, file := range document.Files() {
-		order := inforce.NewOrder(record.OrderID(file.ID()), file.Header(), file.Payload(), 0)
+	for index, order := range inforce.NewOrders(document, 0) {
 		orders[index] = Order{
 			OrderSummary: summarizeOrder(order), Subject: order.Subject, IssuedAt: client.NewTimestamp(order.IssuedAt),
 			ExpiresAt: client.NewTimestamp(order.ExpiresAt), Version: order.Rank.Version, StationCount: len(fleet.ListTargeted(order.Targets)),

@@ -1,18 +1,18 @@
 package console
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
-	"net/url"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/httpjson"
 )
 
 // contentPolicy allows no inline script, so users' text could not run even if it became markup.
@@ -114,6 +114,7 @@ func GetCaller(request *http.Request) Caller {
 // a browser never adds by itself, so neither a forged cross-site request nor DNS rebinding has any.
 func (s *Server) Handle(route Route, handler http.HandlerFunc) {
 	s.routes = append(s.routes, route)
+	parameters := slices.Sorted(maps.Keys(route.Query))
 	s.mux.HandleFunc(route.Pattern, func(writer http.ResponseWriter, request *http.Request) {
 		caller, err := Caller{getSourceName(request.RemoteAddr), roleAnonymous}, error(nil)
 		if route.Role != roleAnonymous {
@@ -122,7 +123,7 @@ func (s *Server) Handle(route Route, handler http.HandlerFunc) {
 		if err == nil && !caller.Role.includes(route.Role) {
 			err = client.NewError(CodeForbidden, "%s has the role %s, and this request needs %s", caller.Name, caller.Role, route.Role)
 		}
-		if err = cmp.Or(err, checkQuery(request.URL.RawQuery, route.Query)); err == nil {
+		if err = cmp.Or(err, httpjson.CheckQuery(request.URL.RawQuery, parameters)); err == nil {
 			err = s.limiter.admitRequest(caller)
 		}
 		if err != nil {
@@ -133,19 +134,6 @@ func (s *Server) Handle(route Route, handler http.HandlerFunc) {
 		request.Body = http.MaxBytesReader(writer, request.Body, cmp.Or(route.MaxBodySize, maxSmallBodySize))
 		handler(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
 	})
-}
-
-func checkQuery(query string, parameters map[string]string) error {
-	values, err := url.ParseQuery(query)
-	if err != nil {
-		return newInvalidError("the query: %v", err)
-	}
-	for name := range values {
-		if _, isKnown := parameters[name]; !isKnown {
-			return newInvalidError("the query parameter %.40q is unknown; see /v1/openapi.json", name)
-		}
-	}
-	return nil
 }
 
 // HandleJSON is Server.Handle for a function of the decoded body. A Request of struct{} means that there is no body.
@@ -165,30 +153,22 @@ func HandleJSON[Request, Response any](s *Server, route Route, handle func(*http
 		defer cancel()
 		if response, err := handle(request.WithContext(ctx), body); err != nil {
 			WriteError(writer, err)
-		} else {
-			writeJSON(writer, http.StatusOK, response)
+		} else if err := httpjson.Write(writer, http.StatusOK, response); err != nil {
+			WriteError(writer, err)
 		}
 	})
 }
 
-// decodeBody refuses an unknown field, since a misspelled one could change the meaning of an order.
 func decodeBody(body io.Reader, target any) error {
 	content, err := io.ReadAll(body)
-	if err == nil && !utf8.Valid(content) { // The decoder would replace those bytes in a subject or a payload.
-		err = errors.New("it is not UTF-8")
-	}
-	decoder := json.NewDecoder(bytes.NewReader(content))
-	if decoder.DisallowUnknownFields(); err == nil {
-		err = decoder.Decode(target)
-	}
 	if tooLarge, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return client.NewError(client.CodeTooLarge, "the request's body exceeds %d bytes", tooLarge.Limit)
 	} else if err != nil {
-		return newInvalidError("the request's body: %.300v", err)
-	} else if len(bytes.TrimSpace(content[decoder.InputOffset():])) > 0 {
-		return newInvalidError("the request's body has more than one JSON value")
+		return newInvalidError("request body: %.300v", err)
+	} else if !utf8.Valid(content) { // The decoder would replace those bytes in a subject or a payload.
+		return newInvalidError("request body: it is not UTF-8")
 	}
-	return nil
+	return httpjson.Decode(content, target)
 }
 
 func newInvalidError(format string, arguments ...any) error {
@@ -210,11 +190,5 @@ func WriteError(writer http.ResponseWriter, err error) {
 	if answer.Code == CodeUnauthorized {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	writeJSON(writer, cmp.Or(statusesByCode[answer.Code], http.StatusBadRequest), &answer)
-}
-
-func writeJSON(writer http.ResponseWriter, status int, value any) {
-	writer.Header().Set("Content-Type", "application/json")
-	writer.WriteHeader(status)
-	_ = json.NewEncoder(writer).Encode(value) // The caller may have gone.
+	_ = httpjson.Write(writer, cmp.Or(statusesByCode[answer.Code], http.StatusBadRequest), &answer) // Two strings always encode.
 }

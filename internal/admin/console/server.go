@@ -25,6 +25,8 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/slicesx"
+	"marrowbasin.example/quorumcast/internal/wait"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -113,9 +115,7 @@ func (s *Server) listen() (err error) {
 		}
 		s.tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
 		scheme, hosts = "https", slices.DeleteFunc(slices.Clone(certificate.Leaf.DNSNames), func(name string) bool { return strings.Contains(name, "*") })
-		for _, ip := range certificate.Leaf.IPAddresses {
-			hosts = append(hosts, ip.String())
-		}
+		hosts = append(hosts, slicesx.Map(certificate.Leaf.IPAddresses, net.IP.String)...)
 	} else if !IsLoopbackHost(host) {
 		return fmt.Errorf("the console's address %q is not a loopback address; add --tls-cert and --tls-key", address)
 	}
@@ -125,9 +125,7 @@ func (s *Server) listen() (err error) {
 	urls := slices.Clone(s.options.URLs)
 	if len(urls) == 0 {
 		_, port, _ := net.SplitHostPort(s.listener.Addr().String())
-		for _, host := range hosts {
-			urls = append(urls, scheme+"://"+net.JoinHostPort(host, port))
-		}
+		urls = slicesx.Map(hosts, func(host string) string { return scheme + "://" + net.JoinHostPort(host, port) })
 	}
 	s.sessions, err = newSessionTable(urls)
 	return err
@@ -186,19 +184,9 @@ func (s *Server) Serve(ctx context.Context) (err error) {
 // repeatJob calls job until ctx ends, with pollInterval between the calls.
 func (s *Server) repeatJob(ctx context.Context, name string, job func(context.Context) error) {
 	for err := job(ctx); ctx.Err() == nil; err = job(ctx) {
-		if s.SetProblem(name, err); !Sleep(ctx, pollInterval) {
+		if s.SetProblem(name, err); !wait.Sleep(ctx, pollInterval) {
 			return
 		}
-	}
-}
-
-// Sleep reports whether duration has passed before ctx ended.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }
 
@@ -244,9 +232,5 @@ func (s *Server) getInformation(request *http.Request, _ struct{}) (Information,
 }
 
 func listNames(administrators []record.Administrator) []string {
-	names := make([]string, len(administrators))
-	for index, administrator := range administrators {
-		names[index] = administrator.Name
-	}
-	return names
+	return slicesx.Map(administrators, func(administrator record.Administrator) string { return administrator.Name })
 }

@@ -6,6 +6,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 )
 
 const alarmClonedIdentity = "cloned_identity"
@@ -92,9 +93,7 @@ func (r *Report) listAlarms(problems []client.Problem) []string {
 		func(order *Order) bool { return order.MissedSeal })
 	addOrderAlarm("this peer does not hold the order, so its subject and targets are unknown", func(order *Order) bool { return !order.isKnown })
 	alarms = append(alarms, r.listGaps((*Order).describeRosterGap)...)
-	for _, problem := range problems {
-		alarms = append(alarms, DescribeProblem(problem))
-	}
+	alarms = append(alarms, slicesx.Map(problems, DescribeProblem)...)
 	stationCounts := map[string]int{}
 	for index := range r.Stations {
 		for _, name := range r.Stations[index].Alarms {

@@ -13,6 +13,8 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/slicesx"
+	"marrowbasin.example/quorumcast/internal/wait"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -116,14 +118,9 @@ func newSurvey(fleet *roster.Roster, orders []client.Order, status client.Status
 		receipts: map[uint32]*receipt{}, isRevoked: map[uint32]bool{}, distinctResults: map[string]*[]client.OrderResult{},
 		initialGeneration: status.Generation, isOwnEarlier: map[client.EarlierOrders]bool{},
 	}
-	for _, order := range orders {
-		s.sortedIDs = append(s.sortedIDs, order.ID)
-	}
+	s.sortedIDs = slicesx.Map(orders, func(order client.Order) string { return order.ID })
 	slices.Sort(s.sortedIDs)
-	s.signedIDs = s.sortedIDs
-	for _, order := range orders {
-		s.resultIndexes = append(s.resultIndexes, slices.Index(s.sortedIDs, order.ID))
-	}
+	s.signedIDs, s.resultIndexes = s.sortedIDs, slicesx.Map(orders, func(order client.Order) int { return slices.Index(s.sortedIDs, order.ID) })
 	if options.OmitsUntargeted {
 		s.devices = slices.DeleteFunc(slices.Clone(s.devices), newTargetMatcher(orders).isUntargeted)
 	}
@@ -169,10 +166,7 @@ func (s *Survey) requestSurvey(ctx context.Context, request client.SurveyRequest
 	queueDeadline := time.Now().Add(maxQueueDuration)
 	err := s.readUpdates(ctx, request, onUpdate)
 	for client.HasCode(err, client.CodeRateLimited) && time.Now().Before(queueDeadline) {
-		select {
-		case <-ctx.Done():
-		case <-time.After(retryDelay):
-		}
+		wait.Sleep(ctx, retryDelay)
 		err = s.readUpdates(ctx, request, onUpdate)
 	}
 	return err

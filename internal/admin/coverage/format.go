@@ -16,6 +16,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/sheet"
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 )
 
 const (
@@ -53,7 +54,7 @@ func (r *Report) WriteCSV(output io.Writer) error {
 		for _, result := range results {
 			orders := allOrders
 			if len(result.Orders) > 0 && len(result.Orders) < len(r.Orders) {
-				orders = strings.Join(r.listOrderNames(result.Orders), "; ")
+				orders = strings.Join(slicesx.Map(result.Orders, func(index int) string { return r.Orders[index].formatCell() }), "; ")
 			}
 			_ = writer.Write([]string{
 				sheet.ProtectCell(station.Name), fmt.Sprint(station.Serial), sheet.ProtectCell(station.Region), strconv.FormatBool(station.Targeted),
@@ -74,23 +75,14 @@ func formatTimestamp(timestamp client.Timestamp) string {
 	return timestamp.String()
 }
 
-func (r *Report) listOrderNames(indexes []int) (names []string) {
-	for _, index := range indexes {
-		names = append(names, r.Orders[index].formatShortID()+" "+r.Orders[index].Subject)
-	}
-	return names
-}
+func (o Order) formatCell() string { return o.formatShortID() + " " + o.Subject }
 
 // describeAllOrders names only the first orders, since every row can repeat it.
 func (r *Report) describeAllOrders() string {
-	indexes := make([]int, len(r.Orders))
-	for index := range indexes {
-		indexes[index] = index
+	if len(r.Orders) == 1 {
+		return r.Orders[0].formatCell()
 	}
-	if len(indexes) == 1 {
-		return r.listOrderNames(indexes)[0]
-	}
-	return "all: " + joinFirst(r.listOrderNames(indexes), "; ")
+	return "all: " + joinFirst(slicesx.Map(r.Orders, Order.formatCell), "; ")
 }
 
 // WriteTable ends with the summary, which a long list would otherwise push off the screen.
@@ -190,10 +182,7 @@ func (r *Report) formatVersions() string {
 }
 
 func (r *Report) formatNotes(station *Station) string {
-	var notes []string
-	for _, name := range station.Alarms {
-		notes = append(notes, "ALARM "+name)
-	}
+	notes := slicesx.Map(station.Alarms, func(name string) string { return "ALARM " + name })
 	if !station.Targeted {
 		notes = append(notes, "not targeted")
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -263,10 +264,7 @@ func describeResults(results []Result, orders []Order, includesAll bool) string 
 		if !includesAll && !result.State.NeedsAttention() && (result.State != StateApplied || result.Detail == "") {
 			continue
 		}
-		var subjects []string
-		for _, index := range result.Orders {
-			subjects = append(subjects, cmp.Or(orders[index].Subject, orders[index].formatShortID()))
-		}
+		subjects := slicesx.Map(result.Orders, func(index int) string { return cmp.Or(orders[index].Subject, orders[index].formatShortID()) })
 		parts = append(parts, joinFirst(subjects, ", ")+" "+result.describe())
 	}
 	return joinFirst(parts, "; ")

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"marrowbasin.example/quorumcast/internal/slicesx"
 )
 
 // State is the coverage of an order at a station.
@@ -104,10 +106,7 @@ func listShownStates(counts ...Counts) []State {
 }
 
 func (c *Counts) formatStates() string {
-	var parts []string
-	for _, state := range listShownStates(*c) {
-		parts = append(parts, fmt.Sprintf("%d %s", *c.getCounter(state), state))
-	}
+	parts := slicesx.Map(listShownStates(*c), func(state State) string { return fmt.Sprintf("%d %s", *c.getCounter(state), state) })
 	if c.Earlier > 0 {
 		return fmt.Sprintf("%s; %d of these by earlier receipts, without an answer now", strings.Join(parts, ", "), c.Earlier)
 	}

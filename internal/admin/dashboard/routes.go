@@ -1,16 +1,15 @@
 package dashboard
 
 import (
-	"fmt"
 	"maps"
 	"net/http"
 	"strconv"
-	"strings"
 	"unicode/utf8"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/console"
 	"marrowbasin.example/quorumcast/internal/admin/fleet"
+	"marrowbasin.example/quorumcast/internal/metrics"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -168,30 +167,24 @@ func (r *routes) serveTable(writer http.ResponseWriter, request *http.Request) {
 	_ = fleet.WriteCSV(writer, stations) // The caller may have gone.
 }
 
-var labelEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
-
 func (r *routes) serveMetrics(writer http.ResponseWriter, _ *http.Request) {
 	summary, _ := r.fleet.Summarize(fleet.Query{}) // An empty query is valid.
 	orders := r.fleet.SearchOrders("", true, 0)
-	writer.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-	startFamily := func(name, help string) string {
-		name = "quorumcast_fleet_" + name
-		fmt.Fprintf(writer, "# HELP %s %s\n# TYPE %[1]s gauge\n", name, help)
-		return name
-	}
-	name := startFamily("stations", "Stations of the roster, by condition.")
+	var page metrics.Page
+	page.StartFamily("fleet_stations", "Stations of the roster, by condition.")
 	for _, condition := range fleet.Conditions {
-		fmt.Fprintf(writer, "%s{condition=%q} %d\n", name, condition, summary.Counts[condition])
+		page.AddSample(float64(summary.Counts[condition]), "condition", string(condition))
 	}
-	fmt.Fprintln(writer, startFamily("alarms", "Problems of the operator's peer, which make the other values outdated."), len(summary.Alarms))
-	fmt.Fprintln(writer, startFamily("dark_stations", "Stations that have not answered their latest survey."), summary.SilentCount)
+	page.AddMetric("fleet_alarms", "Problems of the operator's peer, which make the other values outdated.", float64(len(summary.Alarms)))
+	page.AddMetric("fleet_dark_stations", "Stations that have not answered their latest survey.", float64(summary.SilentCount))
 	for _, fault := range []string{survey.FaultDrifted, survey.FaultUnreadable, survey.FaultUnmonitored} {
-		fmt.Fprintln(writer, startFamily(fault+"_stations", "Stations with an applied setpoint whose equipment is "+fault+"."), summary.AlarmCounts[fault])
+		page.AddMetric("fleet_"+fault+"_stations", "Stations with an applied setpoint whose equipment is "+fault+".", float64(summary.AlarmCounts[fault]))
 	}
-	fmt.Fprintln(writer, startFamily("open_orders", "Orders that need attention at some station."), orders.OpenCount)
-	fmt.Fprintln(writer, startFamily("failed_orders", "Orders that have failed or were skipped at some station."), orders.FailedCount)
-	name = startFamily("watched_station_dark", "1 for each of up to 1000 watched stations that has not answered its latest survey.")
+	page.AddMetric("fleet_open_orders", "Orders that need attention at some station.", float64(orders.OpenCount))
+	page.AddMetric("fleet_failed_orders", "Orders that have failed or were skipped at some station.", float64(orders.FailedCount))
+	page.StartFamily("fleet_watched_station_dark", "1 for each of up to 1000 watched stations that has not answered its latest survey.")
 	for _, station := range r.fleet.ListDarkStations(maxMetricStationCount) {
-		fmt.Fprintf(writer, "%s{station=\"%s\"} 1\n", name, labelEscaper.Replace(station))
+		page.AddSample(1, "station", station)
 	}
+	page.WriteResponse(writer)
 }

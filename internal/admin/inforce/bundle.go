@@ -10,6 +10,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/courier"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/parallel"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -57,8 +58,6 @@ func (l *Log) PackBundle(isSelected func(targets []string) bool, isForOneDevice 
 	for _, page := range slices.Concat[[]record.Page](authority.ListSealPages(), authority.ListDevicePages()) {
 		bundle.Authority.Pages = append(bundle.Authority.Pages, page)
 	}
-	for _, amendment := range authority.ListAmendments() {
-		bundle.Authority.Amendments = append(bundle.Authority.Amendments, amendment.Encode())
-	}
+	bundle.Authority.Amendments = slicesx.Map(authority.ListAmendments(), (*record.SignedAmendment).Encode)
 	return bundle, err
 }

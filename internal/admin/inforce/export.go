@@ -95,12 +95,8 @@ func parseDocument(input io.Reader, chain *record.Chain, _ map[string]bool, now 
 	if files[0].Header() == nil {
 		return nil, fmt.Errorf("the record is a %s, expected an order or a batch", files[0].Type())
 	}
-	orders := make([]*Order, len(files))
-	return orders, parallel.ForEach(len(files), func(index int) error {
-		verified, err := chain.VerifyOrderFile(files[index], nil)
-		if err == nil {
-			orders[index] = NewOrder(verified.ID(), verified.Header(), files[index].Payload(), now)
-		}
+	return NewOrders(document, now), parallel.ForEach(len(files), func(index int) error {
+		_, err := chain.VerifyOrderFile(files[index], nil)
 		return err
 	})
 }
@@ -110,11 +106,7 @@ func parseExport(input io.Reader, chain *record.Chain, subjects map[string]bool,
 	if err != nil {
 		return nil, fmt.Errorf("%w; export the file again", err)
 	}
-	orders := make([]*Order, len(lines))
-	return orders, parallel.ForEach(len(lines), func(index int) (err error) {
-		orders[index], err = verifyEnvelope(chain, lines[index].Envelope, lines[index].Payload, now)
-		return err
-	})
+	return parallel.Map(lines, func(line exportLine) (*Order, error) { return verifyEnvelope(chain, line.Envelope, line.Payload, now) })
 }
 
 func selectLines(input io.Reader, subjects map[string]bool) (selected []exportLine, err error) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -42,6 +43,13 @@ func NewOrder(id record.OrderID, header *record.Header, payload []byte, now int6
 		ExpiresAt: header.ExpiresAt, IsOneShot: header.OneShot, IsTombstone: header.Tombstone,
 		IsExpired: hasExpired(header.ExpiresAt, now), Payload: payload, Predecessor: header.Predecessor,
 	}
+}
+
+// NewOrders is NewOrder for each order of document.
+func NewOrders(document *record.Document, now int64) []*Order {
+	return slicesx.Map(document.Files(), func(file *record.File) *Order {
+		return NewOrder(record.OrderID(file.ID()), file.Header(), file.Payload(), now)
+	})
 }
 
 func hasExpired(expiresAt, now int64) bool { return expiresAt != 0 && expiresAt <= now }

@@ -17,6 +17,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/dashboard"
 	"marrowbasin.example/quorumcast/internal/cli/localcluster"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/wait"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -95,7 +96,7 @@ func proposeExamples(ctx context.Context, url, token string) error {
 		if err := operator.Call(ctx, http.MethodPost, "/v1/proposals", console.ProposalRequest{Record: draft.Record, Reason: example.reason}, &struct{}{}); err != nil {
 			return err
 		}
-		console.Sleep(ctx, (credentials.Threshold+1)*reviewDelay)
+		wait.Sleep(ctx, (credentials.Threshold+1)*reviewDelay)
 	}
 	return nil
 }
@@ -113,7 +114,7 @@ func (d *demo) runAdministrator(ctx context.Context, url string, index int) erro
 		if err := event.DecodeData(&proposal); err != nil {
 			return err
 		}
-		console.Sleep(ctx, time.Until(event.Time.Add(time.Duration(index+1)*reviewDelay)))
+		wait.Sleep(ctx, time.Until(event.Time.Add(time.Duration(index+1)*reviewDelay)))
 		if err := d.answerProposal(ctx, administrator, proposal.ID); err != nil && !client.HasCode(err, console.CodeConflict) { // It may be withdrawn.
 			return err
 		}

@@ -6,12 +6,11 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/httpjson"
 	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/node/surveys"
@@ -65,8 +64,12 @@ type server struct {
 	largeRecords   *connectionPool
 }
 
-// endpoint writes a successful response, or returns an error without writing.
-type endpoint func(http.ResponseWriter, *http.Request) error
+// endpoint returns an error without writing, or a response: []byte for text, noContent, nil if it has
+// written the response itself, or a value for JSON.
+type endpoint func(http.ResponseWriter, *http.Request) (response any, err error)
+
+// noContent is the response with status 204.
+type noContent struct{}
 
 // NewHandler returns the handler of every endpoint.
 func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers, scheduler *surveys.Scheduler) http.Handler {
@@ -121,8 +124,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers, sch
 	return mux
 }
 
-// wrapEndpoint adds the concurrency limit, error responses and a check of the
-// query, since a misspelled cursor parameter would replay the whole log.
+// wrapEndpoint adds the concurrency limit, a check of the query and the response.
 func wrapEndpoint(serve endpoint, parameters []string, slots *connectionPool, timeout time.Duration) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithTimeout(request.Context(), timeout)
@@ -132,58 +134,35 @@ func wrapEndpoint(serve endpoint, parameters []string, slots *connectionPool, ti
 			return
 		}
 		defer slots.release(getConnection(request))
-		err := checkQuery(request.URL.RawQuery, parameters)
-		if err == nil {
-			err = serve(writer, request)
-		}
-		if err != nil {
+		if err := httpjson.CheckQuery(request.URL.RawQuery, parameters); err != nil {
 			writeError(writer, err)
+		} else if response, err := serve(writer, request); err != nil {
+			writeError(writer, err)
+		} else {
+			writeResponse(writer, response)
 		}
 	}
 }
 
-func checkQuery(rawQuery string, parameters []string) error {
-	query, err := url.ParseQuery(rawQuery)
-	if err != nil {
-		return client.NewError(client.CodeInvalidRequest, "query: %v", err)
-	}
-	for name := range query {
-		if !slices.Contains(parameters, name) {
-			return client.NewError(client.CodeInvalidRequest, "unknown parameter %.40q, expected one of %q", name, parameters)
-		}
-	}
-	return nil
+func (s *server) serveStatus(http.ResponseWriter, *http.Request) (any, error) {
+	return s.peer.GetStatus(), nil
 }
 
-func (s *server) serveStatus(writer http.ResponseWriter, _ *http.Request) error {
-	return writeJSON(writer, http.StatusOK, s.peer.GetStatus())
+func (s *server) serveRecoveryClose(http.ResponseWriter, *http.Request) (any, error) {
+	err := s.peer.CloseRecovery()
+	return s.peer.GetStatus(), err
 }
 
-func (s *server) serveRecoveryClose(writer http.ResponseWriter, request *http.Request) error {
-	if err := s.peer.CloseRecovery(); err != nil {
-		return err
-	}
-	return s.serveStatus(writer, request)
+func (s *server) serveChain(http.ResponseWriter, *http.Request) (any, error) {
+	return s.peer.GetChain().Armor(), nil
 }
 
-func (s *server) serveChain(writer http.ResponseWriter, _ *http.Request) error {
-	writeText(writer, s.peer.GetChain().Armor())
-	return nil
-}
-
-func (s *server) servePin(writer http.ResponseWriter, request *http.Request) error {
-	var chain *record.Chain
-	err := s.parseRecordBody(writer, request, func(text []byte) (err error) {
-		chain, err = record.ParseChain(text)
-		return err
-	})
-	if err != nil {
-		return err
+func (s *server) servePin(writer http.ResponseWriter, request *http.Request) (any, error) {
+	chain, err := parseRecordBody(s, writer, request, record.ParseChain)
+	if err == nil {
+		err = s.peer.PinChain(request.Context(), chain)
 	}
-	if err := s.peer.PinChain(request.Context(), chain); err != nil {
-		return err
-	}
-	return s.serveStatus(writer, request)
+	return s.peer.GetStatus(), err
 }
 
 // getIntegerParameter returns defaultValue if the query lacks the parameter.

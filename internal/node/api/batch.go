@@ -7,25 +7,18 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-func (s *server) serveStoreOrders(writer http.ResponseWriter, request *http.Request) error {
-	var files []*record.File
-	err := s.parseRecordBody(writer, request, func(content []byte) error {
-		var body client.StoreRequest
-		if err := decodeJSON(content, &body); err != nil {
-			return err
+func (s *server) serveStoreOrders(writer http.ResponseWriter, request *http.Request) (any, error) {
+	files, err := parseRecordBody(s, writer, request, func(content []byte) ([]*record.File, error) {
+		body, err := decodeJSON[client.StoreRequest](content)
+		if err != nil {
+			return nil, err
 		} else if len(body.Orders) > client.MaxStoreCount {
-			return client.NewError(client.CodeTooLarge, "orders has %d elements, limit %d", len(body.Orders), client.MaxStoreCount)
+			return nil, client.NewError(client.CodeTooLarge, "orders has %d elements, limit %d", len(body.Orders), client.MaxStoreCount)
 		}
-		for _, text := range body.Orders {
-			file, err := parseRecordOfType(text, record.TypeOrder)
-			if files = append(files, file); err != nil {
-				return err
-			}
-		}
-		return nil
+		return parseRecords(body.Orders, record.TypeOrder)
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	results, errs := s.peer.PublishOrders(request.Context(), files)
 	response := make([]client.StoreResult, len(files))
@@ -34,5 +27,5 @@ func (s *server) serveStoreOrders(writer http.ResponseWriter, request *http.Requ
 			response[index].Failure = convertError(errs[index])
 		}
 	}
-	return writeJSON(writer, http.StatusOK, response)
+	return response, nil
 }

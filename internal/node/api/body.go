@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/httpjson"
 )
 
 const (
@@ -25,22 +25,10 @@ func newTooLargeError(maxSize int64) error {
 	return client.NewError(client.CodeTooLarge, "the request body exceeds the limit of %d bytes", maxSize)
 }
 
-func readBody(request *http.Request, maxSize int64) ([]byte, error) {
-	var content []byte
-	var err error
-	if request.ContentLength <= maxSize {
-		content, err = io.ReadAll(io.LimitReader(request.Body, maxSize+1))
-	}
-	if max(request.ContentLength, int64(len(content))) > maxSize {
-		return nil, newTooLargeError(maxSize)
-	}
-	return content, err
-}
-
-// parseRecordBody calls parse with the body of a request that holds records. An error of parse without a code becomes a refusal.
-func (s *server) parseRecordBody(writer http.ResponseWriter, request *http.Request, parse func(text []byte) error) (err error) {
+// parseRecordBody returns the result of parse for the body of a request that holds records. An error of parse without a code becomes a refusal.
+func parseRecordBody[T any](s *server, writer http.ResponseWriter, request *http.Request, parse func(text []byte) (T, error)) (value T, err error) {
 	if request.ContentLength > maxRecordRequestSize {
-		return newTooLargeError(maxRecordRequestSize)
+		return value, newTooLargeError(maxRecordRequestSize)
 	}
 	var text []byte
 	if request.ContentLength <= maxSmallRecordSize {
@@ -48,7 +36,7 @@ func (s *server) parseRecordBody(writer http.ResponseWriter, request *http.Reque
 	}
 	if err == nil && max(request.ContentLength, int64(len(text))) > maxSmallRecordSize {
 		if !s.largeRecords.waitForSlot(request.Context()) {
-			return request.Context().Err()
+			return value, request.Context().Err()
 		}
 		c := getConnection(request)
 		c.requestWaitStart.Store(nil) // The wait for the slot was not the client's.
@@ -57,12 +45,12 @@ func (s *server) parseRecordBody(writer http.ResponseWriter, request *http.Reque
 		text, err = readLargeRecord(writer, request, text)
 	}
 	if err != nil {
-		return err
+		return value, err
 	}
-	if err = parse(text); err != nil && !errors.As(err, new(*client.Error)) {
-		return client.NewError(client.CodeRefused, "%v", err)
+	if value, err = parse(text); err != nil && !errors.As(err, new(*client.Error)) {
+		err = client.NewError(client.CodeRefused, "%v", err)
 	}
-	return err
+	return value, err
 }
 
 // progressReader makes a connection count as stalled only while one read lasts.
@@ -94,25 +82,26 @@ func readLargeRecord(writer http.ResponseWriter, request *http.Request, prefix [
 	return buffer.Bytes(), controller.SetReadDeadline(time.Time{})
 }
 
-// readJSON refuses unknown fields, since a misspelled filter would select every
-// order. An empty body leaves value unchanged.
+func readBody(request *http.Request, maxSize int64) (content []byte, err error) {
+	if request.ContentLength <= maxSize {
+		content, err = io.ReadAll(io.LimitReader(request.Body, maxSize+1))
+	}
+	if max(request.ContentLength, int64(len(content))) > maxSize {
+		return nil, newTooLargeError(maxSize)
+	}
+	return content, err
+}
+
+// readJSON is httpjson.Decode for a small body. An empty one leaves value unchanged.
 func readJSON(request *http.Request, value any) error {
 	content, err := readBody(request, maxJSONRequestSize)
 	if err != nil || len(content) == 0 {
 		return err
 	}
-	return decodeJSON(content, value)
+	return httpjson.Decode(content, value)
 }
 
-// decodeJSON refuses unknown fields and a second value.
-func decodeJSON(content []byte, value any) error {
-	decoder := json.NewDecoder(bytes.NewReader(content))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
-		return client.NewError(client.CodeInvalidRequest, "request body: %v", err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return client.NewError(client.CodeInvalidRequest, "request body: unexpected text after the JSON object")
-	}
-	return nil
+func decodeJSON[T any](content []byte) (value T, err error) {
+	err = httpjson.Decode(content, &value)
+	return value, err
 }

@@ -16,61 +16,44 @@ const (
 	maxWaitSeconds     = 3600
 )
 
-func (s *server) serveConsumerList(writer http.ResponseWriter, _ *http.Request) error {
-	return writeJSON(writer, http.StatusOK, s.consumers.List())
+func (s *server) serveConsumerList(http.ResponseWriter, *http.Request) (any, error) {
+	return s.consumers.List(), nil
 }
 
-func (s *server) serveConsumerOpen(writer http.ResponseWriter, request *http.Request) error {
+func (s *server) serveConsumerOpen(_ http.ResponseWriter, request *http.Request) (any, error) {
 	var options *client.ConsumerOptions
 	if err := readJSON(request, &options); err != nil {
-		return err
+		return nil, err
+	} else if options == nil {
+		return s.consumers.Resume(request.PathValue("name"))
 	}
-	open := s.consumers.Resume
-	if options != nil {
-		open = func(name string) (client.ConsumerStatus, error) { return s.consumers.Open(name, *options) }
-	}
-	status, err := open(request.PathValue("name"))
-	if err != nil {
-		return err
-	}
-	return writeJSON(writer, http.StatusOK, status)
+	return s.consumers.Open(request.PathValue("name"), *options)
 }
 
-func (s *server) serveConsumerDelete(writer http.ResponseWriter, request *http.Request) error {
-	if err := s.consumers.Delete(request.PathValue("name")); err != nil {
-		return err
-	}
-	writer.WriteHeader(http.StatusNoContent)
-	return nil
+func (s *server) serveConsumerDelete(_ http.ResponseWriter, request *http.Request) (any, error) {
+	return noContent{}, s.consumers.Delete(request.PathValue("name"))
 }
 
 // serveConsumerShutdown accepts a report that no decision needs: a consumer shows its presence by its requests.
-func (s *server) serveConsumerShutdown(writer http.ResponseWriter, request *http.Request) error {
-	if _, err := getIntegerParameter(request, "epoch", 0); err != nil {
-		return err
-	}
-	writer.WriteHeader(http.StatusNoContent)
-	return nil
+func (s *server) serveConsumerShutdown(_ http.ResponseWriter, request *http.Request) (any, error) {
+	_, err := getIntegerParameter(request, "epoch", 0)
+	return noContent{}, err
 }
 
-func (s *server) serveConsumerNext(writer http.ResponseWriter, request *http.Request) error {
+func (s *server) serveConsumerNext(writer http.ResponseWriter, request *http.Request) (any, error) {
 	epoch, epochErr := getIntegerParameter(request, "epoch", 0)
 	waitSeconds, waitErr := getIntegerParameter(request, "wait_s", defaultWaitSeconds)
 	// The server notices a closed connection only after the body has been read.
 	var body client.NextRequest
 	bodyErr := readJSON(request, &body)
 	if err := errors.Join(epochErr, waitErr, bodyErr); err != nil {
-		return err
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(min(waitSeconds, maxWaitSeconds))*time.Second)
 	defer cancel()
 	delivery, isFound, err := s.consumers.NextAfter(ctx, request.PathValue("name"), epoch, body.ListAcknowledgements(), request.URL.Query()["busy_subject"]...)
-	if err != nil {
-		return err
-	}
-	if !isFound {
-		writer.WriteHeader(http.StatusNoContent)
-		return nil
+	if err != nil || !isFound {
+		return noContent{}, err
 	}
 	// The header goes first: if it cannot be written, the client ended while the attempt was being saved.
 	writer.Header().Set("Content-Type", "application/json")
@@ -79,56 +62,43 @@ func (s *server) serveConsumerNext(writer http.ResponseWriter, request *http.Req
 	} else {
 		_ = s.consumers.Withdraw(request.PathValue("name"), delivery) // After a failure, the attempt counts.
 	}
-	return nil
+	return nil, nil
 }
 
-func (s *server) serveSupersession(writer http.ResponseWriter, request *http.Request) error {
+func (s *server) serveSupersession(_ http.ResponseWriter, request *http.Request) (any, error) {
 	epoch, epochErr := getIntegerParameter(request, "epoch", 0)
 	waitSeconds, waitErr := getIntegerParameter(request, "wait_s", defaultWaitSeconds)
 	includesCommands, commandsErr := getIntegerParameter(request, "commands", 0)
 	if err := errors.Join(epochErr, waitErr, commandsErr); err != nil {
-		return err
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(min(waitSeconds, maxWaitSeconds))*time.Second)
 	defer cancel()
-	state, err := s.consumers.WaitForSupersession(ctx, request.PathValue("name"), epoch, request.URL.Query().Get("id"), includesCommands != 0)
-	if err != nil {
-		return err
-	}
-	return writeJSON(writer, http.StatusOK, state)
+	return s.consumers.WaitForSupersession(ctx, request.PathValue("name"), epoch, request.URL.Query().Get("id"), includesCommands != 0)
 }
 
-func (s *server) serveConsumerSubjects(writer http.ResponseWriter, request *http.Request) error {
+func (s *server) serveConsumerSubjects(_ http.ResponseWriter, request *http.Request) (any, error) {
 	epoch, err := getIntegerParameter(request, "epoch", 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var list client.SubjectList
-	if name, query := request.PathValue("name"), request.URL.Query(); query.Has("subject") {
-		list, err = s.consumers.GetSubject(name, epoch, query.Get("subject"))
-	} else {
-		list, err = s.consumers.ListSubjects(name, epoch, query.Get("revision"))
+	name, query := request.PathValue("name"), request.URL.Query()
+	if query.Has("subject") {
+		return s.consumers.GetSubject(name, epoch, query.Get("subject"))
 	}
-	if err != nil {
-		return err
-	}
-	return writeJSON(writer, http.StatusOK, list)
+	return s.consumers.ListSubjects(name, epoch, query.Get("revision"))
 }
 
-func (s *server) serveConsumerAcknowledge(writer http.ResponseWriter, request *http.Request) error {
+func (s *server) serveConsumerAcknowledge(_ http.ResponseWriter, request *http.Request) (any, error) {
 	var acknowledgement struct {
 		client.Acknowledgement
 		Marker uint64 `json:"marker"` // Existing programs may send it.
 	}
 	epoch, err := getIntegerParameter(request, "epoch", 0)
 	if err := errors.Join(err, readJSON(request, &acknowledgement)); err != nil {
-		return err
+		return nil, err
 	}
-	if err := s.consumers.Acknowledge(request.PathValue("name"), epoch, acknowledgement.Acknowledgement); err != nil {
-		return err
-	}
-	writer.WriteHeader(http.StatusNoContent)
-	return nil
+	return noContent{}, s.consumers.Acknowledge(request.PathValue("name"), epoch, acknowledgement.Acknowledgement)
 }
 
 var heldReasons = []string{
@@ -138,9 +108,9 @@ var heldReasons = []string{
 
 func (p *metricsPage) addConsumers(consumers []client.ConsumerStatus) {
 	addGauge := func(name, help string, getValue func(client.ConsumerStatus) float64) {
-		p.startFamily(name, help)
+		p.StartFamily(name, help)
 		for _, consumer := range consumers {
-			p.addSample(getValue(consumer), "consumer", consumer.Name)
+			p.AddSample(getValue(consumer), "consumer", consumer.Name)
 		}
 	}
 	addGauge("consumer_unread_orders", "Orders that the consumer may still get, or has yet to acknowledge.",
@@ -151,26 +121,26 @@ func (p *metricsPage) addConsumers(consumers []client.ConsumerStatus) {
 		func(consumer client.ConsumerStatus) float64 { return float64(len(consumer.Unresolved)) })
 	addGauge("consumer_dead", "1 if orders wait for the consumer and no process requests them.",
 		func(consumer client.ConsumerStatus) float64 { return convertBool(consumer.Dead) })
-	p.startFamily("consumer_held_orders", "Orders that wait for something other than the consumer.")
+	p.StartFamily("consumer_held_orders", "Orders that wait for something other than the consumer.")
 	for _, consumer := range consumers {
 		for _, reason := range heldReasons {
-			p.addSample(float64(consumer.HeldCounts[reason]), "consumer", consumer.Name, "reason", reason)
+			p.AddSample(float64(consumer.HeldCounts[reason]), "consumer", consumer.Name, "reason", reason)
 		}
 	}
-	p.startFamily("consumer_results_total", "Orders that the consumer applied, failed or skipped.")
+	p.StartFamily("consumer_results_total", "Orders that the consumer applied, failed or skipped.")
 	for _, consumer := range consumers {
-		p.addSample(float64(consumer.AppliedCount), "consumer", consumer.Name, "result", string(client.ResultApplied))
-		p.addSample(float64(consumer.FailedCount), "consumer", consumer.Name, "result", client.OutcomeFailed)
-		p.addSample(float64(consumer.SkippedCount), "consumer", consumer.Name, "result", client.OutcomeSkipped)
+		p.AddSample(float64(consumer.AppliedCount), "consumer", consumer.Name, "result", string(client.ResultApplied))
+		p.AddSample(float64(consumer.FailedCount), "consumer", consumer.Name, "result", client.OutcomeFailed)
+		p.AddSample(float64(consumer.SkippedCount), "consumer", consumer.Name, "result", client.OutcomeSkipped)
 	}
-	p.startFamily("consumer_reported_skips_total", "Orders that a higher command overtook, and reports of fenced commands.")
+	p.StartFamily("consumer_reported_skips_total", "Orders that a higher command overtook, and reports of fenced commands.")
 	for _, consumer := range consumers {
-		p.addSample(float64(consumer.OvertakenCount), "consumer", consumer.Name, "reason", client.OutcomeOvertaken)
-		p.addSample(float64(consumer.FencedCount), "consumer", consumer.Name, "reason", client.OutcomeFenced)
+		p.AddSample(float64(consumer.OvertakenCount), "consumer", consumer.Name, "reason", client.OutcomeOvertaken)
+		p.AddSample(float64(consumer.FencedCount), "consumer", consumer.Name, "reason", client.OutcomeFenced)
 	}
-	p.startFamily("consumer_missed_commands_total", "One-shot commands that the consumer failed or skipped.")
+	p.StartFamily("consumer_missed_commands_total", "One-shot commands that the consumer failed or skipped.")
 	for _, consumer := range consumers {
-		p.addSample(float64(consumer.FailedCommandCount), "consumer", consumer.Name, "result", client.OutcomeFailed)
-		p.addSample(float64(consumer.SkippedCommandCount), "consumer", consumer.Name, "result", client.OutcomeSkipped)
+		p.AddSample(float64(consumer.FailedCommandCount), "consumer", consumer.Name, "result", client.OutcomeFailed)
+		p.AddSample(float64(consumer.SkippedCommandCount), "consumer", consumer.Name, "result", client.OutcomeSkipped)
 	}
 }

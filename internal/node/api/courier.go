@@ -1,61 +1,48 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
-func (s *server) serveChainImport(writer http.ResponseWriter, request *http.Request) error {
-	var imported chain.Import
-	if err := s.parseRecordBody(writer, request, func(content []byte) (err error) {
-		var body client.ChainImport
-		if err := decodeJSON(content, &body); err != nil {
-			return err
-		}
-		for _, page := range body.Pages {
-			imported.Pages = append(imported.Pages, page)
-		}
-		imported.Amendments = body.Amendments
+func (s *server) serveChainImport(writer http.ResponseWriter, request *http.Request) (any, error) {
+	imported, err := parseRecordBody(s, writer, request, func(content []byte) (imported chain.Import, err error) {
+		body, bodyErr := decodeJSON[client.ChainImport](content)
+		imported.Pages, imported.Amendments = slicesx.Map(body.Pages, func(page []byte) record.Page { return page }), body.Amendments
 		imported.Chain, err = record.DecodeChain(body.Chain, nil)
-		return err
-	}); err != nil {
-		return err
-	} else if err := s.peer.ImportChain(request.Context(), &imported); err != nil {
-		return err
+		return imported, cmp.Or(bodyErr, err)
+	})
+	if err == nil {
+		err = s.peer.ImportChain(request.Context(), &imported)
 	}
-	return s.serveStatus(writer, request)
+	return s.peer.GetStatus(), err
 }
 
-func (s *server) serveCourierSignatures(writer http.ResponseWriter, request *http.Request) error {
-	var carried client.CourierReceipt
-	if err := s.parseRecordBody(writer, request, func(content []byte) error { return decodeJSON(content, &carried) }); err != nil {
-		return err
+func (s *server) serveCourierSignatures(writer http.ResponseWriter, request *http.Request) (any, error) {
+	carried, err := parseRecordBody(s, writer, request, decodeJSON[client.CourierReceipt])
+	if err != nil {
+		return nil, err
 	} else if err := s.surveys.SignForCourier(&carried); err != nil {
-		return client.NewError(client.CodeInvalidRequest, "%v", err)
+		return nil, client.NewError(client.CodeInvalidRequest, "%v", err)
 	}
 	carried.Serial = s.peer.GetStatus().DeviceSerial
-	return writeJSON(writer, http.StatusOK, carried)
+	return carried, nil
 }
 
-func (s *server) serveCourierReceipt(writer http.ResponseWriter, request *http.Request) error {
-	var carried client.CourierReceipt
-	if err := s.parseRecordBody(writer, request, func(content []byte) error { return decodeJSON(content, &carried) }); err != nil {
-		return err
-	}
-	asOf, err := s.surveys.SaveCarried(&carried)
+func (s *server) serveCourierReceipt(writer http.ResponseWriter, request *http.Request) (any, error) {
+	carried, err := parseRecordBody(s, writer, request, decodeJSON[client.CourierReceipt])
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return writeJSON(writer, http.StatusOK, asOf)
+	return s.surveys.SaveCarried(&carried)
 }
 
-func (s *server) serveOwnResults(writer http.ResponseWriter, request *http.Request) error {
+func (s *server) serveOwnResults(_ http.ResponseWriter, request *http.Request) (any, error) {
 	ids, err := s.readRecordIDs(request)
-	if err != nil {
-		return err
-	}
-	return writeJSON(writer, http.StatusOK, s.surveys.ListOwnResults(ids))
+	return s.surveys.ListOwnResults(ids), err
 }

@@ -48,27 +48,27 @@ func (s *server) limitMemory(request *http.Request, orders iter.Seq[client.Order
 	}
 }
 
-func (s *server) serveOrders(writer http.ResponseWriter, request *http.Request) error {
+func (s *server) serveOrders(writer http.ResponseWriter, request *http.Request) (any, error) {
 	afterSequence, err := s.log.ResolveCursor(request.URL.Query().Get("after"))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	limit, err := getIntegerParameter(request, "limit", math.MaxUint64)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	writeOrderLines(writer, s.limitMemory(request, s.log.ReadOrders(afterSequence)), limit)
-	return nil
+	return nil, nil
 }
 
-func (s *server) serveCurrentOrders(writer http.ResponseWriter, request *http.Request) error {
+func (s *server) serveCurrentOrders(writer http.ResponseWriter, request *http.Request) (any, error) {
 	if s.peer.IsRecovering() {
-		return client.NewError(client.CodeUnavailable, "this peer is recovering, so its log may lack the current orders; try again when 'quorumcast status' shows that it is synchronized")
+		return nil, client.NewError(client.CodeUnavailable, "this peer is recovering, so its log may lack the current orders; try again when 'quorumcast status' shows that it is synchronized")
 	}
 	gapUntil := s.peer.FindGapUntil() // This precedes the read, since the missing orders may arrive in between.
 	orders, err := s.log.ReadCurrentOrders(request.URL.Query()["subject"])
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !gapUntil.IsZero() {
 		writer.Header().Set(client.GapUntilHeader, gapUntil.String())
@@ -76,16 +76,16 @@ func (s *server) serveCurrentOrders(writer http.ResponseWriter, request *http.Re
 		writer.WriteHeader(http.StatusNonAuthoritativeInfo)
 	}
 	writeOrderLines(writer, s.limitMemory(request, orders), math.MaxUint64)
-	return nil
+	return nil, nil
 }
 
-func (s *server) serveHeads(writer http.ResponseWriter, request *http.Request) error {
+func (s *server) serveHeads(writer http.ResponseWriter, request *http.Request) (any, error) {
 	heads := s.peer.ListHeads(request.URL.Query()["subject"])
 	if request.URL.Query().Get("incomplete") == "true" {
 		heads = slices.DeleteFunc(heads, s.log.IsStored)
 	}
 	writeOrderLines(writer, s.limitMemory(request, s.log.ReadKnownOrders(heads)), math.MaxUint64)
-	return nil
+	return nil, nil
 }
 
 // writeOrderLines streams up to limit orders as JSON Lines.
@@ -104,11 +104,11 @@ func writeOrderLines(writer http.ResponseWriter, orders iter.Seq[client.Order], 
 }
 
 // serveEvents follows the log as server-sent events. An event's ID is its cursor.
-func (s *server) serveEvents(writer http.ResponseWriter, request *http.Request) error {
+func (s *server) serveEvents(writer http.ResponseWriter, request *http.Request) (any, error) {
 	// A reconnecting EventSource repeats its first URL, so the header wins.
 	sequence, err := s.log.ResolveCursor(cmp.Or(request.Header.Get("Last-Event-ID"), request.URL.Query().Get("after")))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	writer.Header().Set("Content-Type", "text/event-stream")
 	writer.Header().Set("Cache-Control", "no-store")
@@ -121,7 +121,7 @@ func (s *server) serveEvents(writer http.ResponseWriter, request *http.Request) 
 			sequence = order.Sequence
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // abortOnError breaks the connection, so that a partial stream cannot pass for
@@ -132,28 +132,23 @@ func abortOnError(err error) {
 	}
 }
 
-func (s *server) serveOrder(writer http.ResponseWriter, request *http.Request) error {
-	order, err := s.log.GetOrder(request.PathValue("id"))
-	if err != nil {
-		return err
-	}
-	return writeJSON(writer, http.StatusOK, order)
+func (s *server) serveOrder(_ http.ResponseWriter, request *http.Request) (any, error) {
+	return s.log.GetOrder(request.PathValue("id"))
 }
 
-func (s *server) serveOrderRecord(writer http.ResponseWriter, request *http.Request) error {
+func (s *server) serveOrderRecord(_ http.ResponseWriter, request *http.Request) (any, error) {
 	stored, err := s.log.ReadRecord(request.PathValue("id"))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	chain := s.peer.GetChain()
 	envelope, err := record.DecodeEnvelope(chain.NetworkID(), stored.Envelope)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	file, err := chain.ExportOrder(envelope, stored.Payload)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	writeText(writer, file.Armor())
-	return nil
+	return file.Armor(), nil
 }

@@ -4,91 +4,64 @@ import (
 	"net/http"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
-func (s *server) servePublish(writer http.ResponseWriter, request *http.Request) error {
-	var file *record.File
-	err := s.parseRecordBody(writer, request, func(text []byte) (err error) {
-		file, err = record.ParseFile(text)
-		return err
-	})
+func (s *server) servePublish(writer http.ResponseWriter, request *http.Request) (any, error) {
+	file, err := parseRecordBody(s, writer, request, record.ParseFile)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return s.completePublication(writer, request, func() (client.PublishResult, error) { return s.peer.Publish(request.Context(), file) })
+	return s.completePublication(request, func() (client.PublishResult, error) { return s.peer.Publish(request.Context(), file) })
 }
 
-// completePublication stores a record with store, waits for other peers unless the request has wait=local, and responds.
-func (s *server) completePublication(writer http.ResponseWriter, request *http.Request, store func() (client.PublishResult, error)) error {
+// completePublication stores a record with store, and waits for other peers unless the request has wait=local.
+func (s *server) completePublication(request *http.Request, store func() (client.PublishResult, error)) (any, error) {
 	query := request.URL.Query()
 	if query.Has("wait") && query.Get("wait") != "local" {
-		return client.NewError(client.CodeInvalidRequest, `wait is %.40q, expected "local"`, query.Get("wait"))
+		return nil, client.NewError(client.CodeInvalidRequest, `wait is %.40q, expected "local"`, query.Get("wait"))
 	}
 	result, err := store()
+	if err != nil || query.Has("wait") {
+		return result, err
+	}
+	id, err := record.ParseOrderID(result.ID)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if !query.Has("wait") {
-		ids, err := s.parseRecordIDs([]string{result.ID})
-		if err != nil {
-			return err
-		}
-		statuses, err := s.peer.Confirm(request.Context(), ids)
-		if err != nil {
-			return err
-		}
-		if err := result.ApplyConfirmation(statuses[0]); err != nil {
-			return err
-		}
-		result.ApplyEffect(client.StatusConfirmed, s.peer.FindEffect(ids[0]))
+	statuses, err := s.peer.Confirm(request.Context(), []record.Hash{record.Hash(id)})
+	if err != nil {
+		return nil, err
 	}
-	return writeJSON(writer, http.StatusOK, result)
+	err = result.ApplyConfirmation(statuses[0])
+	result.ApplyEffect(client.StatusConfirmed, s.peer.FindEffect(record.Hash(id)))
+	return result, err
 }
 
-func (s *server) serveConfirmations(writer http.ResponseWriter, request *http.Request) error {
+func (s *server) serveConfirmations(_ http.ResponseWriter, request *http.Request) (any, error) {
 	ids, err := s.readRecordIDs(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	statuses, err := s.peer.Confirm(request.Context(), ids)
-	if err != nil {
-		return err
-	}
-	return writeJSON(writer, http.StatusOK, client.ConfirmationResponse{Statuses: statuses})
+	return client.ConfirmationResponse{Statuses: statuses}, err
 }
 
-func (s *server) serveEffects(writer http.ResponseWriter, request *http.Request) error {
+func (s *server) serveEffects(_ http.ResponseWriter, request *http.Request) (any, error) {
 	ids, err := s.readRecordIDs(request)
-	if err != nil {
-		return err
-	}
-	effects := make([]client.Effect, len(ids))
-	for index, id := range ids {
-		effects[index] = s.peer.FindEffect(id)
-	}
-	return writeJSON(writer, http.StatusOK, client.EffectResponse{Effects: effects})
+	return client.EffectResponse{Effects: slicesx.Map(ids, s.peer.FindEffect)}, err
 }
 
 func (s *server) readRecordIDs(request *http.Request) ([]record.Hash, error) {
 	var body client.ConfirmationRequest
 	if err := readJSON(request, &body); err != nil {
 		return nil, err
+	} else if len(body.IDs) > client.MaxConfirmationCount {
+		return nil, client.NewError(client.CodeTooLarge, "ids has %d elements, limit %d", len(body.IDs), client.MaxConfirmationCount)
 	}
-	return s.parseRecordIDs(body.IDs)
-}
-
-func (s *server) parseRecordIDs(texts []string) ([]record.Hash, error) {
-	if len(texts) > client.MaxConfirmationCount {
-		return nil, client.NewError(client.CodeTooLarge, "ids has %d elements, limit %d", len(texts), client.MaxConfirmationCount)
-	}
-	ids := make([]record.Hash, len(texts))
-	for index, text := range texts {
+	return slicesx.MapOrFail(body.IDs, func(text string) (record.Hash, error) {
 		id, err := s.log.ResolveOrderID(text)
-		if err != nil {
-			return nil, err
-		}
-		ids[index] = record.Hash(id)
-	}
-	return ids, nil
+		return record.Hash(id), err
+	})
 }

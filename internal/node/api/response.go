@@ -1,27 +1,27 @@
 package api
 
 import (
-	"encoding/json"
 	"errors"
 	"net/http"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/httpjson"
 )
 
-func writeJSON(writer http.ResponseWriter, status int, value any) error {
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		return err
+// writeResponse takes the response of an endpoint.
+func writeResponse(writer http.ResponseWriter, response any) {
+	switch response := response.(type) {
+	case nil:
+	case noContent:
+		writer.WriteHeader(http.StatusNoContent)
+	case []byte:
+		writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
+		_, _ = writer.Write(response) // The client may have gone.
+	default:
+		if err := httpjson.Write(writer, http.StatusOK, response); err != nil {
+			writeError(writer, err)
+		}
 	}
-	writer.Header().Set("Content-Type", "application/json")
-	writer.WriteHeader(status)
-	_, _ = writer.Write(append(encoded, '\n')) // The client may have gone.
-	return nil
-}
-
-func writeText(writer http.ResponseWriter, text []byte) {
-	writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	_, _ = writer.Write(text) // The client may have gone.
 }
 
 var statusByCode = map[client.Code]int{
@@ -37,7 +37,7 @@ var statusByCode = map[client.Code]int{
 	client.CodeUnavailable:      http.StatusServiceUnavailable,
 }
 
-// writeError treats any error other than a *client.Error as temporary.
+// convertError treats any error other than a *client.Error as temporary.
 func convertError(err error) *client.Error {
 	if apiError, isAPIError := errors.AsType[*client.Error](err); isAPIError {
 		return apiError
@@ -47,5 +47,5 @@ func convertError(err error) *client.Error {
 
 func writeError(writer http.ResponseWriter, err error) {
 	apiError := convertError(err)
-	_ = writeJSON(writer, statusByCode[apiError.Code], apiError) // Two strings always encode.
+	_ = httpjson.Write(writer, statusByCode[apiError.Code], apiError) // Two strings always encode.
 }

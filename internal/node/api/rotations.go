@@ -1,55 +1,49 @@
 package api
 
 import (
+	"cmp"
+	"fmt"
 	"net/http"
 	"slices"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
-func (s *server) servePublishRotation(writer http.ResponseWriter, request *http.Request) error {
-	var rotation *record.File
+func (s *server) servePublishRotation(writer http.ResponseWriter, request *http.Request) (any, error) {
 	var options chain.RotationOptions
-	err := s.parseRecordBody(writer, request, func(content []byte) (err error) {
+	rotation, err := parseRecordBody(s, writer, request, func(content []byte) (rotation *record.File, err error) {
 		rotation, options, err = parseRotationRequest(content)
-		return err
+		return rotation, err
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return s.completePublication(writer, request, func() (client.PublishResult, error) {
+	return s.completePublication(request, func() (client.PublishResult, error) {
 		return s.peer.PublishRotation(request.Context(), rotation, options)
 	})
 }
 
-func parseRotationRequest(content []byte) (rotation *record.File, options chain.RotationOptions, err error) {
-	var body client.RotationRequest
-	if err := decodeJSON(content, &body); err != nil {
-		return nil, options, err
+func parseRotationRequest(content []byte) (*record.File, chain.RotationOptions, error) {
+	body, bodyErr := decodeJSON[client.RotationRequest](content)
+	rotations, rotationErr := parseRecords([]string{body.Rotation}, record.TypeRotation)
+	if err := cmp.Or(bodyErr, rotationErr); err != nil {
+		return nil, chain.RotationOptions{}, err
 	}
-	if rotation, err = parseRecordOfType(body.Rotation, record.TypeRotation); err != nil {
-		return nil, options, err
-	}
-	options.AbandonsOrders = body.AbandonOrders
-	for _, text := range body.Supplements {
-		supplement, err := parseRecordOfType(text, record.TypeSupplement, record.TypeRevocation)
-		if err != nil {
-			return nil, options, err
-		}
-		options.Supplements = append(options.Supplements, supplement)
-	}
-	return rotation, options, nil
+	supplements, err := parseRecords(body.Supplements, record.TypeSupplement, record.TypeRevocation)
+	return rotations[0], chain.RotationOptions{Supplements: supplements, AbandonsOrders: body.AbandonOrders}, err
 }
 
-func parseRecordOfType(text string, expected record.Type, alternatives ...record.Type) (*record.File, error) {
-	file, err := record.ParseFile([]byte(text))
-	if err != nil {
-		return nil, client.NewError(client.CodeRefused, "%s: %v", expected, err)
-	}
-	if file.Type() != expected && !slices.Contains(alternatives, file.Type()) {
-		return nil, client.NewError(client.CodeRefused, "record %s is of type %s, expected %s", file.ID(), file.Type(), expected)
-	}
-	return file, nil
+func parseRecords(texts []string, expectedTypes ...record.Type) ([]*record.File, error) {
+	return slicesx.MapOrFail(texts, func(text string) (*record.File, error) {
+		file, err := record.ParseFile([]byte(text))
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", expectedTypes[0], err)
+		} else if !slices.Contains(expectedTypes, file.Type()) {
+			return nil, fmt.Errorf("record %s is of type %s, expected %s", file.ID(), file.Type(), expectedTypes[0])
+		}
+		return file, nil
+	})
 }

@@ -16,7 +16,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/httpjson"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -37,22 +39,22 @@ var errTooManyStations = fmt.Errorf("the open surveys would have more than %d st
 // A stalled request loses its slot to a new one.
 func (s *server) newSurveyEndpoint() endpoint {
 	requestSlots, stationSlots := newConnectionPool(MaxSurveyRequestCount), semaphore.NewWeighted(maxSurveyStationCount)
-	return func(writer http.ResponseWriter, request *http.Request) error {
+	return func(writer http.ResponseWriter, request *http.Request) (any, error) {
 		// A client that is still sending would see a broken connection instead of the refusal.
 		defer func() { _, _ = io.CopyN(io.Discard, request.Body, maxSurveyRequestSize) }()
 		ctx, cancel := context.WithTimeout(request.Context(), slotTimeout)
 		defer cancel()
 		if !requestSlots.acquire(ctx, getConnection(request)) {
-			return client.NewError(client.CodeRateLimited, "%v: %d requests are open, which is the limit; wait for one to end", survey.ErrRateLimited, MaxSurveyRequestCount)
+			return nil, client.NewError(client.CodeRateLimited, "%v: %d requests are open, which is the limit; wait for one to end", survey.ErrRateLimited, MaxSurveyRequestCount)
 		}
 		defer requestSlots.release(getConnection(request))
 		decoder := newSurveyDecoder(request.Body, stationSlots)
 		parsed, err := decoder.decodeRequest(s.log.ResolveOrderID)
 		defer stationSlots.Release(int64(len(decoder.stations)))
 		if err != nil {
-			return err
+			return nil, err
 		}
-		return s.serveSurvey(writer, request, parsed)
+		return nil, s.serveSurvey(writer, request, parsed)
 	}
 }
 
@@ -68,39 +70,31 @@ func (s *server) serveSurvey(writer http.ResponseWriter, request *http.Request, 
 // newResultsEndpoint takes the body of a survey without stations. It reads the store for one request at a time, which bounds the memory.
 func (s *server) newResultsEndpoint() endpoint {
 	slots := newConnectionPool(1)
-	return func(writer http.ResponseWriter, request *http.Request) error {
+	return func(writer http.ResponseWriter, request *http.Request) (any, error) {
 		if !slots.acquire(request.Context(), getConnection(request)) {
-			return request.Context().Err()
+			return nil, request.Context().Err()
 		}
 		defer slots.release(getConnection(request))
 		decoder := newSurveyDecoder(io.LimitReader(request.Body, maxSurveyValueSize), semaphore.NewWeighted(maxSurveyStationCount))
 		parsed, err := decoder.decodeRequest(s.log.ResolveOrderID)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		saved, err := s.surveys.Store.ListResults(parsed.OrderIDs)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(saved) // The client may have gone.
-		return nil
+		return nil, httpjson.Write(writer, http.StatusOK, saved) // The slot covers the encoding too.
 	}
 }
 
-func (s *server) serveStationStates(writer http.ResponseWriter, request *http.Request) error {
+func (s *server) serveStationStates(_ http.ResponseWriter, request *http.Request) (any, error) {
 	text := cmp.Or(request.URL.Query().Get("after"), "0")
 	cursor, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
-		return client.NewError(client.CodeInvalidRequest, "after is %.40q, expected the cursor of an earlier response", text)
+		return nil, client.NewError(client.CodeInvalidRequest, "after is %.40q, expected the cursor of an earlier response", text)
 	}
-	listed, err := s.surveys.ListStates(cursor)
-	if err != nil {
-		return err
-	}
-	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(listed) // The client may have gone.
-	return nil
+	return s.surveys.ListStates(cursor)
 }
 
 func newSurveyDecoder(body io.Reader, stationSlots *semaphore.Weighted) *surveyDecoder {
@@ -136,14 +130,9 @@ func (d *surveyDecoder) decodeRequest(resolveOrderID func(string) (record.OrderI
 	if len(d.orderIDs) == 0 || len(d.orderIDs) > survey.MaxOrderCount {
 		return parsed, client.NewError(client.CodeInvalidRequest, "order_id and order_ids name %d orders, expected 1 to %d", len(d.orderIDs), survey.MaxOrderCount)
 	}
-	ids := make([]record.OrderID, len(d.orderIDs))
-	for index, text := range d.orderIDs {
-		if ids[index], err = resolveOrderID(text); err != nil {
-			return parsed, err
-		}
-	}
+	ids, err := slicesx.MapOrFail(d.orderIDs, resolveOrderID)
 	survey.SortOrderIDs(ids)
-	return survey.Request{OrderIDs: slices.Compact(ids), Stations: d.stations, Duration: duration}, nil
+	return survey.Request{OrderIDs: slices.Compact(ids), Stations: d.stations, Duration: duration}, err
 }
 
 // surveyDecoder converts the stations one at a time, since their text takes three times the memory.

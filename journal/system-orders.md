@@ -40,6 +40,8 @@ A spare with the old list has no address book. Nothing in the protocol can help 
 - **A device that awaited itself.** It recognized its own entry only by reaching itself. With a wrong address there, or a NAT without hairpinning, a list of one or two left it without a majority. The key now decides.
 - **An order that undid a later visit.** Certificates had no sequence, so a station that was offline for an order, and then got a later certificate by `device install`, went back to the order's groups.
   A return to a former group also reissued equal bytes, which `sign` showed as no change. Each reissue now has a revision.
+- **Confirmation without a record.** An order for one group got no handover, so an image that returned after the old witnesses' end repeated a command on 3 of 3 seeds.
+  A start that only the next list answers now fences, unless one of those devices states a token as recent as the disk's own. A copy that is exactly as old as the image still passes (R281).
 - **A wrong list above a missed one (R280).** Falling back to the superseded list was rejected: the administrators may have replaced it because its witnesses are compromised.
 
 ## Measured

@@ -25,6 +25,12 @@ func (r *Registrar) isCandidate(witness [32]byte) bool {
 	return slices.Contains(r.candidates.keys, witness)
 }
 
+// lacksRecord reports whether only candidates have answered a start, and none has a token as recent as those of this disk.
+// They have then missed the present witnesses' records, so their silence about a later token proves nothing.
+func (r *Registrar) lacksRecord() bool {
+	return !r.isConfirmed && r.baseValue != 0 && r.CountAnswers() == 0 && len(r.seenValues) == 0
+}
+
 // Renew ensures a round that asks the witnesses from visitAt on, whatever the budget of rounds.
 func (r *Registrar) Renew(now, visitAt time.Duration) {
 	if r.isStored {

@@ -156,6 +156,9 @@ func (r *Registrar) Advance(now time.Duration, majority int, minValue int64) (de
 		if now < r.writeAt {
 			return r.writeAt
 		}
+		if r.lacksRecord() {
+			r.config.OnLaterToken(now, maxValue, true)
+		}
 		r.writeToken(min(max(minValue, r.latestValue+1), maxValue))
 	}
 	if r.isStored && !r.candidates.isStoring {
@@ -217,6 +220,9 @@ func (r *Registrar) BuildRequest(witness [32]byte) (request Request, isNeeded bo
 	status, isRead := r.statuses[witness]
 	request = Request{Nonce: r.nonce, Floor: slices.Min(r.knownValues), Seen: r.baseValue}
 	if !isRead {
+		if r.isCandidate(witness) && !r.isConfirmed { // It then states even this disk's own token, for lacksRecord.
+			request.Floor, request.Seen = max(0, request.Floor-1), 0
+		}
 		return request, true
 	} else if seen, isStated := r.seenValues[witness]; isStated {
 		request.Seen = seen

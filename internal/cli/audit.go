@@ -13,6 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/audit"
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -44,8 +45,7 @@ keeps orders beyond the peer's 30 days. Several peers can share one archive.`,
 		},
 	}
 	addDataFlag(command, &dataPath)
-	command.Flags().StringVar(&archivePath, "out", "", "`ARCHIVE` directory to create or extend")
-	requireFlags(command, "out")
+	addRequiredFlag(command, &archivePath, "out", "`ARCHIVE` directory to create or extend")
 	return command
 }
 
@@ -76,10 +76,9 @@ func newAuditVerifyCommand() *cobra.Command {
 			return nil
 		},
 	}
-	command.Flags().StringVar(&networkText, "network", "", "genesis fingerprint `ID`, from a source other than the archive")
+	addRequiredFlag(command, &networkText, "network", "genesis fingerprint `ID`, from a source other than the archive")
 	command.Flags().BoolVar(&isListed, "list", false, "list each order with its signers and deliveries, and the devices of each survey")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON, with every order")
-	requireFlags(command, "network")
 	return command
 }
 
@@ -117,10 +116,8 @@ func printAuditReport(output io.Writer, report *audit.Report, isListed bool) {
 	for _, failure := range report.Failures {
 		fmt.Fprintf(output, "FAIL %s\n", display.Escape(failure))
 	}
-	var parts []string
-	for _, standing := range []audit.Standing{audit.StandingCurrent, audit.StandingSealed, audit.StandingAdopted, audit.StandingAttested} {
-		parts = append(parts, fmt.Sprintf("%d %s", counts[standing], standing))
-	}
+	standings := []audit.Standing{audit.StandingCurrent, audit.StandingSealed, audit.StandingAdopted, audit.StandingAttested}
+	parts := slicesx.Map(standings, func(standing audit.Standing) string { return fmt.Sprintf("%d %s", counts[standing], standing) })
 	fmt.Fprintf(output, "Verified %s: %s\n", formatCount(len(report.Orders), "order"), strings.Join(parts, ", "))
 }
 

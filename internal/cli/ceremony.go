@@ -57,10 +57,8 @@ func newRotationAbandonCommand() *cobra.Command {
 					fmt.Fprintln(output, "WARNING: this draft is fully signed, so anyone with a copy can publish it. Publishing it and then rotating again is safer.")
 				}
 			}
-			if !isConfirmed {
-				if err := newPrompter(command).confirm("Abandon it?"); err != nil {
-					return err
-				}
+			if err := newPrompter(command).confirmUnless(isConfirmed, "Abandon it?"); err != nil {
+				return err
 			}
 			if err := history.Abandon(id); err != nil {
 				return err
@@ -70,19 +68,16 @@ func newRotationAbandonCommand() *cobra.Command {
 			return nil
 		},
 	}
-	command.Flags().StringVar(&chainPath, "chain", "", "`CHAIN` file, freshly exported")
-	command.Flags().StringVar(&keyPath, "key", "", "key `FILE` that signed the draft")
+	addRequiredFlag(command, &chainPath, "chain", "`CHAIN` file, freshly exported")
+	addRequiredFlag(command, &keyPath, "key", "key `FILE` that signed the draft")
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation")
-	requireFlags(command, "chain", "key")
 	return command
 }
 
 func abandonRevocation(command *cobra.Command, history ceremony.Histories, id record.Hash, isConfirmed bool) error {
 	fmt.Fprintf(command.OutOrStdout(), "If revocation %s has been published, a rotation that omits it lets some peers admit its devices.\n", id)
-	if !isConfirmed {
-		if err := newPrompter(command).confirm("Abandon it?"); err != nil {
-			return err
-		}
+	if err := newPrompter(command).confirmUnless(isConfirmed, "Abandon it?"); err != nil {
+		return err
 	}
 	if err := history.AbandonRevocation(id); err != nil {
 		return err
@@ -124,8 +119,7 @@ func newRotationConfirmCommand() *cobra.Command {
 		},
 	}
 	addDataFlag(command, &dataPath)
-	command.Flags().StringVar(&outputPath, "out", "", "confirmation `FILE` to write")
-	requireFlags(command, "out")
+	addRequiredFlag(command, &outputPath, "out", "confirmation `FILE` to write")
 	return command
 }
 
@@ -149,12 +143,11 @@ peers confirm that they hold that rotation and an order signed by the new keys.`
 		RunE: func(command *cobra.Command, paths []string) error { return runRotationErase(command, paths, &options) },
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.chainPath, "chain", "", "`CHAIN` file that includes the rotation")
-	flags.StringVar(&options.keyPath, "key", "", "old private key `FILE`")
+	addRequiredFlag(command, &options.chainPath, "chain", "`CHAIN` file that includes the rotation")
+	addRequiredFlag(command, &options.keyPath, "key", "old private key `FILE`")
 	flags.StringArrayVar(&options.dataPaths, "data", nil, "take a confirmation directly from the data `DIR` of a local peer (repeatable)")
 	flags.UintVar(&options.peerCount, "peers", ceremony.DefaultConfirmationCount, "number `N` of peers that must confirm, at least 1")
 	flags.BoolVarP(&options.isConfirmed, "yes", "y", false, "do not ask for confirmation")
-	requireFlags(command, "chain", "key")
 	return command
 }
 
@@ -185,10 +178,8 @@ func runRotationErase(command *cobra.Command, confirmationPaths []string, option
 	for _, device := range erasure.Devices {
 		printField(output, "Confirmed by", "%s, serial %d, key %s", display.Escape(device.Name), device.Serial, device.DeviceKey)
 	}
-	if !options.isConfirmed {
-		if err := newPrompter(command).confirm("Erase this key for good? It must have no other use."); err != nil {
-			return err
-		}
+	if err := newPrompter(command).confirmUnless(options.isConfirmed, "Erase this key for good? It must have no other use."); err != nil {
+		return err
 	}
 	key.ReportDelay = newPrompter(command).printAgentDelay
 	switch wasLoaded, err := key.RemoveFromAgent(); {

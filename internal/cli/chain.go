@@ -49,7 +49,6 @@ func newChainExportCommand() *cobra.Command {
 		},
 	}
 	addDataFlag(command, &dataDirectory)
-	command.Flags().StringVar(&outputPath, "out", "", "the `CHAIN` file to write")
-	requireFlags(command, "out")
+	addRequiredFlag(command, &outputPath, "out", "the `CHAIN` file to write")
 	return command
 }

@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"marrowbasin.example/quorumcast/client"
 )
 
 // newParentCommand returns a command that only holds subcommands. Unlike the
@@ -39,6 +41,12 @@ func requireFlags(command *cobra.Command, names ...string) {
 	}
 }
 
+// addRequiredFlag defines a mandatory string flag.
+func addRequiredFlag(command *cobra.Command, value *string, name, usage string) {
+	command.Flags().StringVar(value, name, "", usage)
+	requireFlags(command, name)
+}
+
 // writeJSON writes value as one indented JSON document.
 func writeJSON(output io.Writer, value any) error {
 	encoder := json.NewEncoder(output)
@@ -48,9 +56,35 @@ func writeJSON(output io.Writer, value any) error {
 
 // addDataFlag defines the mandatory flag --data.
 func addDataFlag(command *cobra.Command, dataDirectory *string) {
-	command.Flags().StringVar(dataDirectory, "data", "", "the peer's data directory `DIR`")
+	addRequiredFlag(command, dataDirectory, "data", "the peer's data directory `DIR`")
 	_ = command.MarkFlagDirname("data") // The flag exists.
-	requireFlags(command, "data")
+}
+
+// newPeerCommand returns a command that takes --data. run gets its value, and the arguments.
+func newPeerCommand(use, summary string, validateArguments cobra.PositionalArgs, run func(*cobra.Command, string, []string) error) *cobra.Command {
+	var dataDirectory string
+	command := &cobra.Command{
+		Use: use, Short: summary, Args: validateArguments,
+		RunE: func(command *cobra.Command, arguments []string) error { return run(command, dataDirectory, arguments) },
+	}
+	addDataFlag(command, &dataDirectory)
+	return command
+}
+
+// newReportCommand returns a command that prints a running peer's answer to request, with writeText or as JSON.
+func newReportCommand[T any](use, summary string, request func(*client.Client, context.Context) (T, error), writeText func(io.Writer, T) error) *cobra.Command {
+	var isJSON bool
+	command := newPeerCommand(use, summary, cobra.NoArgs, func(command *cobra.Command, dataDirectory string, _ []string) error {
+		report, err := request(client.New(dataDirectory), command.Context())
+		if err != nil {
+			return err
+		} else if isJSON {
+			return writeJSON(command.OutOrStdout(), report)
+		}
+		return writeText(command.OutOrStdout(), report)
+	})
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON, with counters")
+	return command
 }
 
 // runUntilSignal calls run with a context that SIGINT or SIGTERM ends, which is

@@ -58,17 +58,14 @@ create'. Without a TLS certificate, it listens only on a loopback address.`,
 }
 
 func newTokenCommand() *cobra.Command {
-	var dataDirectory string
 	var isReadOnly, isJSON bool
 	newCommand := func(use, summary string, argumentCount int, run func(*cobra.Command, string, []string) error) *cobra.Command {
-		command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(argumentCount), RunE: func(command *cobra.Command, names []string) error {
+		return newPeerCommand(use, summary, cobra.ExactArgs(argumentCount), func(command *cobra.Command, dataDirectory string, names []string) error {
 			if _, err := datadir.Directory(dataDirectory).LoadCertificate(); err != nil {
 				return fmt.Errorf("%w; check --data", err)
 			}
 			return run(command, console.GetStateDirectory(dataDirectory), names)
-		}}
-		addDataFlag(command, &dataDirectory)
-		return command
+		})
 	}
 	create := newCommand("create --data DIR NAME", "Print a new token, which cannot be shown again", 1, func(command *cobra.Command, directory string, names []string) error {
 		role := console.RoleOperator

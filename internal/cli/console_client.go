@@ -23,6 +23,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/internal/parallel"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -51,7 +52,7 @@ func (o *consoleOptions) addTokenFlag(command *cobra.Command) {
 }
 
 // newClients returns a client without credentials for each --console.
-func (o *consoleOptions) newClients() (clients []*console.Client, err error) {
+func (o *consoleOptions) newClients() ([]*console.Client, error) {
 	var roots *x509.CertPool
 	if o.authorityPath != "" {
 		content, err := safefile.Read(o.authorityPath, maxCredentialFileSize)
@@ -61,13 +62,7 @@ func (o *consoleOptions) newClients() (clients []*console.Client, err error) {
 			return nil, fmt.Errorf("--console-ca %s holds no PEM certificate", o.authorityPath)
 		}
 	}
-	clients = make([]*console.Client, len(o.consoleURLs))
-	for index, consoleURL := range o.consoleURLs {
-		if clients[index], err = console.NewClient(consoleURL, roots); err != nil {
-			return nil, err
-		}
-	}
-	return clients, nil
+	return slicesx.MapOrFail(o.consoleURLs, func(consoleURL string) (*console.Client, error) { return console.NewClient(consoleURL, roots) })
 }
 
 // newOperatorClients gives each console only its own token.
@@ -157,17 +152,17 @@ func wrapConsoleError(client *console.Client, err error) error {
 
 // verifyOrderRecords returns those of a console's records that chain verifies, and the first failure.
 func verifyOrderRecords(chain *record.Chain, records []string, now int64) (orders []*inforce.Order, failure error) {
-	orders, failures := make([]*inforce.Order, len(records)), make([]error, len(records))
-	_ = parallel.ForEach(len(records), func(index int) error { // A failure does not end the loop.
+	orders = make([]*inforce.Order, len(records))
+	failures := parallel.TryEach(len(records), func(index int) error {
 		file, err := record.ParseFile([]byte(records[index]))
 		if err == nil {
 			_, err = chain.VerifyOrderFile(file, nil)
 		}
-		if failures[index] = err; err == nil {
+		if err == nil {
 			orders[index] = inforce.NewOrder(record.OrderID(file.ID()), file.Header(), file.Payload(), now)
 			orders[index].IsSealUnchecked = file.Generation() != chain.Generation()
 		}
-		return nil
+		return err
 	})
 	return slices.DeleteFunc(orders, func(order *inforce.Order) bool { return order == nil }), suggestNextStep(cmp.Or(failures...))
 }

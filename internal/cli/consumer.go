@@ -25,8 +25,11 @@ import (
 func newConsumerCommand() *cobra.Command {
 	return newParentCommand("consumer", "Hand orders to an executable, an MQTT broker or a PLC, and manage consumers",
 		newConsumerExecCommand(), newConsumerMQTTCommand(), newConsumerModbusCommand(),
-		newConsumerListCommand(), newConsumerDismissCommand(), newConsumerDeleteCommand())
+		newReportCommand("list --data DIR [--json]", "List the consumers of a running peer", (*client.Client).ListConsumers, writeConsumers),
+		newConsumerDismissCommand(), newConsumerDeleteCommand())
 }
+
+const consumerNameUsage = "`NAME` under which the peer keeps the consumer's position"
 
 // consumerFlags are common to the commands that run a consumer.
 type consumerFlags struct {
@@ -39,7 +42,8 @@ type consumerFlags struct {
 }
 
 func (f *consumerFlags) addTo(command *cobra.Command) {
-	addConsumerNameFlags(command, &f.dataDirectory, &f.name)
+	addDataFlag(command, &f.dataDirectory)
+	addRequiredFlag(command, &f.name, "name", consumerNameUsage)
 	flags := command.Flags()
 	flags.StringArrayVar(&f.options.Subjects, "subject", nil, "only subjects that match `PATTERN`, where '*' is any text; repeatable")
 	flags.StringArrayVar(&f.options.Groups, "group", nil, "obey only this `GROUP` of the device, and orders to the device or to all; repeatable")
@@ -128,29 +132,6 @@ func newConsumerExecCommand() *cobra.Command {
 	return command
 }
 
-func newConsumerListCommand() *cobra.Command {
-	var dataDirectory string
-	var isJSON bool
-	command := &cobra.Command{
-		Use:   "list --data DIR [--json]",
-		Short: "List the consumers of a running peer",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			peer := client.New(dataDirectory)
-			consumers, err := peer.ListConsumers(command.Context())
-			if err != nil {
-				return err
-			} else if isJSON {
-				return writeJSON(command.OutOrStdout(), consumers)
-			}
-			return writeConsumers(command.OutOrStdout(), consumers)
-		},
-	}
-	addDataFlag(command, &dataDirectory)
-	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
-	return command
-}
-
 func writeConsumers(output io.Writer, consumers []client.ConsumerStatus) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tUNREAD\tAPPLIED\tFAILED\tSKIPPED\tRETRYING\tSTATE\tSUBJECTS")
@@ -176,12 +157,9 @@ func writeConsumers(output io.Writer, consumers []client.ConsumerStatus) error {
 }
 
 func newConsumerDismissCommand() *cobra.Command {
-	var dataDirectory, name string
-	command := &cobra.Command{
-		Use:   "dismiss --data DIR --name NAME ORDER_ID...",
-		Short: "Stop retrying failed orders, and stop listing unresolved ones as problems",
-		Args:  cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, ids []string) error {
+	var name string
+	command := newPeerCommand("dismiss --data DIR --name NAME ORDER_ID...", "Stop retrying failed orders, and stop listing unresolved ones as problems",
+		cobra.MinimumNArgs(1), func(command *cobra.Command, dataDirectory string, ids []string) error {
 			peer := client.New(dataDirectory)
 			for _, id := range ids {
 				if err := peer.DismissOrder(command.Context(), name, id); err != nil {
@@ -189,29 +167,17 @@ func newConsumerDismissCommand() *cobra.Command {
 				}
 			}
 			return nil
-		},
-	}
-	addConsumerNameFlags(command, &dataDirectory, &name)
+		})
+	addRequiredFlag(command, &name, "name", consumerNameUsage)
 	return command
 }
 
-func addConsumerNameFlags(command *cobra.Command, dataDirectory, name *string) {
-	addDataFlag(command, dataDirectory)
-	command.Flags().StringVar(name, "name", "", "`NAME` under which the peer keeps the consumer's position")
-	requireFlags(command, "name")
-}
-
 func newConsumerDeleteCommand() *cobra.Command {
-	var dataDirectory, name string
-	command := &cobra.Command{
-		Use:   "delete --data DIR --name NAME",
-		Short: "Discard a consumer's position and results",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			peer := client.New(dataDirectory)
-			return peer.DeleteConsumer(command.Context(), name)
-		},
-	}
-	addConsumerNameFlags(command, &dataDirectory, &name)
+	var name string
+	command := newPeerCommand("delete --data DIR --name NAME", "Discard a consumer's position and results",
+		cobra.NoArgs, func(command *cobra.Command, dataDirectory string, _ []string) error {
+			return client.New(dataDirectory).DeleteConsumer(command.Context(), name)
+		})
+	addRequiredFlag(command, &name, "name", consumerNameUsage)
 	return command
 }

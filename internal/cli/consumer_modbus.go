@@ -14,6 +14,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/pointmap"
 	"marrowbasin.example/quorumcast/internal/bridge/modbus"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 )
 
 const (
@@ -59,8 +60,7 @@ Equipment that leaves its setpoint is reported as drifted, and is not moved back
 	}
 	flags.addTo(command)
 	command.Flags().Lookup("subject").Usage += " (default: those of the map)"
-	command.Flags().StringVar(&mapPath, "map", "", "sheet `FILE` with the address and the valid payloads of each subject")
-	requireFlags(command, "map")
+	addRequiredFlag(command, &mapPath, "map", "sheet `FILE` with the address and the valid payloads of each subject")
 	command.Flags().DurationVar(&options.RereadInterval, "reread-interval", 5*time.Second, "time between two reads of each setpoint in force")
 	return command
 }
@@ -82,10 +82,8 @@ func loadDevicePoints(mapPath, dataDirectory string) ([]*pointmap.Point, error) 
 }
 
 // listPointSubjects sorts the subjects, so that moving a row is no change of the consumer's filter.
-func listPointSubjects(points []*pointmap.Point) (subjects []string, err error) {
-	for _, point := range points {
-		subjects = append(subjects, point.Subject)
-	}
+func listPointSubjects(points []*pointmap.Point) ([]string, error) {
+	subjects := slicesx.Map(points, func(point *pointmap.Point) string { return point.Subject })
 	slices.Sort(subjects)
 	if encoded, _ := json.Marshal(subjects); len(encoded) > maxSubjectListSize { // Strings always have an encoding.
 		return nil, fmt.Errorf("the %d subjects of this device take %d bytes, and a consumer lists at most %d; name the rows' devices, or select the subjects with --subject PATTERN",

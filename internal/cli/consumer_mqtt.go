@@ -44,8 +44,7 @@ func newConsumerMQTTCommand() *cobra.Command {
 	flags.addTo(command)
 	flags.addRepetitionFlags(command)
 	set, credentials := command.Flags(), &options.Credentials
-	set.StringVar(&brokerURL, "broker", "", "`URL` of the broker: mqtt://HOST[:PORT], or mqtts://HOST[:PORT] for TLS")
-	requireFlags(command, "broker")
+	addRequiredFlag(command, &brokerURL, "broker", "`URL` of the broker: mqtt://HOST[:PORT], or mqtts://HOST[:PORT] for TLS")
 	set.StringVar(&options.TopicPrefix, "topic-prefix", "quorumcast/orders",
 		"the topic is `PREFIX`/SUBJECT; each bridge of a broker needs its own, in which {device} is the device's name")
 	set.BoolVar(&options.Raw, "raw", false, "send the payload alone instead of the order as JSON; only MQTT 5 subscribers then get its rank")

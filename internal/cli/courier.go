@@ -43,8 +43,7 @@ func newCourierCommand() *cobra.Command {
 	apply := newCommand("apply --data DIR BUNDLE", "Hand a bundle to the station's running peer, which verifies each record", cobra.ExactArgs(1), applyBundle)
 	receipt := newCommand("receipt --data DIR --out RECEIPT BUNDLE", "Write the station's signed results for the orders of a bundle", cobra.ExactArgs(1), writeCourierReceipt)
 	for _, command := range []*cobra.Command{pack, receipt} {
-		command.Flags().StringVar(&options.exportPath, "out", "", "new `FILE` to write")
-		requireFlags(command, "out")
+		addRequiredFlag(command, &options.exportPath, "out", "new `FILE` to write")
 	}
 	collect := newCommand("collect --data DIR --roster FILE RECEIPT...", "Save carried receipts at an operator's running peer, for coverage, state and the page", cobra.MinimumNArgs(1), collectReceipts)
 	addRosterFlag(collect, &options.rosterPath)

@@ -129,8 +129,7 @@ func listOrderIDs(arguments []string) (ids []string, err error) {
 }
 
 func addRosterFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "roster", "", "CSV `FILE` of the enrolled devices, with their keys")
-	requireFlags(command, "roster")
+	addRequiredFlag(command, path, "roster", "CSV `FILE` of the enrolled devices, with their keys")
 }
 
 // reportCoverage returns no report unless the survey has started.

@@ -10,6 +10,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -78,6 +79,23 @@ type quorumDescription struct {
 	Missing    []string `json:"missing"`
 }
 
+// documentDescription describes a record, a batch, a chain or a certificate. Its fields are its JSON form.
+type documentDescription interface {
+	print(output io.Writer, isFull bool)
+}
+
+// describeDocument decodes a record or a batch for display. chain and fleet may be nil.
+func describeDocument(chain *record.Chain, document *record.Document, fleet *roster.Roster, now time.Time) (documentDescription, error) {
+	if document.IsBatch() {
+		return describeBatch(chain, document, fleet, now)
+	}
+	description, err := describeRecord(chain, document.Files()[0], now)
+	if err == nil {
+		description.nameDevices(fleet)
+	}
+	return description, err
+}
+
 // describeRecord decodes file for display. With a nil chain, signers are not named.
 func describeRecord(chain *record.Chain, file *record.File, now time.Time) (*recordDescription, error) {
 	description := &recordDescription{
@@ -107,9 +125,7 @@ func describeRecord(chain *record.Chain, file *record.File, now time.Time) (*rec
 	} else {
 		extensions, description.Rotation = file.Rotation().Extensions, describeRotation(file.Rotation(), outgoing)
 	}
-	for _, extension := range extensions {
-		description.Extensions = append(description.Extensions, fmt.Sprintf("%+v", extension))
-	}
+	description.Extensions = slicesx.Map(extensions, func(extension record.Extension) string { return fmt.Sprintf("%+v", extension) })
 	return description, nil
 }
 
@@ -121,19 +137,10 @@ func describeOrderHeader(header *record.Header, now time.Time) *orderDescription
 	}
 }
 
-func describeQuorums(quorums []record.Quorum) (descriptions []quorumDescription) {
-	for _, quorum := range quorums {
-		descriptions = append(descriptions, quorumDescription{quorum.Generation, quorum.Threshold, listNames(quorum.Signed), listNames(quorum.Missing)})
-	}
-	return descriptions
-}
-
-func listNames(administrators []record.Administrator) []string {
-	names := make([]string, len(administrators))
-	for index, administrator := range administrators {
-		names[index] = administrator.Name
-	}
-	return names
+func describeQuorums(quorums []record.Quorum) []quorumDescription {
+	return slicesx.Map(quorums, func(quorum record.Quorum) quorumDescription {
+		return quorumDescription{quorum.Generation, quorum.Threshold, record.ListNames(quorum.Signed), record.ListNames(quorum.Missing)}
+	})
 }
 
 // nameDevices resolves the targets of an order, or the keys of a revocation, in fleet, which may be nil.
@@ -209,11 +216,8 @@ func (d *recordDescription) listKeyLines() (lines []string) {
 	return lines
 }
 
-func listQuorumLines(quorums []quorumDescription) (lines []string) {
-	for _, quorum := range quorums {
-		lines = append(lines, quorum.String())
-	}
-	return lines
+func listQuorumLines(quorums []quorumDescription) []string {
+	return slicesx.Map(quorums, quorumDescription.String)
 }
 
 // summarizeDocument returns one line that identifies document among several.
@@ -258,14 +262,11 @@ func (d *orderDescription) print(output io.Writer, isFull bool) {
 	printOrderWarnings(output, []*record.Header{d.header}, d.now)
 }
 
-func (d *orderDescription) listTargetLabels() (labels []string) {
+func (d *orderDescription) listTargetLabels() []string {
 	if len(d.TargetGroups) == 0 {
 		return []string{"every device"}
 	}
-	for _, target := range d.TargetGroups {
-		labels = append(labels, formatTarget(target, d.TargetGroups, d.fleet))
-	}
-	return labels
+	return slicesx.Map(d.TargetGroups, func(target string) string { return formatTarget(target, d.TargetGroups, d.fleet) })
 }
 
 func (d *orderDescription) formatPayloadDigest() string {
@@ -288,10 +289,9 @@ func printPayload(output io.Writer, payload []byte, maxRowCount int, isFull bool
 
 func (d *amendmentDescription) print(output io.Writer, isFull bool) {
 	printField(output, "Reason", `"%s"`, display.Escape(d.Reason))
-	devices := make([]string, len(d.RevokedDevices))
-	for index, key := range d.RevokedDevices {
-		devices[index] = strings.TrimSpace("device " + key.String() + " " + display.Escape(d.deviceNames[key]))
-	}
+	devices := slicesx.Map(d.RevokedDevices, func(key record.DeviceKey) string {
+		return strings.TrimSpace("device " + key.String() + " " + display.Escape(d.deviceNames[key]))
+	})
 	printList(output, "Revokes", devices, isFull)
 	printList(output, "Adopts", d.AdoptedOrders, isFull)
 }

@@ -35,14 +35,14 @@ type batchDescription struct {
 
 // describeBatch decodes batch for display. chain and fleet may be nil.
 func describeBatch(chain *record.Chain, batch *record.Document, fleet *roster.Roster, now time.Time) (*batchDescription, error) {
-	files := batch.Files()
-	description := &batchDescription{Type: batch.Label(), ID: batch.ID(), Orders: make([]*recordDescription, len(files)), files: files, fleet: fleet}
-	return description, parallel.ForEach(len(files), func(index int) (err error) {
-		if description.Orders[index], err = describeRecord(chain, files[index], now); err == nil {
-			description.Orders[index].nameDevices(fleet)
+	orders, err := parallel.Map(batch.Files(), func(file *record.File) (*recordDescription, error) {
+		order, err := describeRecord(chain, file, now)
+		if err == nil {
+			order.nameDevices(fleet)
 		}
-		return err
+		return order, err
 	})
+	return &batchDescription{Type: batch.Label(), ID: batch.ID(), Orders: orders, files: batch.Files(), fleet: fleet}, err
 }
 
 // print writes the table first, so that the fingerprint and the warnings are on the screen at the confirmation.

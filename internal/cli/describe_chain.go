@@ -182,12 +182,20 @@ func describeChain(chain *record.Chain) *chainDescription {
 	return description
 }
 
-// print writes the current generation.
-func (d *chainDescription) print(output io.Writer) {
+// print writes the current generation and, if isFull, the earlier ones.
+func (d *chainDescription) print(output io.Writer, isFull bool) {
 	fmt.Fprintf(output, "CHAIN of %s\n", display.Escape(d.NetworkName))
 	printField(output, "Network ID", "%s", d.NetworkID)
 	printField(output, "Generation", "%d, head %s", d.Generation, d.Head)
 	d.membershipDescription.print(output)
+	if isFull && d.Genesis != nil {
+		fmt.Fprintln(output, "GENESIS")
+		d.Genesis.print(output)
+		for _, rotation := range d.Rotations {
+			fmt.Fprintln(output, "ROTATION")
+			rotation.print(output, true)
+		}
+	}
 }
 
 type certificateDescription struct {
@@ -214,7 +222,7 @@ func describeCertificate(c *record.Certificate) *certificateDescription {
 }
 
 // print writes the fields that the certificate states.
-func (d *certificateDescription) print(output io.Writer) {
+func (d *certificateDescription) print(output io.Writer, _ bool) {
 	fmt.Fprintf(output, "DEVICE %s\n", display.Escape(d.Name))
 	printField(output, "Serial", "%d", d.Serial)
 	printField(output, "Device key", "%s", d.DeviceKey)

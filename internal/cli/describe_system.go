@@ -5,6 +5,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/admin/drafting"
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -19,11 +20,7 @@ func (d *orderDescription) describeSystemChange() (change drafting.SystemChange)
 	if d.hasSystemPayload() {
 		change = drafting.DescribeSystemOrder(d.chain, d.header, d.Payload, d.fleet)
 	}
-	for _, texts := range [][]string{change.Lines, change.Warnings} {
-		for index, text := range texts {
-			texts[index] = display.Escape(text)
-		}
-	}
+	change.Lines, change.Warnings = slicesx.Map(change.Lines, display.Escape), slicesx.Map(change.Warnings, display.Escape)
 	return change
 }
 

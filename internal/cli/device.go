@@ -40,8 +40,7 @@ it in the "request" column of a sheet. A rerun prints the same request.`,
 			return nil
 		},
 	}
-	command.Flags().StringVar(&dataPath, "data", "", "data `DIR` to create")
-	requireFlags(command, "data")
+	addRequiredFlag(command, &dataPath, "data", "data `DIR` to create")
 	return command
 }
 
@@ -77,7 +76,7 @@ func newDeviceInstallCommand() *cobra.Command {
 				return err
 			}
 			output := command.OutOrStdout()
-			describeCertificate(bundle.Certificate).print(output)
+			describeCertificate(bundle.Certificate).print(output, false)
 			printField(output, "Network", "%s, %s", display.Escape(bundle.Chain.Name()), bundle.Chain.NetworkID())
 			if inUse, err := directory.LoadCertificate(); err == nil && !slices.Equal(inUse.Encode(), bundle.Certificate.Encode()) {
 				fmt.Fprintln(output, "WARNING: a system order has replaced this certificate, and stays in force; send another order, or enroll the device again")
@@ -89,9 +88,8 @@ func newDeviceInstallCommand() *cobra.Command {
 			return nil
 		},
 	}
-	command.Flags().StringVar(&dataPath, "data", "", "data `DIR` in which 'device init' ran")
+	addRequiredFlag(command, &dataPath, "data", "data `DIR` in which 'device init' ran")
 	command.Flags().StringVar(&networkText, "network", "", "refuse a file whose genesis fingerprint is not `ID`")
-	requireFlags(command, "data")
 	return command
 }
 

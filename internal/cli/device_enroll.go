@@ -67,8 +67,8 @@ Keep the roster: coverage, revocation and retiring the enrollment key need it.`,
 		RunE: func(command *cobra.Command, _ []string) error { return runEnroll(command, &options) },
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.chainPath, "chain", "", "`CHAIN` file of the network")
-	flags.StringVar(&options.keyPath, "enrollment-key", "", "private key `FILE`, or the .pub file of a key in ssh-agent")
+	addRequiredFlag(command, &options.chainPath, "chain", "`CHAIN` file of the network")
+	addRequiredFlag(command, &options.keyPath, "enrollment-key", "private key `FILE`, or the .pub file of a key in ssh-agent")
 	flags.StringVar(&options.rosterPath, "roster", "", "roster `FILE` to update (default: beside the enrollment key)")
 	flags.StringVar(&options.dataPath, "data", "", "data `DIR` to create")
 	flags.StringVar(&options.outputPath, "out", "", "`PATH` of the enrollment file, or with --from of the output directory")
@@ -91,7 +91,6 @@ Keep the roster: coverage, revocation and retiring the enrollment key need it.`,
 		}
 		command.MarkFlagsMutuallyExclusive("from", field.name)
 	}
-	requireFlags(command, "chain", "enrollment-key")
 	command.MarkFlagsOneRequired("name", "from")
 	command.MarkFlagsRequiredTogether("name", "serial")
 	command.MarkFlagsOneRequired("data", "out")
@@ -160,7 +159,7 @@ func enrollDevice(command *cobra.Command, issuer *enrollment.Issuer, options *en
 		return err
 	}
 	output, entry := command.OutOrStdout(), result.Entry
-	describeCertificate(entry.Issued).print(output)
+	describeCertificate(entry.Issued).print(output, false)
 	fmt.Fprintf(output, "Roster: %s\n", display.Escape(options.rosterPath))
 	if len(result.InheritedColumns) > 0 {
 		fmt.Fprintf(output, "Inherited from the roster: %s\n", strings.Join(result.InheritedColumns, ", "))

@@ -46,14 +46,6 @@ func readDocument(path string) (documentFile, error) {
 	return documentFile{path, document}, err
 }
 
-func readDocuments(paths []string) ([]documentFile, error) {
-	documents := make([]documentFile, len(paths))
-	return documents, parallel.ForEach(len(paths), func(index int) (err error) {
-		documents[index], err = readDocument(paths[index])
-		return err
-	})
-}
-
 // writeDocuments is writeOutputFile for records and batches.
 func writeDocuments(documents []documentFile) error {
 	return safefile.ReplaceAll(len(documents), outputFileMode, func(index int) (string, []byte, error) {
@@ -62,13 +54,8 @@ func writeDocuments(documents []documentFile) error {
 	})
 }
 
-// writeRecordFiles writes each item as a document of its own.
-func writeRecordFiles(items []recordItem) error {
-	documents := make([]documentFile, len(items))
-	for index, item := range items {
-		documents[index] = documentFile{item.path, record.NewDocument(item.file)}
-	}
-	return writeDocuments(documents)
+func (item recordItem) asDocument() documentFile {
+	return documentFile{item.path, record.NewDocument(item.file)}
 }
 
 // checkReplaceable keeps a slip in --out from destroying a key, a roster, a chain or a
@@ -110,10 +97,10 @@ func (d documentFile) formatLocation(index int) string {
 // occurrence, with the signatures of all its copies and the path of the first. It does not check quorums.
 // The error joins those of the files that are unreadable or cannot be merged; the other records are still returned.
 func loadRecords(paths []string) ([]recordItem, error) {
-	documents, failures := make([]documentFile, len(paths)), make([]error, len(paths))
-	_ = parallel.ForEach(len(paths), func(index int) error { // A failure does not stop the others.
-		documents[index], failures[index] = readDocument(paths[index])
-		return nil
+	documents := make([]documentFile, len(paths))
+	failures := parallel.TryEach(len(paths), func(index int) (err error) {
+		documents[index], err = readDocument(paths[index])
+		return err
 	})
 	var items []recordItem
 	firstCopies := map[record.Hash]*record.File{}
@@ -129,12 +116,9 @@ func loadRecords(paths []string) ([]recordItem, error) {
 				laterCopies = append(laterCopies, file)
 			}
 		}
-		mergeFailures := make([]error, len(laterCopies))
-		_ = parallel.ForEach(len(laterCopies), func(index int) error { // The records of one document are distinct.
-			mergeFailures[index] = firstCopies[laterCopies[index].ID()].Merge(laterCopies[index])
-			return nil
-		})
-		if err := cmp.Or(mergeFailures...); err != nil {
+		if err := cmp.Or(parallel.TryEach(len(laterCopies), func(index int) error { // The records of one document are distinct.
+			return firstCopies[laterCopies[index].ID()].Merge(laterCopies[index])
+		})...); err != nil {
 			failures[documentIndex] = fmt.Errorf("%s: %w; get a new copy from its signer", document.path, err)
 		}
 	}

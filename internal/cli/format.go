@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/hex"
 	"fmt"
 	"io"
 	"regexp"
@@ -10,6 +11,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -38,11 +40,7 @@ func joinEscaped(texts []string) string { return display.Escape(strings.Join(tex
 // formatFingerprint returns the first 128 bits of id in groups that can be read
 // aloud. With fewer, an author could search for two records that share them.
 func formatFingerprint(id record.Hash) string {
-	var groups []string
-	for group := range slices.Chunk(id[:16], 2) {
-		groups = append(groups, fmt.Sprintf("%x", group))
-	}
-	return strings.Join(groups, " ")
+	return strings.Join(slicesx.Map(slices.Collect(slices.Chunk(id[:16], 2)), hex.EncodeToString), " ")
 }
 
 func formatTime(unixMilliseconds int64) string {
@@ -74,12 +72,10 @@ var plainShellWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
 // quoteArguments formats values for a suggested command line, so that a shell
 // reads each as one literal word.
 func quoteArguments(values ...string) string {
-	words := make([]string, len(values))
-	for index, value := range values {
-		words[index] = value
-		if !plainShellWord.MatchString(value) {
-			words[index] = "'" + strings.ReplaceAll(display.Escape(value), "'", `'\''`) + "'"
+	return strings.Join(slicesx.Map(values, func(value string) string {
+		if plainShellWord.MatchString(value) {
+			return value
 		}
-	}
-	return strings.Join(words, " ")
+		return "'" + strings.ReplaceAll(display.Escape(value), "'", `'\''`) + "'"
+	}), " ")
 }

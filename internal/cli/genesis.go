@@ -40,7 +40,7 @@ func newGenesisCommand() *cobra.Command {
 			if err := createOutputFile(outputPath, chain.Armor()); err != nil {
 				return err
 			}
-			describeChain(chain).print(command.OutOrStdout())
+			describeChain(chain).print(command.OutOrStdout(), false)
 			fmt.Fprintf(command.OutOrStdout(), "Next: record the network ID, which auditors and devices trust, then enroll devices:\n"+
 				"  quorumcast device enroll --chain %s --enrollment-key FILE --name NAME --serial N --data DIR\n", quoteArguments(outputPath))
 			return nil

@@ -54,80 +54,45 @@ This does not decide whether a record is authorized; 'quorumcast verify' does.`,
 }
 
 func inspectText(output io.Writer, text []byte, options *inspectOptions) error {
-	label, err := record.ReadArmorLabel(text)
+	description, err := describeText(text, options)
 	if err != nil {
 		return err
-	}
-	var description any
-	var printText func()
-	switch label {
-	case chainLabel:
-		chain, err := record.ParseChain(text)
-		if err != nil {
-			return err
-		}
-		described := describeChain(chain)
-		description, printText = described, func() { printChain(output, described, options.isFull) }
-	case record.TypeCertificate.String():
-		certificate, err := record.ParseCertificate(text)
-		if err != nil {
-			return err
-		}
-		described := describeCertificate(certificate)
-		description, printText = described, func() { described.print(output) }
-	default:
-		described, err := inspectDocument(text, options)
-		if err != nil {
-			return err
-		}
-		description, printText = described, func() { described.print(output, options.isFull) }
-	}
-	if options.isJSON {
+	} else if options.isJSON {
 		return writeJSON(output, description)
 	}
-	printText()
+	description.print(output, options.isFull)
 	return nil
 }
 
-func printChain(output io.Writer, description *chainDescription, hasHistory bool) {
-	description.print(output)
-	if hasHistory && description.Genesis != nil {
-		fmt.Fprintln(output, "GENESIS")
-		description.Genesis.print(output)
-		for _, rotation := range description.Rotations {
-			fmt.Fprintln(output, "ROTATION")
-			rotation.print(output, true)
+func describeText(text []byte, options *inspectOptions) (documentDescription, error) {
+	switch label, err := record.ReadArmorLabel(text); {
+	case err != nil:
+		return nil, err
+	case label == chainLabel:
+		chain, err := record.ParseChain(text)
+		if err != nil {
+			return nil, err
 		}
+		return describeChain(chain), nil
+	case label == record.TypeCertificate.String():
+		certificate, err := record.ParseCertificate(text)
+		if err != nil {
+			return nil, err
+		}
+		return describeCertificate(certificate), nil
 	}
-}
-
-// documentDescription is a *recordDescription or a *batchDescription.
-type documentDescription interface {
-	print(output io.Writer, isFull bool)
-}
-
-func inspectDocument(text []byte, options *inspectOptions) (documentDescription, error) {
 	document, err := record.ParseDocument(text)
 	if err != nil {
 		return nil, err
 	}
-	file := document.Files()[0]
 	if options.payloadPath != "" {
 		if document.Label() != record.TypeOrder.String() {
 			return nil, fmt.Errorf("--payload-out needs an order, and this is a %s", document.Label())
 		}
-		if err := writeOutputFile(options.payloadPath, file.Payload()); err != nil {
+		if err := writeOutputFile(options.payloadPath, document.Files()[0].Payload()); err != nil {
 			return nil, err
 		}
 	}
-	if document.IsBatch() {
-		description, err := describeBatch(options.chain, document, options.fleet, time.Now())
-		return description, suggestNextStep(err)
-	}
-	description, err := describeRecord(options.chain, file, time.Now())
-	if err != nil {
-		return nil, suggestNextStep(err)
-	}
-	description.nameDevices(options.fleet)
-	return description, nil
+	description, err := describeDocument(options.chain, document, options.fleet, time.Now())
+	return description, suggestNextStep(err)
 }

@@ -49,8 +49,7 @@ standard input. Existing files are never overwritten.`,
 			return nil
 		},
 	}
-	command.Flags().StringVar(&outputPath, "out", "", "private key `FILE` to create")
+	addRequiredFlag(command, &outputPath, "out", "private key `FILE` to create")
 	command.Flags().BoolVar(&isUnencrypted, "no-passphrase", false, "store the private key unencrypted")
-	requireFlags(command, "out")
 	return command
 }

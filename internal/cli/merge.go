@@ -11,6 +11,8 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/internal/parallel"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -32,11 +34,10 @@ Each result gets the file name of its first copy.`,
 			return runMerge(command.OutOrStdout(), chainPath, outputPath, paths)
 		},
 	}
-	command.Flags().StringVar(&outputPath, "out", "", "`RECORD` file to write, which may be one of the inputs, or a directory")
+	addRequiredFlag(command, &outputPath, "out", "`RECORD` file to write, which may be one of the inputs, or a directory")
 	command.Flags().StringVar(&chainPath, "chain", "", "`CHAIN` file, to report who has not signed")
 	command.Flags().BoolVar(&isSplit, "split", false, "write each record to its own file in the directory --out, for a program that reads no batch")
 	command.MarkFlagsMutuallyExclusive("split", "chain")
-	requireFlags(command, "out")
 	return command
 }
 
@@ -73,10 +74,7 @@ func runMerge(output io.Writer, chainPath, outputPath string, paths []string) er
 	var resultPaths []string
 	for _, result := range results {
 		resultPaths = append(resultPaths, result.path)
-		var lines []string
-		for _, file := range result.Files() {
-			lines = append(lines, formatCount(len(file.Signatures()), "signature"))
-		}
+		lines := slicesx.Map(result.Files(), func(file *record.File) string { return formatCount(len(file.Signatures()), "signature") })
 		fmt.Fprintf(output, "%s: %s\n", display.Escape(result.path), strings.Join(summarizeLines(lines, len(lines)), "; "))
 	}
 	fmt.Fprintf(output, "Next: quorumcast verify --chain CHAIN %s\n", quoteArguments(resultPaths...))
@@ -106,7 +104,7 @@ func runSplit(output io.Writer, outputDirectory string, paths []string) error {
 			return fmt.Errorf("%s already holds %s, which would be published together with these records; choose an empty --out", outputDirectory, name)
 		}
 	}
-	if err := writeRecordFiles(items); err != nil {
+	if err := writeDocuments(slicesx.Map(items, recordItem.asDocument)); err != nil {
 		return err
 	}
 	fmt.Fprintf(output, "%s: %s\n", display.Escape(outputDirectory), formatCount(len(items), "record"))
@@ -117,7 +115,7 @@ func runSplit(output io.Writer, outputDirectory string, paths []string) error {
 // signature, those of a record's first copy included.
 func mergeDocuments(paths []string, outputPath string, isDirectory bool) (results []documentFile, err error) {
 	resultsByID, resultsByPath := map[record.Hash]*record.Document{}, map[string]*record.Document{}
-	copies, err := readDocuments(paths)
+	copies, err := parallel.Map(paths, readDocument)
 	if err != nil {
 		return nil, err
 	}

@@ -58,11 +58,11 @@ Two subjects are system orders, which the daemons apply. Both need the roster:
 		RunE: func(command *cobra.Command, _ []string) error { return runOrderCreate(command, &options) },
 	}
 	flags := create.Flags()
-	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
+	addRequiredFlag(create, &options.chainPath, "chain", "current `CHAIN` file")
 	flags.StringVar(&options.subject, "subject", "", "`TEXT` that names what the order controls; a later setpoint with the same subject supersedes this one")
 	flags.StringVar(&options.payloadPath, "payload", "", "`FILE` of up to 65536 bytes, or - for standard input")
 	flags.StringVar(&options.sheetPath, "from", "", "`SHEET` of orders, or - for standard input")
-	flags.StringVar(&options.outputPath, "out", "", "`RECORD` file to write")
+	addRequiredFlag(create, &options.outputPath, "out", "`RECORD` file to write")
 	flags.StringArrayVar(&options.groups, "group", nil, "device `GROUP` that the order targets (repeatable; default: every device)")
 	flags.StringArrayVar(&options.devices, "device", nil, "`NAME` of a device that the order targets (repeatable)")
 	flags.BoolVar(&options.isOneShot, "one-shot", false, "a command, which runs at most once and supersedes no other order")
@@ -76,7 +76,6 @@ Two subjects are system orders, which the daemons apply. Both need the roster:
 	options.addTokenFlag(create)
 	options.addFlags(create)
 	options.addMapFlag(create)
-	requireFlags(create, "chain", "out")
 	create.MarkFlagsOneRequired("subject", "from")
 	create.MarkFlagsMutuallyExclusive("subject", "from")
 	create.MarkFlagsRequiredTogether("subject", "payload")

@@ -51,12 +51,11 @@ ORDER never will, and the others stay as they are.`,
 	}
 	addDataFlag(command, &options.dataPath)
 	flags := command.Flags()
-	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
-	flags.StringVar(&options.outputPath, "out", "", "`RECORD` file to write")
+	addRequiredFlag(command, &options.chainPath, "chain", "current `CHAIN` file")
+	addRequiredFlag(command, &options.outputPath, "out", "`RECORD` file to write")
 	flags.StringVar(&options.rosterPath, "roster", "",
 		"roster `FILE` that tells which orders share a station (default: enrollment's roster, if it is beside the chain file)")
 	flags.BoolVar(&options.forcesTombstone, "tombstone", false, "draft a tombstone in any case, also if it cannot rank below a higher order")
-	requireFlags(command, "chain", "out")
 	return command
 }
 
@@ -145,10 +144,7 @@ func readOrdersToCancel(chain *record.Chain, path string, now time.Time) (orders
 	if _, err := chain.ListQuorums(first); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, suggestNextStep(err))
 	}
-	for _, file := range document.Files() {
-		orders = append(orders, inforce.NewOrder(record.OrderID(file.ID()), file.Header(), file.Payload(), now.UnixMilli()))
-	}
-	return orders, nil
+	return inforce.NewOrders(document.Document, now.UnixMilli()), nil
 }
 
 func printCancellations(output io.Writer, document *record.Document, cancellations []drafting.Cancellation, now time.Time) {

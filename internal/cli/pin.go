@@ -31,13 +31,11 @@ file. A chain that the peer already contains only clears the alarm.`,
 				return err
 			}
 			output := command.OutOrStdout()
-			describeChain(chain).print(output)
+			describeChain(chain).print(output, false)
 			printField(output, "Fingerprint", "%s", formatFingerprint(chain.HeadHash()))
 			fmt.Fprintf(output, "The peer is at generation %d, head %s\n", status.Generation, status.ChainHead)
-			if !isConfirmed {
-				if err := newPrompter(command).confirm("Have the administrators confirmed this fingerprint?"); err != nil {
-					return err
-				}
+			if err := newPrompter(command).confirmUnless(isConfirmed, "Have the administrators confirmed this fingerprint?"); err != nil {
+				return err
 			}
 			if status, err = peer.PinChain(command.Context(), chain.Armor()); err != nil {
 				return err

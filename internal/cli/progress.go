@@ -14,7 +14,7 @@ import (
 
 // saveDraft writes a new record, and shows it with the next command. fleet may be nil.
 func saveDraft(output io.Writer, chain *record.Chain, chainPath string, item recordItem, fleet *roster.Roster) error {
-	return saveDocumentDraft(output, chain, chainPath, documentFile{item.path, record.NewDocument(item.file)}, fleet, time.Now(), func() {})
+	return saveDocumentDraft(output, chain, chainPath, item.asDocument(), fleet, time.Now(), func() {})
 }
 
 // saveDocumentDraft is saveDraft for a record or a batch. printContext adds unsigned facts to the review.
@@ -40,44 +40,30 @@ func saveDocumentDraft(output io.Writer, chain *record.Chain, chainPath string, 
 	return err
 }
 
-// printDocument is printRecord for a record or a batch.
+// printDocument shows everything that a signer must review. fleet may be nil.
 func printDocument(output io.Writer, chain *record.Chain, document documentFile, fleet *roster.Roster, now time.Time, isFull bool) error {
-	if document.IsBatch() {
-		description, err := describeBatch(chain, document.Document, fleet, now)
-		if err != nil {
-			return fmt.Errorf("%s: %w", document.path, err)
-		}
-		description.print(output, isFull)
-	} else if err := printRecord(output, chain, listItems(document)[0], fleet, now, isFull); err != nil {
-		return err
-	}
-	printTargetWarning(output, document.Files(), fleet)
-	return nil
-}
-
-// printRecord shows everything that a signer must review. fleet may be nil.
-func printRecord(output io.Writer, chain *record.Chain, item recordItem, fleet *roster.Roster, now time.Time, isFull bool) error {
-	description, err := describeRecord(chain, item.file, now)
+	description, err := describeDocument(chain, document.Document, fleet, now)
 	if err != nil {
-		return fmt.Errorf("%s: %w", item.path, err)
+		return fmt.Errorf("%s: %w", document.path, err)
 	}
-	description.nameDevices(fleet)
 	description.print(output, isFull)
-	if item.file.Type() == record.TypeSupplement {
-		return printAdoptedOrders(output, chain, item, isFull)
+	printTargetWarning(output, document.Files(), fleet)
+	if file := document.Files()[0]; file.Type() == record.TypeSupplement {
+		return printAdoptedOrders(output, chain, recordItem{document.path, file}, isFull)
 	}
 	return nil
 }
 
 // reportProgress shows whose signatures each record has, and the next command.
 func reportProgress(output io.Writer, chain *record.Chain, chainPath string, items []recordItem) error {
-	quorums := make([][]record.Quorum, len(items))
-	if err := parallel.ForEach(len(items), func(index int) (err error) {
-		if quorums[index], err = chain.ListQuorums(items[index].file); err != nil {
-			return fmt.Errorf("%s: %w", items[index].path, suggestNextStep(err))
+	quorums, err := parallel.Map(items, func(item recordItem) ([]record.Quorum, error) {
+		quorums, err := chain.ListQuorums(item.file)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", item.path, suggestNextStep(err))
 		}
-		return nil
-	}); err != nil {
+		return quorums, nil
+	})
+	if err != nil {
 		return err
 	}
 	for start, end := 0, 0; start < len(items); start = end {

@@ -53,6 +53,14 @@ func (p *prompter) confirm(question string) error {
 	return nil
 }
 
+// confirmUnless is confirm, unless isConfirmed, the value of --yes, is set.
+func (p *prompter) confirmUnless(isConfirmed bool, question string) error {
+	if isConfirmed {
+		return nil
+	}
+	return p.confirm(question)
+}
+
 // readSecret reads one line without echo. It is empty at the end of input.
 func (p *prompter) readSecret(question string) ([]byte, error) {
 	if p.terminal == nil {

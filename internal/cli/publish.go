@@ -12,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -103,10 +104,7 @@ func reportSlowTargets(command *cobra.Command, publications []*publication, flee
 // which ends the spread of the earlier generation's amendments.
 func storeRecords(command *cobra.Command, peer *client.Client, paths []string, abandonsOrders, isLocal bool) (publications []*publication, err error) {
 	items, err := loadRecords(paths)
-	files := make([]*record.File, len(items))
-	for index, item := range items {
-		files[index] = item.file
-	}
+	files := slicesx.Map(items, func(item recordItem) *record.File { return item.file })
 	for index, publish := range bundleOrders(command.Context(), peer, files, bundleRotations(command.Context(), peer, files, abandonsOrders)) {
 		if !isLocal && files[index].Header() == nil {
 			err = errors.Join(err, confirmPublications(command, peer, selectEndingAmendments(publications, files[index])))
@@ -145,11 +143,7 @@ func selectEndingAmendments(publications []*publication, next *record.File) []*p
 }
 
 func listPublicationIDs(publications []*publication) []string {
-	ids := make([]string, len(publications))
-	for index, published := range publications {
-		ids[index] = published.ID
-	}
-	return ids
+	return slicesx.Map(publications, func(published *publication) string { return published.ID })
 }
 
 // assessPublications sets the final status of the orders that are confirmed, or of all with isLocal.

@@ -7,9 +7,7 @@ import (
 )
 
 func newRecoveryCommand() *cobra.Command {
-	command := newStatusReportCommand((*client.Client).CloseSnapshot)
-	command.Use = "close --data DIR [--json]"
-	command.Short = "Stop waiting for witnesses that are gone"
+	command := newReportCommand("close --data DIR [--json]", "Stop waiting for witnesses that are gone", (*client.Client).CloseSnapshot, printStatus)
 	command.Long = "End the fence with the orders that this device has, so that consumers get earlier setpoints again.\n" +
 		"If only a missing witness knows of a later order, an actuator can go back to an older one.\n" +
 		"Check the equipment first."

@@ -27,13 +27,10 @@ const maxBufferedReportCount = 64
 // printInOrder calls printItem concurrently for each index below count, writes
 // the outputs in the order of the indexes, and returns all errors.
 func printInOrder(output io.Writer, count int, printItem func(output io.Writer, index int) error) error {
-	failures := make([]error, count)
+	var failures []error
 	for start := 0; start < count; start += maxBufferedReportCount {
 		reports := make([]bytes.Buffer, min(maxBufferedReportCount, count-start))
-		_ = parallel.ForEach(len(reports), func(offset int) error { // A failure does not stop the others.
-			failures[start+offset] = printItem(&reports[offset], start+offset)
-			return nil
-		})
+		failures = append(failures, parallel.TryEach(len(reports), func(offset int) error { return printItem(&reports[offset], start+offset) })...)
 		for offset := range reports {
 			if _, err := reports[offset].WriteTo(output); err != nil {
 				return err

@@ -69,15 +69,14 @@ keys sign against RECORD` + signingChainSuffix + `. Publish both records in one 
 		},
 	}
 	flags := create.Flags()
-	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
+	addRequiredFlag(create, &options.chainPath, "chain", "current `CHAIN` file")
 	flags.StringVar(&options.rotationPath, "rotation", "", "signed rotation `RECORD` that the revocation will be published with")
 	options.addFlags(create)
 	flags.BoolVar(&options.hasReplacedKeys, "replaced", false, "revoke every key that the roster lists as replaced, once all spares are installed")
 	flags.StringVar(&options.dataPath, "data", "", "with --replaced, omit the replaced keys whose current revocation the peer with data directory `DIR` holds")
 	flags.StringArrayVar(&options.certificatePaths, "certificate", nil, "revoke the key in the certificate `FILE` (repeatable)")
 	flags.StringVar(&options.reason, "reason", "", "`TEXT` for the signers and for auditors")
-	flags.StringVar(&options.outputPath, "out", "", "`RECORD` file to write")
-	requireFlags(create, "chain", "out")
+	addRequiredFlag(create, &options.outputPath, "out", "`RECORD` file to write")
 	return newParentCommand("revocation", "Exclude stolen or replaced devices", create)
 }
 

@@ -15,6 +15,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/node/daemon"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -170,11 +171,9 @@ func changeEnrollmentKeys(keys []record.EnrollmentKey, options *rotationOptions)
 }
 
 func addIssuedCertificates(chain *record.Chain, draft *record.RotationDraft, sample *record.Certificate, options *rotationOptions) (err error) {
-	rosters := make([]*roster.Roster, len(options.rosterPaths))
-	for index, path := range options.rosterPaths {
-		if rosters[index], err = roster.Load(path); err != nil {
-			return err
-		}
+	rosters, err := slicesx.MapOrFail(options.rosterPaths, roster.Load)
+	if err != nil {
+		return err
 	}
 	if draft.IssuedCertificates, err = ceremony.ListCertificates(chain, rosters, draft.RevokedDevices); err != nil {
 		return err
@@ -190,7 +189,7 @@ func addIssuedCertificates(chain *record.Chain, draft *record.RotationDraft, sam
 func explainRenewal(err error, outgoing *record.Generation, incoming *record.Membership) error {
 	change := record.CompareMemberships(&outgoing.Membership, incoming)
 	if len(change.Carried) > 0 {
-		err = fmt.Errorf("%w. Not renewed: %s; each can run 'quorumcast key generate'", err, joinEscaped(listNames(change.Carried)))
+		err = fmt.Errorf("%w. Not renewed: %s; each can run 'quorumcast key generate'", err, joinEscaped(record.ListNames(change.Carried)))
 	}
 	if len(change.Carried) < outgoing.Threshold {
 		err = fmt.Errorf("%w. The override is --override-renewal", err)
@@ -239,6 +238,5 @@ func checkSealSource(ctx context.Context, warnings io.Writer, dataPath string) e
 func getPeerStatus(ctx context.Context, dataPath string) (client.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	peer := client.New(dataPath)
-	return peer.GetStatus(ctx)
+	return client.New(dataPath).GetStatus(ctx)
 }

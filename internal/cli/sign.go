@@ -63,7 +63,7 @@ whatever it cannot verify with the chain file.`,
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
+	addRequiredFlag(command, &options.chainPath, "chain", "current `CHAIN` file")
 	flags.StringVar(&options.keyPath, "key", "", "private key `FILE`, or the .pub file of a key in ssh-agent")
 	flags.BoolVarP(&options.isConfirmed, "yes", "y", false, "do not ask for confirmation")
 	flags.BoolVar(&options.isFull, "full", false, "show long payloads and lists in full")
@@ -77,7 +77,6 @@ whatever it cannot verify with the chain file.`,
 	for _, name := range []string{"yes", "external", "attach"} {
 		command.MarkFlagsMutuallyExclusive("console", name)
 	}
-	requireFlags(command, "chain")
 	command.MarkFlagsOneRequired("key", "attach")
 	command.MarkFlagsMutuallyExclusive("key", "attach")
 	command.MarkFlagsMutuallyExclusive("external", "attach")
@@ -89,7 +88,7 @@ func runSign(command *cobra.Command, paths []string, options *signOptions) error
 	if err != nil {
 		return err
 	}
-	documents, err := readDocuments(paths)
+	documents, err := parallel.Map(paths, readDocument)
 	if err != nil {
 		return err
 	}
@@ -175,10 +174,8 @@ func signDocuments(command *cobra.Command, chain *record.Chain, documents []docu
 	if len(revocations) > 0 {
 		warnOfSignedSuccessor(command.ErrOrStderr(), chain, history)
 	}
-	if !options.isConfirmed {
-		if err := prompts.confirm(fmt.Sprintf("Sign %s with key %s?", formatCount(len(items), "record"), publicKey.Fingerprint())); err != nil {
-			return err
-		}
+	if err := prompts.confirmUnless(options.isConfirmed, fmt.Sprintf("Sign %s with key %s?", formatCount(len(items), "record"), publicKey.Fingerprint())); err != nil {
+		return err
 	}
 	if !options.isExternal {
 		if err := prompts.unlockKey(key, options.keyPath); err != nil {

@@ -11,6 +11,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/console"
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -24,10 +25,8 @@ func (b *inbox) printItem(output io.Writer, chain *record.Chain, item *inboxItem
 	printConsoleText(output, "Author", claims.Author)
 	printConsoleText(output, "Reason", claims.Reason)
 	printField(output, "Deadline", "> %s", formatAge(claims.Deadline.Time, now))
-	var stationCounts []string
-	for _, order := range claims.Orders[:min(len(claims.Orders), len(item.document.Files()))] {
-		stationCounts = append(stationCounts, strconv.Itoa(order.StationCount))
-	}
+	orders := claims.Orders[:min(len(claims.Orders), len(item.document.Files()))]
+	stationCounts := slicesx.Map(orders, func(order console.Order) string { return strconv.Itoa(order.StationCount) })
 	printConsoleText(output, "Stations", strings.Join(stationCounts, ", "))
 	item.printedNotes = nil
 	item.printNotes(output, claims, "")
@@ -45,10 +44,7 @@ func (b *inbox) printItem(output io.Writer, chain *record.Chain, item *inboxItem
 
 // printOrders is printDocument without the demand for a roster. chain and fleet may be nil.
 func printOrders(output io.Writer, chain *record.Chain, document *record.Document, fleet *roster.Roster, isFull bool) error {
-	if !document.IsBatch() {
-		return printRecord(output, chain, recordItem{document.Label(), document.Files()[0]}, fleet, time.Now(), isFull)
-	}
-	description, err := describeBatch(chain, document, fleet, time.Now())
+	description, err := describeDocument(chain, document, fleet, time.Now())
 	if err == nil {
 		description.print(output, isFull)
 	}
@@ -62,8 +58,8 @@ func printChanges(output io.Writer, document *record.Document, claims []console.
 	for _, order := range verified {
 		verifiedByID[order.Rank.ID.String()] = order
 	}
-	for index, file := range document.Files() {
-		order, prefix := inforce.NewOrder(record.OrderID(file.ID()), file.Header(), file.Payload(), now.UnixMilli()), formatRowPrefix(document, index)
+	for index, order := range inforce.NewOrders(document, now.UnixMilli()) {
+		prefix := formatRowPrefix(document, index)
 		var claimed []console.OrderSummary
 		if index < len(claims) {
 			claimed = claims[index].Replaces

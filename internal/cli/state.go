@@ -20,6 +20,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/parallel"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -155,12 +156,10 @@ func readIncompleteHeads(ctx context.Context, dataPath string) (orders []*inforc
 // listHeads returns the results of selectHeads by subject, and then by ascending rank.
 func listHeads(orders []*inforce.Order, selectHeads func([]*inforce.Order) []inforce.Head) []inforce.Head {
 	bySubject := inforce.GroupBySubject(orders)
-	subjects := slices.Sorted(maps.Keys(bySubject))
-	heads := make([][]inforce.Head, len(subjects))
-	_ = parallel.ForEach(len(subjects), func(index int) error { // Nothing here fails.
-		heads[index] = selectHeads(bySubject[subjects[index]])
-		slices.Reverse(heads[index])
-		return nil
+	heads, _ := parallel.Map(slices.Sorted(maps.Keys(bySubject)), func(subject string) ([]inforce.Head, error) { // Nothing here fails.
+		heads := selectHeads(bySubject[subject])
+		slices.Reverse(heads)
+		return heads, nil
 	})
 	return slices.Concat(heads...)
 }
@@ -209,12 +208,8 @@ func writeStateLines(output io.Writer, heads []inforce.Head) error {
 }
 
 func printStateTable(output io.Writer, heads []inforce.Head, omittedCount int, now time.Time) error {
-	rows := make([][]string, len(heads)+1)
-	rows[0] = []string{"SUBJECT", "ID", "KIND", "TARGETS", "STATIONS", "ISSUED", "EXPIRES", "PAYLOAD"}
-	_ = parallel.ForEach(len(heads), func(index int) error { // Nothing here fails.
-		rows[index+1] = listStateCells(&heads[index], now)
-		return nil
-	})
+	rows, _ := parallel.Map(heads, func(head inforce.Head) ([]string, error) { return listStateCells(&head, now), nil }) // Nothing here fails.
+	rows = slices.Insert(rows, 0, []string{"SUBJECT", "ID", "KIND", "TARGETS", "STATIONS", "ISSUED", "EXPIRES", "PAYLOAD"})
 	buffered, widths := bufio.NewWriter(output), computeColumnWidths(rows)
 	if len(heads) > 0 {
 		for _, row := range rows {
@@ -260,10 +255,8 @@ func exportHeads(command *cobra.Command, options *stateOptions) error {
 		return err
 	}
 	log := options.log
-	var orders []*inforce.Order
-	for _, head := range listHeads(log.ListCandidates(), func(orders []*inforce.Order) []inforce.Head { return inforce.SelectHeads(orders, nil) }) {
-		orders = append(orders, head.Order)
-	}
+	heads := listHeads(log.ListCandidates(), func(orders []*inforce.Order) []inforce.Head { return inforce.SelectHeads(orders, nil) })
+	orders := slicesx.Map(heads, func(head inforce.Head) *inforce.Order { return head.Order })
 	content, omittedCount := log.Export(orders)
 	if err := checkNotRecord(options.exportPath); err != nil {
 		return err

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -15,31 +14,10 @@ import (
 )
 
 func newStatusCommand() *cobra.Command {
-	command := newStatusReportCommand((*client.Client).GetStatus)
-	command.Use, command.Short = "status --data DIR [--json]", "Show the state and health of a running peer"
-	return command
+	return newReportCommand("status --data DIR [--json]", "Show the state and health of a running peer", (*client.Client).GetStatus, printStatus)
 }
 
-// newStatusReportCommand returns a command, without its help texts, that prints the result of request.
-func newStatusReportCommand(request func(*client.Client, context.Context) (client.Status, error)) *cobra.Command {
-	var dataDirectory string
-	var isJSON bool
-	command := &cobra.Command{
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			status, err := request(client.New(dataDirectory), command.Context())
-			if err != nil {
-				return err
-			} else if isJSON {
-				return writeJSON(command.OutOrStdout(), status)
-			}
-			return writeStatus(command.OutOrStdout(), &status)
-		},
-	}
-	addDataFlag(command, &dataDirectory)
-	command.Flags().BoolVar(&isJSON, "json", false, "print JSON, with counters")
-	return command
-}
+func printStatus(output io.Writer, status client.Status) error { return writeStatus(output, &status) }
 
 func writeStatus(output io.Writer, status *client.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)

@@ -13,6 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/ceremony"
 	"marrowbasin.example/quorumcast/internal/node/daemon"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -53,13 +54,12 @@ Every 1,024 further orders go to another record: RECORD.2, RECORD.3 and so on.`,
 		},
 	}
 	flags := create.Flags()
-	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
+	addRequiredFlag(create, &options.chainPath, "chain", "current `CHAIN` file")
 	flags.StringVar(&options.rotationPath, "rotation", "", "signed rotation `RECORD` that the supplement will be published with")
 	flags.StringVar(&options.dataPath, "data", "", "data `DIR` of a peer that holds the orders, or has reports of them")
 	flags.StringSliceVar(&options.selectedIDs, "only", nil, "adopt only the order with this `ID` (repeatable)")
 	flags.StringVar(&options.reason, "reason", "", "`TEXT` for the signers and for auditors")
-	flags.StringVar(&options.outputPath, "out", "", "`RECORD` file to write")
-	requireFlags(create, "chain", "out")
+	addRequiredFlag(create, &options.outputPath, "out", "`RECORD` file to write")
 	return newParentCommand("supplement", "Adopt orders that a rotation did not seal", create)
 }
 
@@ -147,27 +147,24 @@ func saveSupplements(output io.Writer, adoption *ceremony.Adoption, ids []record
 		}
 		items = append(items, item)
 	}
-	if err := writeRecordFiles(items); err != nil {
+	if err := writeDocuments(slicesx.Map(items, recordItem.asDocument)); err != nil {
 		return err
 	}
 	for _, item := range items {
 		if err := writeAdoptedOrders(item, adoption); err != nil {
 			return err
 		}
-		if err := printRecord(output, adoption.Chain, item, nil, time.Now(), false); err != nil {
+		if err := printDocument(output, adoption.Chain, item.asDocument(), nil, time.Now(), false); err != nil {
 			return err
 		}
 	}
 	if options.rotationPath == "" {
 		return reportProgress(output, adoption.Chain, options.chainPath, items)
 	}
-	chainPath, paths := options.outputPath+signingChainSuffix, []string{options.rotationPath}
-	for _, item := range items {
-		paths = append(paths, item.path)
-	}
+	chainPath, paths := options.outputPath+signingChainSuffix, slicesx.Map(items, func(item recordItem) string { return item.path })
 	if err := writeOutputFile(chainPath, adoption.Chain.Armor()); err != nil {
 		return err
 	}
-	defer fmt.Fprintf(output, "Then: quorumcast publish --data DIR %s\n", quoteArguments(paths...))
+	defer fmt.Fprintf(output, "Then: quorumcast publish --data DIR %s %s\n", quoteArguments(options.rotationPath), quoteArguments(paths...))
 	return reportProgress(output, adoption.Chain, chainPath, items)
 }

@@ -110,5 +110,5 @@ func printOrderHeader(output io.Writer, chain *record.Chain, envelope *record.En
 	printField(output, "Issued", "%s", client.NewTimestamp(header.IssuedAt))
 	describeOrderHeader(header, time.Now()).printFields(output)
 	printField(output, "Payload", "%d bytes, SHA-256 %s, NOT SHOWN: compare the hash with the issued payload", header.PayloadSize, header.Body.PayloadHash)
-	printField(output, "Signatures", "generation %d: %s", header.Generation, joinEscaped(listNames(chain.ListSigners(envelope))))
+	printField(output, "Signatures", "generation %d: %s", header.Generation, joinEscaped(record.ListNames(chain.ListSigners(envelope))))
 }

@@ -60,12 +60,11 @@ refuse it. An order that 'publish' refuses for its future issue time fails. With
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
+	addRequiredFlag(command, &options.chainPath, "chain", "current `CHAIN` file")
 	flags.StringArrayVar(&options.proofPaths, "proof", nil, "rotation or supplement `RECORD` that lists the order (repeatable)")
 	flags.StringVar(&options.exportPath, "export-signatures", "", "new `DIR` for the files that ssh-keygen -Y verify needs")
 	flags.StringVar(&options.dataPath, "data", "", "also check that orders would take effect, by the peer with data directory `DIR`")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
-	requireFlags(command, "chain")
 	return command
 }
 
@@ -100,10 +99,9 @@ func (o *verifyOptions) listSuccessors(document documentFile) []*inforce.Order {
 	if o.log == nil || files[0].Header() == nil {
 		return successors
 	}
-	orders := make([]*inforce.Order, len(files))
-	for index, file := range files {
-		orders[index] = inforce.NewOrder(record.OrderID(file.ID()), file.Header(), nil, 0)
-		subjects[orders[index].Subject] = true
+	orders := inforce.NewOrders(document.Document, 0)
+	for _, order := range orders {
+		subjects[order.Subject] = true
 	}
 	stored := o.log.ListOrders(subjects)
 	storedBySubject, allBySubject := inforce.GroupBySubject(stored), inforce.GroupBySubject(slices.Concat(stored, orders))
@@ -167,10 +165,10 @@ func verifyBatch(output io.Writer, chain *record.Chain, evidence *audit.Evidence
 	}
 	files := batch.Files()
 	result := verification{Type: batch.Label(), ID: batch.ID(), Generation: files[0].Generation(), Orders: make([]verification, len(files))}
-	failures, successors := make([]error, len(files)), options.listSuccessors(batch)
-	_ = parallel.ForEach(len(files), func(index int) error { // A failure does not stop the others.
-		result.Orders[index], failures[index] = options.verifyRecord(chain, evidence, batch, index, successors[index])
-		return nil
+	successors := options.listSuccessors(batch)
+	failures := parallel.TryEach(len(files), func(index int) (err error) {
+		result.Orders[index], err = options.verifyRecord(chain, evidence, batch, index, successors[index])
+		return err
 	})
 	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
 	if result.IsValid = len(failures) == 0; !result.IsValid {

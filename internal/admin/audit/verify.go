@@ -237,9 +237,7 @@ func (v *archiveVerifier) addOrder(fileName string, text []byte) error {
 	if fileName != order.ID.String()+orderSuffix {
 		return fmt.Errorf("the file holds order %s, so its name must be %[1]s%s", order.ID, orderSuffix)
 	}
-	for _, signer := range v.evidence.chain.ListSigners(verified.Envelope()) {
-		order.Signers = append(order.Signers, signer.Name)
-	}
+	order.Signers = record.ListNames(v.evidence.chain.ListSigners(verified.Envelope()))
 	v.report.Orders = append(v.report.Orders, order)
 	return nil
 }

@@ -127,5 +127,5 @@ func ReadSigners(ctx context.Context, peer *client.Client, chain *record.Chain, 
 	if err != nil {
 		return nil, err
 	}
-	return listNames(quorums[0].Signed), nil
+	return record.ListNames(quorums[0].Signed), nil
 }

@@ -227,10 +227,6 @@ func (s *Server) getInformation(request *http.Request, _ struct{}) (Information,
 	defer s.problemMutex.Unlock()
 	return Information{
 		Network: chain.Name(), Generation: chain.Generation(), Threshold: chain.Head().Threshold, Caller: GetCaller(request),
-		Administrators: listNames(chain.Head().Administrators), Problems: append([]string{}, slices.Sorted(maps.Values(s.problems))...),
+		Administrators: record.ListNames(chain.Head().Administrators), Problems: append([]string{}, slices.Sorted(maps.Values(s.problems))...),
 	}, nil
-}
-
-func listNames(administrators []record.Administrator) []string {
-	return slicesx.Map(administrators, func(administrator record.Administrator) string { return administrator.Name })
 }

@@ -79,7 +79,7 @@ func (s *Server) addSignatures(c *change, signed *record.Document) (err error) {
 	} else if err := c.checkOpen(chain); err != nil {
 		return err
 	}
-	names := slices.DeleteFunc(listNames(quorums[0].Signed), func(name string) bool { return slices.Contains(c.Signed, name) })
+	names := slices.DeleteFunc(record.ListNames(quorums[0].Signed), func(name string) bool { return slices.Contains(c.Signed, name) })
 	if len(names) == 0 {
 		return nil
 	}
@@ -102,7 +102,7 @@ func (s *Server) createProposal(ctx context.Context, document *record.Document, 
 	c := &change{document: document.WithoutSignatures(), kind: "created", summary: "by " + author + " needs signatures: " + body.Reason, Proposal: Proposal{
 		ID: document.ID().String(), State: StateOpen, Reason: body.Reason, Author: author, CreatedAt: now, Deadline: body.Deadline,
 		Generation: document.Files()[0].Generation(), Threshold: chain.Head().Threshold, OrderCount: len(document.Files()),
-		Signed: []string{}, Missing: listNames(chain.Head().Administrators), Rejections: []Rejection{},
+		Signed: []string{}, Missing: record.ListNames(chain.Head().Administrators), Rejections: []Rejection{},
 	}}
 	if c.Deadline.IsZero() {
 		c.Deadline.Time = now.Add(DefaultSigningPeriod)

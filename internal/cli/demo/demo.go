@@ -135,10 +135,7 @@ func (d *demo) startPeers(ctx context.Context) error {
 func (d *demo) broadcastOrder(ctx context.Context, order credentials.Order, peers []*localcluster.Peer) error {
 	ctx, cancel := withDeadline(ctx, liveDeadline)
 	defer cancel()
-	var signers []string
-	for _, signer := range d.cluster.Network.Chain.ListSigners(order.Verified.Envelope()) {
-		signers = append(signers, signer.Name)
-	}
+	signers := record.ListNames(d.cluster.Network.Chain.ListSigners(order.Verified.Envelope()))
 	entry := peers[(len(peers)/2+len(d.published))%len(peers)]
 	fmt.Fprintf(d.Output, "   %s co-signed order %.12s (%s); it enters at %s.\n", strings.Join(signers, ", "), order.ID, order.File.Header().Subject, entry.Certificate.Name)
 	d.published = append(d.published, order)

@@ -12,6 +12,7 @@ forced from 40% to 100% still counted as applied, and an emergency "close" waite
 | Library | simonvetter/modbus 1.6.4. Its source sends each request once and never reconnects. | go.bug.st/serial for the line: the library's transport is not exported. |
 | Format of the map | A sheet, read by the roster's parser, which already takes what spreadsheets save and knows line numbers. | TOML: point lists are kept in spreadsheets, and its decoder has no lines for semantic errors. |
 | Unknown columns | Refused, apart from a few descriptive names. | Ignoring them: with a misspelled `scale`, write and read-back are wrong alike, so nothing reveals it. The word order has no default for the same reason. |
+| `holding 40011` | Refused; an address in that range is written in hexadecimal. | Accepting it: manuals mean register 10 by it, and a write to the wrong address passes its own read-back. |
 | A dead connection | Each attempt reads first. A failure there certainly had no effect, so even a command is retried. | Writing at once: after each restart of a PLC, the first command would have an unknown effect. |
 | A command after an exception | Fails. | A retry: exception 4 does not say that nothing happened. |
 | A lost reply | A setpoint checks the written address. A command needs a read-back that has changed. | The read-back alone: it may have matched before, or be passing through. |
@@ -30,6 +31,9 @@ Real processes on a shared machine at a load of 30 to 50, three runs each.
 
 From the publication of a superseding order to its write at pymodbus: 10 to 42 ms over TCP or RTU. With a silent unit on the same serial line, which is retried
 without a pause, it took 2.0 s: one timeout and the idle time.
+
+With 10,000 rows at one station and pymodbus on loopback (one run each), a round of rereads takes 0.2 s of the bridge's CPU time. The loss of that PLC was reported for every row
+after 15 s, and after 8 s once 16 reports overlapped; up to 10 s of each are the two rereads. Drafting 1,000 orders against a subject with 10,000 rows took 8.3 s, and 0.2 s once equal rows were checked once.
 
 `BenchmarkSlowFlash` with `-consumer`, slowest handout in seconds. Modbus includes the write and the read-back. The forwarded and running results now travel
 with the next request, like the applied ones. Before, the MQTT bridge made the requests of the last row.

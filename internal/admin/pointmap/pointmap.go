@@ -28,7 +28,11 @@ const (
 var ErrUnmapped = errors.New("the map has no row for the subject")
 
 // Map is immutable.
-type Map struct{ bySubject map[string]devicePoints }
+type Map struct {
+	bySubject map[string]devicePoints
+	// distinctPoints has, for each subject, the first of its rows with the same valid payloads. A fleet's rows mostly agree in those.
+	distinctPoints map[string][]*Point
+}
 
 // devicePoints has rows by Point.deviceTarget. A row for every device is the only one.
 type devicePoints map[string]*Point
@@ -77,13 +81,18 @@ func Parse(content []byte) (*Map, error) {
 		unit    uint8
 		address Address
 	}
-	m, byLocation := &Map{bySubject: map[string]devicePoints{}}, map[location]devicePoints{}
+	m, byLocation := &Map{bySubject: map[string]devicePoints{}, distinctPoints: map[string][]*Point{}}, map[location]devicePoints{}
+	isListed := map[[7]string]bool{}
 	err = rows.ForEachRow(func(cells []string, lineNumber int) error {
 		p, err := parsePoint(cells, lineNumber)
 		if err != nil {
 			return err
 		} else if other := addPoint(m.bySubject, p.Subject, p); other != nil {
 			return fmt.Errorf("line %d has the subject %q too; delete one row, or give each its own device", other.Line, p.Subject)
+		}
+		rules := [7]string{p.Subject, string(p.Write.Table), p.typeName, cells[scaleColumn], cells[minimumColumn], cells[maximumColumn], cells[valuesColumn]}
+		if !isListed[rules] {
+			isListed[rules], m.distinctPoints[p.Subject] = true, append(m.distinctPoints[p.Subject], p)
 		}
 		for offset := range p.CountWords(p.Write) {
 			address := Address{p.Write.Table, p.Write.Index + uint16(offset)}
@@ -146,7 +155,7 @@ func (m *Map) checkRecord(file *record.File, fleet *roster.Roster) error {
 	if header == nil || header.Tombstone || header.System {
 		return nil
 	}
-	points := m.bySubject[header.Subject].selectTargeted(header.TargetGroups, fleet)
+	points := m.selectTargeted(header.Subject, header.TargetGroups, fleet)
 	if len(points) == 0 {
 		return fmt.Errorf("%w %q at these targets", ErrUnmapped, header.Subject)
 	}
@@ -158,12 +167,13 @@ func (m *Map) checkRecord(file *record.File, fleet *roster.Roster) error {
 	return nil
 }
 
-func (d devicePoints) selectTargeted(targets []string, fleet *roster.Roster) (points []*Point) {
+func (m *Map) selectTargeted(subject string, targets []string, fleet *roster.Roster) (points []*Point) {
+	d := m.bySubject[subject]
 	isUnknownGroup := func(target string) bool {
 		return !record.IsDeviceTarget(target) && (fleet == nil || !fleet.HasTarget(target))
 	}
 	if len(d) == 0 || d[""] != nil || len(targets) == 0 || slices.ContainsFunc(targets, isUnknownGroup) {
-		return slices.SortedFunc(maps.Values(d), compareLines)
+		return m.distinctPoints[subject]
 	}
 	if targets = slices.Clone(targets); fleet != nil {
 		for _, index := range fleet.ListTargeted(targets) {

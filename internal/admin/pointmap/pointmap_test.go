@@ -158,3 +158,17 @@ func FuzzMap(f *testing.F) {
 		}
 	})
 }
+
+func TestFleetOrderIsCheckedOnceForEachKindOfRow(t *testing.T) {
+	content := []byte("subject,device,connection,write,min,max\n")
+	for index := range 100 {
+		content = fmt.Appendf(content, "gate,s%d,tcp://plc,holding %[1]d,0,%d\n", index, 100-index/50*50)
+	}
+	m, err := Parse(content)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if points := m.selectTargeted("gate", nil, nil); len(points) != 2 || points[0].Line != 2 || points[1].Line != 52 {
+		t.Errorf("%d rows are checked, expected those in lines 2 and 52", len(points))
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"marrowbasin.example/quorumcast/internal/admin/sheet"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -187,11 +188,7 @@ func parseReplacedKeys(d *Device, cell string) error {
 }
 
 func formatReplacedKeys(d *Device) string {
-	texts := make([]string, len(d.ReplacedKeys))
-	for index, key := range d.ReplacedKeys {
-		texts[index] = key.String()
-	}
-	return strings.Join(texts, " ")
+	return strings.Join(slicesx.Map(d.ReplacedKeys, record.DeviceKey.String), " ")
 }
 
 // noSpareColumns distinguishes an empty Device.SpareColumns from a nil one.
@@ -244,11 +241,10 @@ func parseCertificates(d *Device, cell string) error {
 }
 
 func formatCertificates(certificates []*record.Certificate) string {
-	var texts []string
-	for _, certificate := range certificates {
-		texts = append(texts, base64.RawStdEncoding.EncodeToString(certificate.Encode()))
+	encode := func(certificate *record.Certificate) string {
+		return base64.RawStdEncoding.EncodeToString(certificate.Encode())
 	}
-	return strings.Join(texts, " ")
+	return strings.Join(slicesx.Map(certificates, encode), " ")
 }
 
 // FormatRequest returns the enrollment request of a device: its two public

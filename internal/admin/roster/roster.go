@@ -17,6 +17,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/admin/sheet"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -240,10 +241,7 @@ func (r *Roster) addRow(rows *sheet.Sheet, cells []string, lineNumber int) error
 // Encode returns the roster as CSV that Parse and spreadsheets read.
 func (r *Roster) Encode() []byte {
 	written := slices.DeleteFunc(slices.Clone(columns), func(c column) bool { return c.format == nil })
-	cells := make([]string, len(written))
-	for index, column := range written {
-		cells[index] = column.name
-	}
+	cells := slicesx.Map(written, func(c column) string { return c.name })
 	var content bytes.Buffer
 	writer := csv.NewWriter(&content)
 	_ = writer.Write(cells) // Writes to a bytes.Buffer cannot fail.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"unicode"
 
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -77,11 +78,7 @@ func (s *Schema) isHeader(cells []string) bool {
 }
 
 func joinColumnNames(columns []Column, separator string) string {
-	names := make([]string, len(columns))
-	for index, column := range columns {
-		names[index] = column[0]
-	}
-	return strings.Join(names, separator)
+	return strings.Join(slicesx.Map(columns, func(column Column) string { return column[0] }), separator)
 }
 
 // Sheet is a table whose header has been matched with a Schema.

@@ -9,6 +9,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -93,15 +94,11 @@ type Daemon struct {
 // Start opens the data directory and starts the peer. The API accepts requests
 // when it returns. The caller must call Close or Run.
 func Start(options Options) (*Daemon, error) {
-	if options.Logger == nil {
-		options.Logger = slog.New(slog.DiscardHandler)
-	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.NewCore == nil {
 		options.NewCore = peer.New
 	}
-	if options.DiskStallTimeout == 0 {
-		options.DiskStallTimeout = diskStallTimeout
-	}
+	options.DiskStallTimeout = cmp.Or(options.DiskStallTimeout, diskStallTimeout)
 	if options.FileSystem == nil {
 		options.FileSystem = store.OSFileSystem{}
 	}

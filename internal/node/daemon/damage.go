@@ -6,6 +6,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/wait"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -16,7 +17,7 @@ const (
 )
 
 // handleDamage may be called while the core is locked.
-func (d *Daemon) handleDamage(store.Entry) { sendSignal(d.writer.damageSignal) }
+func (d *Daemon) handleDamage(store.Entry) { wait.Notify(d.writer.damageSignal) }
 
 // runDamageTracker gives the core the store's damaged entries, for as long as there are any. The core fetches them again,
 // and learns in the same way that a read error was transient.

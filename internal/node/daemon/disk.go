@@ -10,6 +10,8 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/slicesx"
+	"marrowbasin.example/quorumcast/internal/wait"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -64,15 +66,7 @@ func (w *diskWriter) queueWrites(orders []orderset.Write, states []peer.StateWri
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.queued.orders, w.queued.states = append(w.queued.orders, orders...), append(w.queued.states, states...)
-	sendSignal(w.signal)
-}
-
-// sendSignal wakes the receiver of a channel with capacity 1, and never blocks.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
+	wait.Notify(w.signal)
 }
 
 func (w *diskWriter) takeWork() (work diskWork) {
@@ -174,11 +168,7 @@ func (d *Daemon) reportStateWritten(name string, err error) {
 }
 
 func listOrderIDs(writes []orderset.Write) []record.OrderID {
-	ids := make([]record.OrderID, len(writes))
-	for index, write := range writes {
-		ids[index] = write.Order.ID()
-	}
-	return ids
+	return slicesx.Map(writes, func(write orderset.Write) record.OrderID { return write.Order.ID() })
 }
 
 // appendWithinCap delivers writes. Under a disk cap it prunes between their parts, since the disk may have little room beyond the cap.

@@ -6,6 +6,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/wait"
 )
 
 // journalQueue is the queue between the event loop and the journal. Queueing never blocks. It is separate from that of
@@ -27,7 +28,7 @@ func (q *journalQueue) queueWrites(writes []wire.JournalWrite) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.writes = append(q.writes, writes...)
-	sendSignal(q.signal)
+	wait.Notify(q.signal)
 }
 
 func (q *journalQueue) takeWrites() (writes []wire.JournalWrite) {
@@ -56,7 +57,7 @@ func (d *Daemon) runJournalWriter() {
 		}
 		err := markDiskError(d.store.WriteJournal(writes))
 		d.Call(func(now time.Duration, core *peer.Peer) { core.HandleJournalWritten(now, len(writes), err) })
-		sendSignal(queue.markerSignal)
+		wait.Notify(queue.markerSignal)
 	}
 }
 

@@ -2,6 +2,8 @@ package daemon
 
 import (
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/wait"
 )
 
 const (
@@ -25,10 +27,5 @@ func (d *Daemon) runScrubber() {
 
 // sleep returns false at once when the daemon shuts down.
 func (d *Daemon) sleep(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-d.ctx.Done():
-		return false
-	}
+	return wait.Sleep(d.ctx, duration)
 }

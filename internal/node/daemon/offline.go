@@ -13,6 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/fence"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -90,11 +91,8 @@ func (c *offlineCore) IsCursorInvalid(record.Rank) bool                      { r
 
 func (c *offlineCore) ListUnsealedOrders(string, []string, record.Rank) []actuator.Order { return nil }
 
-func (c *offlineCore) ListOrders(subject string, targets []string, floor record.Rank) (orders []actuator.Order) {
-	for _, entry := range c.snapshot.index.ListCurrent(orderset.NewSubject(subject), targets, floor, c.snapshot.Authority.GetValidity) {
-		orders = append(orders, c.describeEntry(entry))
-	}
-	return orders
+func (c *offlineCore) ListOrders(subject string, targets []string, floor record.Rank) []actuator.Order {
+	return slicesx.Map(c.snapshot.index.ListCurrent(orderset.NewSubject(subject), targets, floor, c.snapshot.Authority.GetValidity), c.describeEntry)
 }
 
 func (c *offlineCore) FindOrder(id record.OrderID) (actuator.Order, bool) {

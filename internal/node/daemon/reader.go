@@ -8,6 +8,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/wait"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -20,7 +21,7 @@ func (l *eventLoop) queueReads(ids []record.OrderID) {
 		return
 	}
 	l.queuedReads = append(l.queuedReads, ids...)
-	sendSignal(l.readSignal)
+	wait.Notify(l.readSignal)
 }
 
 func (l *eventLoop) takeReads() []record.OrderID {
@@ -57,7 +58,7 @@ func (d *Daemon) readOrders(ids []record.OrderID) {
 	d.Call(func(now time.Duration, core *peer.Peer) {
 		for _, result := range results {
 			if core.HandleOrderRead(now, result); errors.Is(result.Err, store.ErrDamaged) {
-				sendSignal(d.writer.damageSignal) // The damage may have ended since the read.
+				wait.Notify(d.writer.damageSignal) // The damage may have ended since the read.
 			}
 		}
 	})

@@ -12,6 +12,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 )
 
 const (
@@ -143,10 +144,7 @@ func LookUpAddress(ctx context.Context, name string) ([]netip.AddrPort, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	hosts, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	addresses := make([]netip.AddrPort, len(hosts))
-	for index, host := range hosts {
-		addresses[index] = netip.AddrPortFrom(host.Unmap(), uint16(port))
-	}
+	addresses := slicesx.Map(hosts, func(host netip.Addr) netip.AddrPort { return netip.AddrPortFrom(host.Unmap(), uint16(port)) })
 	slices.SortFunc(addresses, netip.AddrPort.Compare)
 	return addresses, err
 }

@@ -9,6 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -42,10 +43,7 @@ func (d *Daemon) pruneLog() {
 		d.options.Logger.Error("pruning failed", "error", err)
 	}
 	if len(entries) > 0 {
-		ids := make([]record.OrderID, len(entries))
-		for index, entry := range entries {
-			ids[index] = entry.ID
-		}
+		ids := slicesx.Map(entries, func(entry store.Entry) record.OrderID { return entry.ID })
 		d.Call(func(_ time.Duration, core *peer.Peer) { core.OrderSet().MarkPruned(ids) })
 	}
 	d.retireEntries(windowStart)

@@ -11,7 +11,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
-	"marrowbasin.example/quorumcast/internal/protocol/transfer"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/internal/version"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -39,7 +39,7 @@ func (d *Daemon) GetStatus() client.Status {
 			DiskBytes: storage.DiskBytes, UnwrittenCount: core.UnwrittenCount,
 			DamagedCount: storage.DamagedCount, PrunedCount: storage.PrunedCount, LostCount: storage.LostCount,
 		},
-		Neighbors: make([]client.Neighbor, len(core.Neighbors)),
+		Neighbors: slicesx.Map(core.Neighbors, describeNeighbor),
 	}
 	consumers := d.consumers.List()
 	describeWitnesses(&status, &core.Witnesses, len(consumers) > 0)
@@ -49,11 +49,11 @@ func (d *Daemon) GetStatus() client.Status {
 	status.Checkpoint = &client.CheckpointStatus{
 		Current: core.Checkpoint.IsCurrent, Witness: core.Checkpoint.WitnessName, AgeSeconds: core.Checkpoint.Age.Round(time.Millisecond).Seconds(),
 	}
-	status.Synchronized = d.isSynchronized(&core)
-	status.Problems = append(status.Problems, listCheckpointProblems(&core, uptime)...)
-	status.Problems = append(status.Problems, listCatchUpProblems(core.CatchUp)...)
-	status.Problems = append(status.Problems, listUploadProblems(core.ExcessiveClients)...)
-	status.Problems = append(status.Problems, d.listStartProblems()...)
+	// This is stricter than the core, for which an order in memory is held, and so is a pruned one that a reader awaits.
+	status.Synchronized = core.Synchronized && core.UnwrittenCount == 0
+	problems := (*problemList)(&status.Problems)
+	problems.addSynchronizationProblems(&core, uptime)
+	d.addStartProblems(problems)
 	status.Problems = append(status.Problems, delivery.ListProblems(consumers)...)
 	d.describeCell(&status, &core.Cell, uptime)
 	d.addUnsealedReports(&status, core.Chain.Reports)
@@ -61,27 +61,19 @@ func (d *Daemon) GetStatus() client.Status {
 	if entry, isFound := d.store.GetEntry(storage.EntryCount); isFound {
 		status.Cursor = entry.Cursor()
 	}
-	for _, id := range core.Chain.UnsealedOrders {
-		status.UnsealedOrders = append(status.UnsealedOrders, id.String())
-	}
+	status.UnsealedOrders = slicesx.Map(core.Chain.UnsealedOrders, record.OrderID.String)
 	status.ReadmittedDeviceCount = len(core.Chain.ReadmittedDevices)
-	for _, key := range core.Chain.ReadmittedDevices[:min(status.ReadmittedDeviceCount, record.MaxListLength)] {
-		status.ReadmittedDevices = append(status.ReadmittedDevices, key.String())
-	}
-	for index, neighbor := range core.Neighbors {
-		status.Neighbors[index] = client.Neighbor{
-			Name: neighbor.Certificate.Name, Serial: neighbor.Certificate.Serial, Address: neighbor.Address.String(),
-			Outbound: neighbor.Outbound, Generation: neighbor.Generation, Responsive: neighbor.Responsive,
-			RoundTripMilliseconds: float64(neighbor.RoundTrip.Microseconds()) / 1000, LossRate: neighbor.LossRate, PathMTU: neighbor.PathMTU,
-		}
-	}
+	status.ReadmittedDevices = slicesx.Map(core.Chain.ReadmittedDevices[:min(status.ReadmittedDeviceCount, record.MaxListLength)], record.DeviceKey.String)
 	d.describePaths(&status, core.Neighbors)
 	return status
 }
 
-// isSynchronized is stricter than the core, for which an order in memory is held, and so is a pruned one that a reader awaits.
-func (d *Daemon) isSynchronized(core *peer.Status) bool {
-	return core.Synchronized && core.UnwrittenCount == 0
+func describeNeighbor(neighbor peer.NeighborStatus) client.Neighbor {
+	return client.Neighbor{
+		Name: neighbor.Certificate.Name, Serial: neighbor.Certificate.Serial, Address: neighbor.Address.String(),
+		Outbound: neighbor.Outbound, Generation: neighbor.Generation, Responsive: neighbor.Responsive,
+		RoundTripMilliseconds: float64(neighbor.RoundTrip.Microseconds()) / 1000, LossRate: neighbor.LossRate, PathMTU: neighbor.PathMTU,
+	}
 }
 
 func describeCatchUp(progress reconcile.Status) client.CatchUpStatus {
@@ -107,54 +99,40 @@ func describeCounters(core *peer.Status, traffic trafficCounters) client.Counter
 	}
 }
 
-// listCheckpointProblems keeps a peer from being healthy while it cannot tell whether it lacks orders.
-func listCheckpointProblems(core *peer.Status, uptime time.Duration) []client.Problem {
+// addSynchronizationProblems keeps a peer from being healthy while it lacks orders, or cannot tell whether it does.
+// Without their headers, it cannot tell which target it.
+func (p *problemList) addSynchronizationProblems(core *peer.Status, uptime time.Duration) {
 	const maxCheckpointAge = time.Minute
 	age := core.Checkpoint.Age
 	if core.Checkpoint.WitnessName == "" {
 		age = uptime
 	}
-	if age <= maxCheckpointAge || core.NeighborCount == 0 { // The latter is a problem of its own.
-		return nil
+	if age > maxCheckpointAge && core.NeighborCount > 0 { // Having no neighbor is a problem of its own.
+		p.add(client.ProblemNotCurrent, "for %v, no checkpoint of a witness has shown that this peer has the newest orders; "+
+			"unless it is catching up, check the witnesses and the path to them", age.Round(time.Second))
 	}
-	return []client.Problem{{Code: client.ProblemNotCurrent, Message: fmt.Sprintf(
-		"for %v, no checkpoint of a witness has shown that this peer has the newest orders; unless it is catching up, check the witnesses and the path to them", age.Round(time.Second))}}
+	if core.CatchUp.LacksUnavailable {
+		p.add(client.ProblemOrdersUnavailable, "this peer lacks at least %d orders that its witnesses or neighbors have pruned or do not serve; "+
+			"pin a peer that has them, or publish their files again", core.CatchUp.UnavailableCount)
+	}
+	for _, c := range core.ExcessiveClients {
+		p.add(client.ProblemUploadExcessive, "%q has fetched at least %d bytes of old orders over this metered link, which is more than twice the log; "+
+			"unless it keeps losing its disk, revoke it", c.Name, c.ByteCount)
+	}
 }
 
-// listCatchUpProblems keeps a peer from being healthy while it lacks orders. Without their headers, it cannot tell which target it.
-func listCatchUpProblems(progress reconcile.Status) []client.Problem {
-	if !progress.LacksUnavailable {
-		return nil
-	}
-	return []client.Problem{{Code: client.ProblemOrdersUnavailable, Message: fmt.Sprintf(
-		"this peer lacks at least %d orders that its witnesses or neighbors have pruned or do not serve; pin a peer that has them, or publish their files again", progress.UnavailableCount)}}
-}
-
-func listUploadProblems(clients []transfer.ExcessiveClient) (problems []client.Problem) {
-	for _, c := range clients {
-		problems = append(problems, client.Problem{Code: client.ProblemUploadExcessive, Message: fmt.Sprintf(
-			"%q has fetched at least %d bytes of old orders over this metered link, which is more than twice the log; "+
-				"unless it keeps losing its disk, revoke it", c.Name, c.ByteCount)})
-	}
-	return problems
-}
-
-// listStartProblems returns the faults in spite of which the daemon has started.
-func (d *Daemon) listStartProblems() (problems []client.Problem) {
+// addStartProblems adds the faults in spite of which the daemon has started.
+func (d *Daemon) addStartProblems(problems *problemList) {
 	if d.branchError != nil {
-		problems = append(problems, client.Problem{Code: client.ProblemPinDamaged, Message: fmt.Sprintf(
-			"orders are relayed, but consumers get none: %v; then restart, and run 'quorumcast chain pin' again", d.branchError)})
+		problems.add(client.ProblemPinDamaged, "orders are relayed, but consumers get none: %v; then restart, and run 'quorumcast chain pin' again", d.branchError)
 	}
 	for name, err := range d.listenErrors.Range {
-		problems = append(problems, client.Problem{Code: client.ProblemListenFailed, Message: fmt.Sprintf("%s: %v; the peer keeps trying", name, err)})
+		problems.add(client.ProblemListenFailed, "%s: %v; the peer keeps trying", name, err)
 	}
-	return problems
 }
 
 func describeOverdueOrders(status *client.Status, ids []record.OrderID) {
-	for _, id := range ids {
-		status.OverdueOrders = append(status.OverdueOrders, id.String())
-	}
+	status.OverdueOrders = slicesx.Map(ids, record.OrderID.String)
 	if count := len(ids); count > 0 {
 		(*problemList)(&status.Problems).add(client.ProblemSuccessorOverdue,
 			"%d orders for this device, such as %s, have a verified header but are not in the log, and consumers skip their predecessors; "+

@@ -155,28 +155,11 @@ func describeDecodeError(err error, text string) error {
 
 // Validate returns an error that names the first key with an invalid value.
 func (c *Config) Validate() error {
-	if err := validateAddress("listen", c.Listen, true); err != nil {
+	if err := cmp.Or(validateAddresses("listen", true, c.Listen),
+		validateAddresses("bootstrap", false, c.Bootstrap...), validateAddresses("pinned", false, c.Pinned...),
+		validateAddresses("metrics.listen", true, cmp.Or(c.Metrics.Listen, DefaultListenAddress)),
+		validateAddresses("tunnel.listen", true, cmp.Or(c.Tunnel.Listen, DefaultListenAddress))); err != nil {
 		return err
-	}
-	for _, address := range c.Bootstrap {
-		if err := validateAddress("bootstrap", address, false); err != nil {
-			return err
-		}
-	}
-	for _, address := range c.Pinned {
-		if err := validateAddress("pinned", address, false); err != nil {
-			return err
-		}
-	}
-	if c.Metrics.Listen != "" {
-		if err := validateAddress("metrics.listen", c.Metrics.Listen, true); err != nil {
-			return err
-		}
-	}
-	if c.Tunnel.Listen != "" {
-		if err := validateAddress("tunnel.listen", c.Tunnel.Listen, true); err != nil {
-			return err
-		}
 	}
 	if (c.Tunnel.CertificateFile == "") != (c.Tunnel.KeyFile == "") {
 		return fmt.Errorf("tunnel.certificate_file is %q and tunnel.key_file is %q, expected both or neither", c.Tunnel.CertificateFile, c.Tunnel.KeyFile)
@@ -202,13 +185,15 @@ func (l *LinkConfig) validate() error {
 	return nil
 }
 
-// validateAddress checks the syntax of HOST:PORT. Only a local address may
+// validateAddresses checks the syntax of HOST:PORT. Only a local address may
 // omit the host or use port 0.
-func validateAddress(key, address string, isLocal bool) error {
-	host, portText, splitErr := net.SplitHostPort(address)
-	port, portErr := strconv.ParseUint(portText, 10, 16)
-	if splitErr != nil || portErr != nil || strings.ContainsAny(host, " \t/") || (!isLocal && (host == "" || port == 0)) {
-		return fmt.Errorf("%s address %q is not HOST:PORT, such as 192.0.2.1:7450 or [2001:db8::1]:7450", key, address)
+func validateAddresses(key string, isLocal bool, addresses ...string) error {
+	for _, address := range addresses {
+		host, portText, splitErr := net.SplitHostPort(address)
+		port, portErr := strconv.ParseUint(portText, 10, 16)
+		if splitErr != nil || portErr != nil || strings.ContainsAny(host, " \t/") || (!isLocal && (host == "" || port == 0)) {
+			return fmt.Errorf("%s address %q is not HOST:PORT, such as 192.0.2.1:7450 or [2001:db8::1]:7450", key, address)
+		}
 	}
 	return nil
 }

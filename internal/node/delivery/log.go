@@ -105,8 +105,12 @@ func (l *Log) ResolveCursor(cursor string) (uint64, error) {
 
 // ReadOrders iterates from the entry after afterSequence to the end of the log.
 func (l *Log) ReadOrders(afterSequence uint64) iter.Seq[client.Order] {
+	return l.readEntries(l.iterateEntries(afterSequence))
+}
+
+func (l *Log) readEntries(entries iter.Seq[store.Entry]) iter.Seq[client.Order] {
 	return func(yield func(client.Order) bool) {
-		for entry := range l.iterateEntries(afterSequence) {
+		for entry := range entries {
 			if !yield(l.readOrder(entry, actuator.Options{})) {
 				return
 			}
@@ -149,13 +153,7 @@ func (l *Log) ReadCurrentOrders(subjectPatterns []string) (iter.Seq[client.Order
 		entries = append(entries, entry)
 	}
 	slices.SortFunc(entries, func(a, b store.Entry) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	return func(yield func(client.Order) bool) {
-		for _, entry := range entries {
-			if !yield(l.readOrder(entry, actuator.Options{})) {
-				return
-			}
-		}
-	}, nil
+	return l.readEntries(slices.Values(entries)), nil
 }
 
 func newUnknownOrderError(order *actuator.Order, state string) error {

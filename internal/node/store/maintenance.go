@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/wait"
 )
 
 // Scrub checks every stored record against its checksums, reports damage as a
@@ -22,10 +24,7 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int) error {
 			sleep += time.Duration(len(result.Envelope)+len(result.Payload)) * time.Second / time.Duration(bytesPerSecond)
 		}
 		if sleep >= minSleep {
-			select {
-			case <-time.After(sleep):
-			case <-ctx.Done():
-			}
+			wait.Sleep(ctx, sleep)
 			sleep = 0
 		}
 	}

@@ -168,9 +168,7 @@ func Open(config Config) (*Store, error) {
 	if config.FileSystem == nil {
 		config.FileSystem = OSFileSystem{}
 	}
-	if config.Logger == nil {
-		config.Logger = slog.New(slog.DiscardHandler)
-	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.segmentSize == 0 {
 		config.segmentSize = defaultSegmentSize
 		if config.MaxDiskBytes != 0 {

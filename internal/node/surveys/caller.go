@@ -7,6 +7,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -66,7 +67,7 @@ func (c *caller) reportUpdates(ctx context.Context, report func(client.SurveyUpd
 		}
 	}
 	if c.openCount = len(c.Stations) - len(update.RevokedSerials); len(c.run.request.OrderIDs) > len(c.OrderIDs) {
-		update.SignedOrderIDs = formatOrderIDs(c.run.request.OrderIDs)
+		update.SignedOrderIDs = slicesx.Map(c.run.request.OrderIDs, record.OrderID.String)
 	}
 	for ; ; update = (client.SurveyUpdate{}) {
 		current := c.run.getProgress()

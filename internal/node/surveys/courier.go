@@ -14,6 +14,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -29,11 +30,9 @@ func computeCourierNonce(carried *client.CourierReceipt) uint64 {
 // listPartIDs returns the orders of each part of carried, and then those of a state survey.
 func listPartIDs(carried *client.CourierReceipt) (lists [][]record.OrderID, err error) {
 	for _, part := range carried.Parts {
-		ids := make([]record.OrderID, len(part.OrderIDs))
-		for index, text := range part.OrderIDs {
-			if ids[index], err = record.ParseOrderID(text); err != nil {
-				return nil, err
-			}
+		ids, err := slicesx.MapOrFail(part.OrderIDs, record.ParseOrderID)
+		if err != nil {
+			return nil, err
 		}
 		lists = append(lists, ids)
 	}

@@ -7,6 +7,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 )
 
 const (
@@ -186,10 +187,7 @@ func describeHeads(heads *survey.Heads) *client.Heads {
 	if heads == nil {
 		return nil
 	}
-	described := &client.Heads{Named: []string{}, OtherCount: heads.OtherCount, OtherChecksum: heads.OtherChecksum, Results: convertResults(heads.Results)}
-	for _, prefix := range heads.Named {
-		described.Named = append(described.Named, formatPrefix(prefix))
-	}
+	described := &client.Heads{Named: slicesx.Map(heads.Named, formatPrefix), OtherCount: heads.OtherCount, OtherChecksum: heads.OtherChecksum, Results: convertResults(heads.Results)}
 	for _, value := range heads.Values {
 		if described.Values == nil {
 			described.Values = map[int]string{}

@@ -14,7 +14,6 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
-	"marrowbasin.example/quorumcast/record"
 )
 
 // startRetryInterval is the time between two attempts to start the queued requests.
@@ -154,12 +153,4 @@ func findStation(stations []survey.Station, serial uint32) (index int, isFound b
 	return slices.BinarySearchFunc(stations, serial, func(s survey.Station, serial uint32) int {
 		return cmp.Compare(s.Serial, serial)
 	})
-}
-
-func formatOrderIDs(ids []record.OrderID) []string {
-	texts := make([]string, len(ids))
-	for index, id := range ids {
-		texts[index] = id.String()
-	}
-	return texts
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -64,10 +65,7 @@ type file struct {
 }
 
 func listPrefixes(ids []record.OrderID) []uint64 {
-	prefixes := make([]uint64, len(ids))
-	for index, id := range ids {
-		prefixes[index] = id.Prefix()
-	}
+	prefixes := slicesx.Map(ids, record.OrderID.Prefix)
 	slices.Sort(prefixes)
 	return prefixes
 }
@@ -201,11 +199,7 @@ func groupStations(latest map[stationID]*client.SavedResults) []client.SavedResu
 			distinct = append(distinct, saved)
 		}
 	}
-	listed := make([]client.SavedResults, len(distinct))
-	for index, saved := range distinct {
-		listed[index] = *saved
-	}
-	return listed
+	return slicesx.Map(distinct, func(saved *client.SavedResults) client.SavedResults { return *saved })
 }
 
 // listChunks reads the files that isSelected accepts, which it calls with s.mutex.
@@ -232,10 +226,7 @@ func (s *Store) listChunks(orderIDs []record.OrderID, isSelected func(*file) boo
 			s.recordLoss(f.writtenAt)
 			s.mutex.Unlock()
 		}
-		requestIndexes := make([]int, len(fileIDs))
-		for index, id := range fileIDs {
-			requestIndexes[index] = slices.Index(orderIDs, id)
-		}
+		requestIndexes := slicesx.Map(fileIDs, func(id record.OrderID) int { return slices.Index(orderIDs, id) })
 		for _, decoded := range chunks {
 			listed = append(listed, sourcedChunk{decoded, f, requestIndexes})
 		}

@@ -11,6 +11,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -147,10 +148,7 @@ func (w *Writer) compactFile(other *file) error {
 	} else if isDamaged {
 		w.store.recordLoss(other.writtenAt)
 	}
-	ownIndexes := make([]int, len(orderIDs))
-	for index, id := range orderIDs {
-		ownIndexes[index] = slices.Index(w.orderIDs, id)
-	}
+	ownIndexes := slicesx.Map(orderIDs, func(id record.OrderID) int { return slices.Index(w.orderIDs, id) })
 	var content []byte
 	for _, current := range chunks {
 		if w.removeReplaced(&current, ownIndexes); len(current.Groups) > 0 {

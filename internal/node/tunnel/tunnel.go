@@ -18,6 +18,7 @@ import (
 	"github.com/coder/websocket"
 
 	"marrowbasin.example/quorumcast/internal/protocol/route"
+	"marrowbasin.example/quorumcast/internal/wait"
 )
 
 const (
@@ -73,10 +74,7 @@ func (t *Tunnel) Send(datagram []byte) bool {
 		return false
 	}
 	t.queue, t.queuedBytes = append(t.queue, slices.Clone(datagram)), t.queuedBytes+len(datagram)
-	select {
-	case t.signal <- struct{}{}:
-	default:
-	}
+	wait.Notify(t.signal)
 	return true
 }
 

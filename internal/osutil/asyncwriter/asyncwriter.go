@@ -5,6 +5,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/wait"
 )
 
 const (
@@ -58,10 +60,7 @@ func (w *Writer) Write(data []byte) (int, error) {
 	} else {
 		w.queued = append(w.queued, data...)
 	}
-	select {
-	case w.signal <- struct{}{}:
-	default:
-	}
+	wait.Notify(w.signal)
 	return len(data), nil
 }
 

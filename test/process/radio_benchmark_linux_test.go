@@ -19,7 +19,7 @@ const (
 	radioIdleTime = 2 * time.Minute
 )
 
-// BenchmarkRadioCell takes about 12 minutes for each cell of scenarios/radio-cells.json. Run it with -benchtime 1x -timeout 1h.
+// BenchmarkRadioCell takes about 25 minutes for each cell of scenarios/radio-cells.json. Run it with -benchtime 1x -timeout 1h.
 func BenchmarkRadioCell(b *testing.B) {
 	b.Run("narrow", func(b *testing.B) {
 		measureRadioCell(b, 20, &radioChannel{kbit: 9.6, lossPercent: lossPercent, delay: 155 * time.Millisecond, jitter: 300 * time.Millisecond})
@@ -106,6 +106,12 @@ func (c *radioCell) measureOrders(interval time.Duration, sizes ...int) {
 
 // measureTakeover returns when the other base serves every station.
 func (c *radioCell) measureTakeover(failed *localcluster.Peer) {
-	c.measureOrders(time.Second, 128)
+	startTime := time.Now()
+	c.publishText(fmt.Sprint("subject-", len(c.published)), "close")
+	hasOrder := func(status client.Status) bool { return status.OrderCount == uint64(len(c.published)) }
+	c.waitForStations(radioTimeout, func(status client.Status) bool { return !status.Checkpoint.Current || hasOrder(status) })
+	fmt.Printf("each station has the next order or is not current: %.1f s\n", time.Since(startTime).Seconds())
+	c.waitForStations(radioTimeout, hasOrder)
+	fmt.Printf("each station has that order: %.1f s\n", time.Since(startTime).Seconds())
 	c.waitForService(radioTimeout, failed)
 }

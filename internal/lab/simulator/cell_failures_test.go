@@ -85,3 +85,15 @@ func TestSecondBaseTakesOver(t *testing.T) {
 		})
 	}
 }
+
+func TestStationsReturnToASuspectBaseOnceTheOtherIsSilent(t *testing.T) {
+	t.Parallel()
+	partition := scenario.NewEvent(500, scenario.EventPartition)
+	partition.Sides = [][]string{{"wired", "cellular", "standby"}, {"base"}}
+	description := buildNarrowCell(true, scenario.NewEvent(0, scenario.EventStop, "standby"), scenario.NewEvent(440, scenario.EventStart, "standby"),
+		partition, scenario.NewPublishEvent(501, "wired", 1, scenario.NewStream(1, 128)),
+		scenario.NewEvent(740, scenario.EventHeal), scenario.NewEvent(800, scenario.EventStop, "standby"))
+	simulation := newSimulation(t, description, Options{WorkerCount: 1})
+	requireService(t, simulation, 1, 500*time.Second, 800*time.Second)
+	requireService(t, simulation, 0, 801*time.Second, 1100*time.Second)
+}

@@ -80,27 +80,25 @@ type dialer struct {
 }
 
 // selectBase prefers the first base that has stations, so that a cell that has split merges again. A later one cannot
-// take a station from a base that serves it. Of the silent and the suspect ones, it returns each in turn.
+// take a station from a base that serves it. Of the suspect ones, and then of the silent ones, it returns each in turn.
 func (s *Station) selectBase(now time.Duration) *baseEntry {
-	const rankSilent = 2
+	const rankSuspect = 2
 	getRank := func(b *baseEntry) int {
 		isOwn := b == s.base && s.hasLiveBase(now)
 		switch {
 		case now < b.suspectUntil && isOwn:
-			return rankSilent + 1
+			return rankSuspect
 		case now < b.suspectUntil && b.isHeard(now):
-			return rankSilent + 2
-		case now < b.suspectUntil:
-			return rankSilent + 3
+			return rankSuspect + 1
 		case isOwn || b.isHeard(now) && b.stationCount > 0:
 			return 0
 		case b.isHeard(now):
 			return 1
 		}
-		return rankSilent
+		return rankSuspect + 2 // A silent base can admit nobody.
 	}
 	return slices.MinFunc(s.dialer.bases, func(a, b *baseEntry) int {
-		if rank := getRank(a); rank != getRank(b) || rank < rankSilent {
+		if rank := getRank(a); rank != getRank(b) || rank < rankSuspect {
 			return cmp.Compare(rank, getRank(b))
 		}
 		return cmp.Compare(a.dialedAt, b.dialedAt)

@@ -38,6 +38,10 @@ type downlinkMeter struct {
 	drainedAt time.Duration
 	// largeArrivedAt is the arrival of the last packet above three quarters of the MTU.
 	largeArrivedAt time.Duration
+	transmitTime   time.Duration // of the last packet
+	filter         waitFilter
+	// lossRuns has a sample for each lost packet, which is true if the previous packet of its link was lost too.
+	lossRuns lossEstimator
 }
 
 func (m *downlinkMeter) setRate(now time.Duration, access AccessEstimate) {
@@ -65,7 +69,7 @@ func (e *Endpoint) chargeArrival(size int) {
 	if m.arrivedAt = e.now; size > e.access.mtu.size*3/4 {
 		m.largeArrivedAt = e.now
 	}
-	m.byteCount += int64(size)
+	m.byteCount, m.transmitTime = m.byteCount+int64(size), transmitTime
 	e.chargeDownlink(&m.urgent, size)
 	e.chargeDownlink(&m.bulk, size)
 	e.chargeDownlink(&m.busy, size)

@@ -62,3 +62,16 @@ func TestRandomLossIsNoBlackHoleOnAFastLink(t *testing.T) {
 		}
 	}
 }
+
+// Regression: after a false black hole, a receiver asked for small shards for a minute, which cost it 8% more bytes.
+func TestLargePacketEndsTheLimitThatAFragmentHasShown(t *testing.T) {
+	network := virtualnet.New(1, 0)
+	node, remote := newTestNode(network, 1, cellular), newTestNode(network, 2, cellular)
+	l := connect(t, network, node, remote)
+	network.Run(2 * time.Minute)
+	l.receiver.stride, l.receiver.strideExpiresAt = baseMTU-maxPacketOverhead-maxFragmentFrameOverhead, network.Now()+strideLifetime
+	remote.FindLink(1).Send(Message{Kind: testKind, Body: make([]byte, 1100)})
+	if network.Run(time.Second); l.MaxUnfragmentedIncomingSize() != l.MaxUnfragmentedSize() {
+		t.Errorf("incoming size %d, expected %d", l.MaxUnfragmentedIncomingSize(), l.MaxUnfragmentedSize())
+	}
+}

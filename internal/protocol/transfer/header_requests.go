@@ -10,6 +10,10 @@ import (
 const (
 	// headerDeadline is the age by which a live envelope should have arrived. It leaves room for a short body.
 	headerDeadline = 16 * time.Second
+	// Above pressingAge, a further attempt for it must not wait behind the queue of urgent bodies.
+	pressingAge = liveDeadline / 3
+	// While bodies are urgent, the first attempt has up to urgentDeadlineExtension more, which spares them its duplicates.
+	urgentDeadlineExtension = 6 * time.Second
 	// Unless the downlink is slow, it should arrive within repairAttemptCount attempts after it was first heard of.
 	repairAttemptCount = 2
 	// On a slow one, a repeated attempt for an own order fails with at most retryMissTarget, if other orders can yield to it.
@@ -60,6 +64,8 @@ type headerLoad struct {
 	missingBytes int
 	// awaitedBytes is the full size of the responses that are due. A source with a low score may only be late.
 	awaitedBytes int
+	// hasPressing is set if one that probably exists is older than pressingAge.
+	hasPressing bool
 }
 
 func (t *Transfer) measureHeaderLoad(now time.Duration) (load headerLoad) {
@@ -68,6 +74,7 @@ func (t *Transfer) measureHeaderLoad(now time.Duration) (load headerLoad) {
 		load.awaitedBytes += size * it.countDueRequests()
 		if it.evidence == evidenceSufficient && !it.isSuspect(now) && t.isCredible(now, it) {
 			load.missingBytes += size
+			load.hasPressing = load.hasPressing || it.getAge(now) > pressingAge
 		}
 	}
 	return load
@@ -141,8 +148,11 @@ func (p *pass) computeHeaderMissTarget(it *item, copyTime time.Duration) float64
 		deadline = min(deadline, it.addedAt+repairAttemptCount*attemptTime)
 		return link.ComputeMissTarget(copyTime, attemptTime, deadline-p.now)
 	}
-	target := link.ComputeMissTarget(copyTime, attemptTime, deadline-p.now)
 	hasFailed := it.failureCount > 0 || len(it.requests) > it.countDueRequests()
+	if !hasFailed {
+		deadline += scaleDuration(urgentDeadlineExtension, min(max(p.window.urgency-0.5, 0), 1))
+	}
+	target := link.ComputeMissTarget(copyTime, attemptTime, deadline-p.now)
 	if hasFailed && !it.isOther && p.isMostlyOther() {
 		return min(target, retryMissTarget)
 	}

@@ -101,29 +101,6 @@ func (p *pass) isBodyDue(it *item) bool {
 	return p.isDueWithin(it, max(scaleDuration(liveDeadline, precedenceShare), dueAttemptCount*p.GetAttemptTime()))
 }
 
-// isBodyAtRisk reports whether the due bodies need more than the usual credit, and every envelope can afford the longer queue.
-func (p *pass) isBodyAtRisk() bool {
-	isPressing := func(it *item) bool { return !it.isSuspect(p.now) && p.now > it.getHeaderDeadline()-p.GetAttemptTime() }
-	if p.config.Endpoint.GetDownlinkQueueDelay() > atRiskQueueFactor*p.getQueueTarget() || p.HasLiveBacklog(p.now) ||
-		slices.ContainsFunc(p.missing.getQueue(stageLiveHeader, false), isPressing) {
-		return false
-	}
-	byteCount := 0
-	for _, it := range p.missing.queues[stageLiveBody] {
-		if !p.isBodyDue(it) {
-			continue
-		}
-		if byteCount += it.order.Header().PayloadSize; it.body != nil {
-			byteCount -= it.body.heldCount * it.body.shardLength
-		}
-		transmitTime := 2 * p.getAccess().Downlink.ComputeTransmitTime(byteCount)
-		if p.isDueWithin(it, transmitTime+2*p.GetAttemptTime()) {
-			return true
-		}
-	}
-	return false
-}
-
 func (p *pass) isDueWithin(it *item, duration time.Duration) bool {
 	timeLeft := p.getBodyDeadline(it) - p.now
 	return it.isLive && timeLeft > 0 && timeLeft < duration
@@ -175,6 +152,11 @@ func (p *pass) countNeededPieces(it *item, d demand, deviationCount float64) flo
 		return float64(it.countUnrequested())
 	}
 	missingCount := float64(it.body.getMissingCount())
+	// While other bodies fill the time that a repair takes, a slow downlink gets no piece that could be a surplus one.
+	if deviationCount == 0 && p.getAccess().IsSlow() && len(p.missing.queues[stageLiveBody]) > 1 {
+		pendingCount, _ := p.estimatePendingCount(it.requests)
+		return (missingCount-0.5)*p.ranking.deliveryRate - pendingCount
+	}
 	margin := deviationCount * math.Sqrt((missingCount+2)*(1-p.ranking.deliveryRate))
 	if deviationCount > 0 && !p.getAccess().IsMetered {
 		// A lost request or a busy source costs a whole request, however few pieces are missing.

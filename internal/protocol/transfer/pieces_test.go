@@ -20,19 +20,6 @@ func TestDueBodyGoesBeforeALateOne(t *testing.T) {
 	}
 }
 
-func TestOnlyADueBodyExceedsTheWindowOfAnIdleDownlink(t *testing.T) {
-	for payloadSize, isDue := range map[int]bool{4096: true, record.MaxPayloadSize: false} {
-		f, order := newFixture(t, uhfClass, wiredClass), newOrder(0, payloadSize)
-		f.receivePush(0, order, 10*time.Second)
-		duration := scaleDuration(f.ranking.getResponseTime()+f.getQueueTarget(), windowFactor)
-		f.window.awaitedBytes = f.getAvailableRate().ComputeBytesIn(duration)
-		f.schedule(f.network.Now())
-		if byteCount := f.countRequestedBytes(order); byteCount > 0 != isDue {
-			t.Errorf("%d bytes of a body of %d were requested, expected a request: %t", byteCount, payloadSize, isDue)
-		}
-	}
-}
-
 // Regression: a source whose envelope had waited for a successor was not asked for the body for four attempts.
 func TestSenderOfADeferredEnvelopeIsAskedForTheBody(t *testing.T) {
 	f := newFixture(t, uhfClass, wiredClass)

@@ -46,8 +46,6 @@ type pass struct {
 	isUrgent bool
 	// isSpare is set once every live body is covered, so that further margins delay none of them.
 	isSpare bool
-	// isDue selects the larger window of the bodies that are about to be due.
-	isDue bool
 	// isOther selects the orders that do not target this peer.
 	isOther bool
 	headers headerLoad
@@ -70,6 +68,7 @@ func (t *Transfer) schedule(now time.Duration) {
 	target := t.getQueueTarget()
 
 	p := pass{Transfer: t, now: now, queueLimit: headerCreditFactor * target, isUrgent: true, headers: t.measureHeaderLoad(now)}
+	p.window.urgency = p.computeUrgency()
 	p.updatePushSuspension()
 	p.serveChainItems()
 	p.serveQueue(stageLiveHeader, p.requestEvidentHeader)
@@ -78,12 +77,10 @@ func (t *Transfer) schedule(now time.Duration) {
 	if !p.hasCredit() {
 		p.wakeForCredit(p.queueLimit - 1)
 	}
-	p.queueLimit, p.isUrgent, p.isDue = target, false, true
-	p.window.isBodyAtRisk = p.isBodyAtRisk()
+	p.queueLimit, p.isUrgent = target, false
 	if p.hasBulkCredit() {
 		p.serveQueue(stageLiveBody, p.requestDueBody)
 	}
-	p.isDue = false
 	hasBulkCredit := p.hasBulkCredit()
 	if hasBulkCredit {
 		p.serveRecentHeaders()
@@ -118,9 +115,7 @@ func (p *pass) serveOtherOrders() {
 	if !hasBacklog {
 		p.serveQueue(stageLiveHeader, p.hedgeHeader)
 	}
-	p.isDue = true
 	p.serveQueue(stageLiveBody, p.requestDueBody)
-	p.isDue = false
 	p.serveRecentHeaders()
 	p.serveQueue(stageLiveBody, p.requestBody)
 	p.isSpare = true
@@ -130,11 +125,15 @@ func (p *pass) serveOtherOrders() {
 }
 
 // hasBulkCredit reports whether half of the credit is free, so that one request asks for many packets.
-// While an envelope is missing and no body is at risk, it also requires a short queue, which lengthens each attempt.
+// While an envelope is missing, it also requires a short queue, which lengthens each attempt. A slow downlink that
+// is receiving orders cannot afford the queue that the batches would build.
 func (p *pass) hasBulkCredit() bool {
 	halfTarget := p.getQueueTarget() / 2
+	if p.usesForecast(p.now) {
+		return p.hasCredit() && p.window.queue.getDebt(p.now) <= halfTarget
+	}
 	return p.getCreditBytes() >= p.getCreditRate().ComputeBytesIn(halfTarget) &&
-		(p.headers.missingBytes == 0 || p.isDue && p.window.isBodyAtRisk || p.estimateQueueDelay(p.now, 0) < halfTarget)
+		(p.headers.missingBytes == 0 || p.estimateQueueDelay(p.now, 0) < halfTarget)
 }
 
 // outcome is the result of scheduling one item.

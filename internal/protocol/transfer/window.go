@@ -14,13 +14,6 @@ const (
 	queueTargetBytes = 1200
 	// The window is windowFactor times a response time and the queue target, since lost packets hold credit longer.
 	windowFactor = 1.5
-	// Lost requests and stalling sources can fill the window while the downlink idles. A body that is about to be due
-	// may then use dueWindowFactor times the window. If every body did, small orders would wait a second longer.
-	dueWindowFactor = 1.5
-	// While a body is at risk, the window and the pacing are atRiskFactor times larger, up to a queue of atRiskQueueFactor
-	// times the target.
-	atRiskFactor      = 1.33
-	atRiskQueueFactor = 2
 	// Background traffic is averaged over backgroundAttemptCount attempts, and leaves at least minAvailableShare.
 	backgroundAttemptCount = 2
 	minAvailableShare      = 0.5
@@ -28,8 +21,10 @@ const (
 	requestUplinkShare = 0.4
 
 	// Requests are paced at the available rate times a gain. probeGain fills the window, and lets an estimate grow.
-	// Above the target, the gain of catch-up falls to minGain, which leaves the link to other programs.
+	// Live orders on a slow downlink have slowGain. Above the target, the gain of catch-up falls to minGain,
+	// which leaves the link to other programs.
 	probeGain = 1.25
+	slowGain  = 1.5
 	minGain   = 0.2
 	// sharedGain is the share of catch-up while other programs compete for the downlink.
 	sharedGain = 0.4
@@ -54,8 +49,8 @@ type window struct {
 	drainedUntil time.Duration
 	// backlogUntil is two attempts after live envelopes have last waited for a full downlink.
 	backlogUntil time.Duration
-	// isBodyAtRisk is pass.isBodyAtRisk as of the last pass.
-	isBodyAtRisk bool
+	// urgency is pass.computeUrgency as of the last pass.
+	urgency float64
 	// hedges limits the requests for live envelopes that are already being requested.
 	hedges timeBudget
 	// uplink limits the requests themselves, which would otherwise time out in this peer's own queue.
@@ -72,8 +67,8 @@ func (t *Transfer) getQueueTarget() time.Duration {
 func (t *Transfer) getCreditRate() link.Rate {
 	hasLiveOrders := len(t.missing.queues[stageLiveHeader])+len(t.missing.queues[stageLiveBody]) > 0
 	gain := probeGain
-	if t.window.isBodyAtRisk {
-		gain *= atRiskFactor
+	if hasLiveOrders && t.getAccess().IsSlow() { // The forecast limits the queue, and the pacing only spreads the responses.
+		gain = slowGain + t.window.urgency/2
 	}
 	if queueDelay := t.config.Endpoint.GetDownlinkQueueDelay(); !hasLiveOrders && queueDelay > t.getQueueTarget() {
 		gain = max(t.getQueueTarget().Seconds()/queueDelay.Seconds(), minGain)
@@ -95,8 +90,12 @@ func (t *Transfer) getAvailableRate() link.Rate {
 }
 
 // estimateQueueDelay returns how long the packet that is now arriving may have been in the queue of the downlink.
-// Timestamps understate that by up to allowance.
+// Without the forecast, that rests on a lower bound, which understates it by up to allowance.
 func (t *Transfer) estimateQueueDelay(now, allowance time.Duration) time.Duration {
+	if t.usesForecast(now) {
+		enqueuedUntil, _ := t.config.Endpoint.GetDownlinkProgress()
+		return now - min(max(enqueuedUntil, t.window.drainedUntil), now)
+	}
 	drainedUntil := min(max(t.config.Endpoint.GetDownlinkIdleAt(), t.window.drainedUntil), now)
 	return min(now-drainedUntil, t.config.Endpoint.GetDownlinkQueueDelay()+allowance)
 }
@@ -150,18 +149,15 @@ func (p *pass) getCreditBytes() int {
 		duration := scaleDuration(responseTime+p.getQueueTarget(), windowFactor)
 		return p.getAccess().Downlink.ComputeBytesIn(duration) - p.headers.awaitedBytes
 	}
-	byteLimit := p.getAvailableRate().ComputeBytesIn(scaleDuration(responseTime+p.queueLimit, windowFactor))
-	if p.isDue && p.estimateQueueDelay(p.now, 0) < p.getQueueTarget() {
-		byteLimit = int(dueWindowFactor * float64(byteLimit))
-	}
-	if p.window.isBodyAtRisk {
-		byteLimit = int(atRiskFactor * float64(byteLimit))
+	byteLimit := p.getAvailableRate().ComputeBytesIn(scaleDuration(responseTime+p.queueLimit, windowFactor)) - p.window.awaitedBytes
+	if p.usesForecast(p.now) {
+		byteLimit = p.forecastCreditBytes()
 	}
 	// Missing envelopes go first. They may be invented, so they cannot keep an idle downlink from bulk data.
 	if p.now-p.config.Endpoint.GetDownlinkIdleAt() > p.queueLimit || p.window.awaitedBytes > p.headers.awaitedBytes {
 		byteLimit -= p.headers.missingBytes
 	}
-	return min(byteLimit-p.window.awaitedBytes, p.getCreditRate().ComputeBytesIn(p.queueLimit-p.window.queue.getDebt(p.now)))
+	return min(byteLimit, p.getCreditRate().ComputeBytesIn(p.queueLimit-p.window.queue.getDebt(p.now)))
 }
 
 // wakeForCredit sets the timer for when the modeled queue has fallen to queueTime. A settled request wakes

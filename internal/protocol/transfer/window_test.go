@@ -72,12 +72,12 @@ func TestRequestsAreNotRepeatedIntoAStalledUplink(t *testing.T) {
 	}
 }
 
-func TestOnlyABodyThatNeedsMostOfItsTimeIsAtRisk(t *testing.T) {
+func TestOnlyABodyThatNeedsMostOfItsTimeIsUrgent(t *testing.T) {
 	for payloadSize, expected := range map[int]bool{2 << 10: false, 16 << 10: true} {
 		f := newFixture(t, uhfClass, wiredClass)
 		f.receivePush(0, newOrder(0, payloadSize), 5*time.Second)
-		if f.waitForRequests(1); f.window.isBodyAtRisk != expected {
-			t.Errorf("a body of %d bytes is at risk: %t, expected %t", payloadSize, !expected, expected)
+		if f.waitForRequests(1); f.window.urgency > 1 != expected {
+			t.Errorf("a body of %d bytes has the urgency %.2f, expected above 1: %t", payloadSize, f.window.urgency, expected)
 		}
 	}
 }

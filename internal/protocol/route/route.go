@@ -100,7 +100,9 @@ type outbound struct {
 	isInterrupted bool
 	// usedAt is when the tunnel opened or was last seen with a link.
 	usedAt, retryAt time.Duration
-	pending         [][]byte
+	// answerBy is StallTimeout after the first ping or initiation since the last datagram that the tunnel has brought, or 0.
+	answerBy time.Duration
+	pending  [][]byte
 }
 
 // Router holds the tunnels of one peer.
@@ -166,6 +168,13 @@ func (r *Router) HasTunnel(address netip.AddrPort) bool {
 func (r *Router) Send(now time.Duration, to netip.AddrPort, datagram []byte) {
 	if len(r.outbound)+len(r.inbound) > 0 && now >= r.sweepAt {
 		r.closeUnusedTunnels(now)
+	}
+	// A proxy acknowledges what it cannot pass on, so TCP does not end a connection that has stalled beyond it.
+	if tunnel := r.outbound[to]; tunnel != nil && tunnel.state == stateOpen && to != r.probeAddress && overlay.IsDialDatagram(datagram) {
+		if tunnel.answerBy = cmp.Or(tunnel.answerBy, now+StallTimeout); now >= tunnel.answerBy {
+			r.driver.CloseTunnel(to)
+			r.HandleClosed(now, to)
+		}
 	}
 	switch {
 	case to == r.probeAddress && overlay.IsDialDatagram(datagram):
@@ -330,7 +339,7 @@ func (r *Router) HandleOpened(now time.Duration, address netip.AddrPort) {
 	for _, datagram := range tunnel.pending {
 		r.driver.SendTunneled(address, datagram)
 	}
-	tunnel.state, tunnel.pending, tunnel.usedAt = stateOpen, nil, now
+	tunnel.state, tunnel.pending, tunnel.usedAt, tunnel.answerBy = stateOpen, nil, now, 0
 	r.core.RetryAddress(now, address)
 }
 
@@ -340,7 +349,7 @@ func (r *Router) HandleTunneled(now time.Duration, from netip.AddrPort) {
 	if tunnel == nil {
 		return
 	}
-	tunnel.failureCount = 0
+	tunnel.failureCount, tunnel.answerBy = 0, 0
 	if r.setTunneled(now, true); now >= r.probeAt && len(r.contacts) > 0 {
 		r.probeAt, r.probeInterval = now+r.probeInterval, min(2*r.probeInterval, maxProbeInterval)
 		if r.probeAddress = from; !r.IsContact(from) {

@@ -215,3 +215,17 @@ func BenchmarkUDP(b *testing.B) {
 		f.HandleUDP(0, hub, data)
 	}
 }
+
+func TestTunnelThatAnswersNoPingIsDialedAgain(t *testing.T) {
+	for isAnswered, expectedDialCount := range map[bool]int{true: 1, false: 2} {
+		f := newTunneledFixture(t)
+		f.repeatPings(contact, StallTimeout+2*time.Second, func() {
+			if isAnswered {
+				f.HandleTunneled(f.now, contact)
+			}
+		})
+		if f.dialCount != expectedDialCount || !f.tunnels[contact] {
+			t.Errorf("answered %t: %d dials and the tunnels %v, expected %d and one to the contact", isAnswered, f.dialCount, f.tunnels, expectedDialCount)
+		}
+	}
+}

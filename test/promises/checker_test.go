@@ -418,8 +418,9 @@ func (c *checker) checkStatus(observed event, disk *diskHistory) {
 		c.reportViolation(ruleChain, observed, "generation %d, expected %d to %d", generation, disk.generation, c.generation)
 	}
 	disk.generation = observed.Status.Generation
-	if !disk.hasKnownTime {
-		disk.datingStart, disk.hasKnownTime = disk.findLastStart(observed.Time), !slices.Contains(observed.Status.Evidence.Awaited, "clock")
+	if !disk.hasKnownTime { // A full disk cannot save the date of its fence.
+		disk.datingStart = disk.findLastStart(observed.Time)
+		disk.hasKnownTime = !slices.Contains(observed.Status.Evidence.Awaited, "clock") && !slices.Contains(observed.Status.Problems, problem{problemDiskWriteFailed})
 	}
 	if len(observed.Status.Evidence.Awaited) > 0 {
 		disk.awaitingTimes = append(disk.awaitingTimes, observed.Time)

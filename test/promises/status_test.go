@@ -3,6 +3,7 @@ package promises
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 const (
@@ -53,6 +54,7 @@ func (c *checker) checkHealth(observed event, disk *diskHistory) {
 		isExplained := c.peers[disk.peer].isRevoked || (status.Recovering || len(status.Evidence.Awaited) > 0) && !c.canReachWitnesses(disk.peer, start, observed.Time)
 		isExplained = isExplained || reported.Code == problemDiskCapExceeded && c.peers[disk.peer].isCapBelowHeads
 		isExplained = isExplained || reported.Code == "no_neighbors" && c.peers[disk.peer].zone.isReconnecting(observed.RequestedAt)
+		isExplained = isExplained || reported.Code == "orders_unavailable" && c.lacksUndeliveredOrder(disk, observed.RequestedAt)
 		// checkNotCurrent judges the problem that also follows the faults of the witnesses.
 		if reported.isTransient() && reported.Code != problemNotCurrent && disk.isOnline(start, observed.Time) && !isExplained {
 			c.reportViolation(ruleHealthy, observed, "reports %s after %s without a fault", reported.Code, timeout)
@@ -63,4 +65,16 @@ func (c *checker) checkHealth(observed event, disk *diskHistory) {
 	if isDiskFull && status.OrderCount < c.countDueOrders(reference, observed) && !slices.Contains(status.Problems, problem{problemDiskWriteFailed}) {
 		c.reportViolation(ruleHealthy, observed, "a full disk has kept an order out for %s, but the problems are %v", liveDeadline, status.Problems)
 	}
+}
+
+// lacksUndeliveredOrder reports whether disk and the control room both lack an order that was offered to a peer liveDeadline before at.
+// Its header can have spread before its only holder failed.
+func (c *checker) lacksUndeliveredOrder(disk *diskHistory, at time.Duration) bool {
+	_, reference := c.getHistories(event{Peer: controlRoomIndex})
+	for offered := range c.isOffered {
+		if signedAt, isSigned := c.signedAt[offered.id]; isSigned && signedAt < at-liveDeadline && !disk.holdsOrder(offered.id, at) && !reference.holdsOrder(offered.id, at) {
+			return true
+		}
+	}
+	return false
 }

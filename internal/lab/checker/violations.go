@@ -11,18 +11,32 @@ const (
 	maxExampleCount    = 10
 )
 
-// Violations counts the events that broke a safety promise. docs/lab.md defines each.
+// Violations counts the events that broke a safety promise.
 type Violations struct {
-	Invalid           int `json:"invalid"`
-	Duplicate         int `json:"duplicate"`
-	Lost              int `json:"lost"`
-	Reverted          int `json:"reverted"`
-	Stale             int `json:"stale"`
-	Expired           int `json:"expired"`
-	Misdirected       int `json:"misdirected"`
-	Repeated          int `json:"repeated"`
-	Skipped           int `json:"skipped"`
-	RelayedForgery    int `json:"relayed_forgery"`
+	// Invalid counts deliveries of what the true administrators did not sign.
+	Invalid int `json:"invalid"`
+	// Duplicate counts orders that one disk delivered twice.
+	Duplicate int `json:"duplicate"`
+	// Lost counts delivered orders that the same disk lacks after a restart.
+	Lost int `json:"lost"`
+	// Reverted counts orders that the consumer got after a higher one, on any disk. Like Repeated, it counts as
+	// outside_assumption instead if most witnesses lacked the order when the new log began, or a seal omitted it.
+	Reverted int `json:"reverted"`
+	// Stale counts orders that the consumer got although the peer had verified a successor's header.
+	// A crash within 250 ms and six syncs excuses that.
+	Stale int `json:"stale"`
+	// Expired counts orders that the consumer got after their true expiry.
+	Expired int `json:"expired"`
+	// Misdirected counts orders for other peers that the consumer got.
+	Misdirected int `json:"misdirected"`
+	// Repeated counts commands that the consumer got twice, on any disk.
+	Repeated int `json:"repeated"`
+	// Skipped counts orders that the consumer skipped wrongly or without a reason in the receipt,
+	// or still lacks 5 minutes after the deadline.
+	Skipped int `json:"skipped"`
+	// RelayedForgery counts records that an honest peer sent and the true administrators did not sign.
+	RelayedForgery int `json:"relayed_forgery"`
+	// FalseConfirmation counts publishers that were told of success before any witness had stored the order.
 	FalseConfirmation int `json:"false_confirmation"`
 }
 
@@ -72,14 +86,20 @@ func (v Violations) String() string {
 }
 
 // Outcomes counts the (order, peer) pairs that waited or were skipped as the rules allow, and the slow starts.
-// docs/lab.md defines each.
+//
+// An order that targets other peers, has expired or has a published successor may be skipped without a count.
 type Outcomes struct {
-	HeldForWitness     int `json:"held_for_witness"`
-	Overtaken          int `json:"overtaken"`
+	// HeldForWitness counts waits of over 1 s for witnesses that were out of reach.
+	HeldForWitness int `json:"held_for_witness"`
+	// Overtaken counts orders that a higher command preceded because it did not know of them.
+	Overtaken int `json:"overtaken"`
+	// OvertakenWhileHeld counts those for whose body or witnesses the command waited 10 s.
 	OvertakenWhileHeld int `json:"overtaken_while_held"`
-	Fenced             int `json:"fenced"`
-	Interrupted        int `json:"interrupted"`
-	StartTimeouts      int `json:"start_timeouts"`
+	// Fenced counts commands from before, or within 10 s after, a start on another disk, and the orders below them.
+	Fenced int `json:"fenced"`
+	// Interrupted counts commands whose cursor was being synced at a crash. Each crash excuses one.
+	Interrupted   int `json:"interrupted"`
+	StartTimeouts int `json:"start_timeouts"`
 }
 
 // Add adds the counts of other.

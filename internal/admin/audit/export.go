@@ -23,7 +23,13 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// The layout of an archive. docs/audit.md describes it.
+// The layout of an archive:
+//
+//   - chain, and orders/ID.order for each order with its payload and signatures.
+//   - seals/HASH, devices/HASH and amendments/ID, in wire form. Devices are the pages of retirements and revoked devices.
+//   - receipts/ID-NONCE.json has the signed receipts of one survey, with their certificates.
+//   - deliveries/SERIAL-LOG.json has one log's order IDs and delivery times, signed in deliveriesNamespace. Orders of an
+//     abandoned branch are only listed, and those that were retired before any export only with a truncated ID.
 const (
 	chainName       = "chain"
 	ordersName      = "orders"

@@ -3,7 +3,7 @@
 // An enrolled hostile peer is the real core with a peer.Interceptor, so it speaks the real protocol.
 // Hostile peers collude through what the plan and the workload reveal: every peer's address and behavior,
 // and each order from the moment of its publication. Their only shared mutable state is a Census.
-// Only the lab imports this package. docs/lab.md describes each behavior.
+// Only the lab imports this package. Package scenario describes each behavior.
 package hostile
 
 import (

@@ -14,15 +14,19 @@ import (
 // Scenario describes a fleet, its links, its traffic and its faults.
 // New and the other constructors of this package fill in the defaults of the file format.
 type Scenario struct {
-	Name            string   `json:"name"`
-	Description     string   `json:"description"`
-	Seed            int64    `json:"seed"`
-	WarmupSeconds   float64  `json:"warmup_s"`
-	DurationSeconds float64  `json:"duration_s" scenario:"required"`
-	Loss            Loss     `json:"loss"`
-	Groups          []Group  `json:"groups" scenario:"required"`
-	History         *History `json:"history,omitempty"`
-	Events          []Event  `json:"events,omitempty"`
+	Name        string `json:"name"`
+	Description string `json:"description"`
+	// Seed determines every random choice.
+	Seed int64 `json:"seed"`
+	// WarmupSeconds is the time before 0, in whose first half the peers start. The default is 300.
+	WarmupSeconds float64 `json:"warmup_s"`
+	// DurationSeconds is the minimum length of the run after time 0.
+	DurationSeconds float64 `json:"duration_s" scenario:"required"`
+	Loss            Loss    `json:"loss"`
+	Groups          []Group `json:"groups" scenario:"required"`
+	// History is on every disk at the start.
+	History *History `json:"history,omitempty"`
+	Events  []Event  `json:"events,omitempty"`
 }
 
 // Loss is the random packet loss of each direction of every path.
@@ -31,30 +35,42 @@ type Loss struct {
 	MeanBurstPackets float64 `json:"mean_burst_packets"`
 }
 
-// Group is a set of peers with the same link, hardware and behavior.
+// Group is a set of peers with the same link, hardware and behavior. NewGroup has the defaults.
 type Group struct {
-	Name               string   `json:"name" scenario:"required"`
-	Count              int      `json:"count" scenario:"required"`
-	Link               Link     `json:"link" scenario:"required"`
-	NAT                bool     `json:"nat,omitempty"`
-	NATSymmetric       bool     `json:"nat_symmetric,omitempty"`
-	NATTimeoutSeconds  float64  `json:"nat_timeout_s"`
-	LossBeforeNAT      bool     `json:"loss_before_nat,omitempty"`
-	UDPBlocked         bool     `json:"udp_blocked,omitempty"`
-	Undeclared         bool     `json:"undeclared,omitempty"`
-	DeclaredRateFactor float64  `json:"declared_rate_factor"`
-	Metered            bool     `json:"metered,omitempty"`
-	VerifyMilliseconds float64  `json:"verify_ms"`
-	FsyncMilliseconds  float64  `json:"fsync_ms"`
+	Name  string `json:"name" scenario:"required"`
+	Count int    `json:"count" scenario:"required"`
+	Link  Link   `json:"link" scenario:"required"`
+	// NAT is port-restricted. With NATSymmetric, each destination gets a new port.
+	NAT               bool    `json:"nat,omitempty"`
+	NATSymmetric      bool    `json:"nat_symmetric,omitempty"`
+	NATTimeoutSeconds float64 `json:"nat_timeout_s"`
+	// LossBeforeNAT means that a lost packet refreshes no mapping.
+	LossBeforeNAT bool `json:"loss_before_nat,omitempty"`
+	// UDPBlocked peers can only open TCP connections. Like Cell, only the simulator supports it.
+	UDPBlocked bool `json:"udp_blocked,omitempty"`
+	// Undeclared peers are enrolled without rates, MTU and NAT.
+	Undeclared bool `json:"undeclared,omitempty"`
+	// DeclaredRateFactor multiplies the real rates to give the enrolled ones.
+	DeclaredRateFactor float64 `json:"declared_rate_factor"`
+	Metered            bool    `json:"metered,omitempty"`
+	// VerifyMilliseconds is the simulated time of a public-key operation, and FsyncMilliseconds that of a sync.
+	VerifyMilliseconds float64 `json:"verify_ms"`
+	FsyncMilliseconds  float64 `json:"fsync_ms"`
+	// SeedCount of the peers are everyone's bootstrap contacts and witnesses.
 	SeedCount          int      `json:"seed_count,omitempty"`
 	Behavior           Behavior `json:"behavior"`
 	HostileFromSeconds float64  `json:"hostile_from_s,omitempty"`
-	ForgedPerSecond    float64  `json:"forged_per_s,omitempty"`
-	Target             string   `json:"target,omitempty"`
-	MissedHours        float64  `json:"missed_hours,omitempty"`
-	ClockOffsetSeconds float64  `json:"clock_offset_s,omitempty"`
-	ZoneCount          int      `json:"zones,omitempty"`
-	Cell               *Cell    `json:"cell,omitempty"`
+	// ForgedPerSecond is the rate of the whole group's forgeries.
+	ForgedPerSecond float64 `json:"forged_per_s,omitempty"`
+	// Target is the group that a hostile one attacks.
+	Target string `json:"target,omitempty"`
+	// MissedHours stops the peers at time 0, without that much of the newest history.
+	MissedHours float64 `json:"missed_hours,omitempty"`
+	// ClockOffsetSeconds is the error of the wall clocks.
+	ClockOffsetSeconds float64 `json:"clock_offset_s,omitempty"`
+	// ZoneCount is the number of fleet-wide groups in which the peers are enrolled round-robin.
+	ZoneCount int   `json:"zones,omitempty"`
+	Cell      *Cell `json:"cell,omitempty"`
 	// ClockSynchronized is nil for the default, which IsClockSynchronized applies.
 	ClockSynchronized *bool `json:"clock_synchronized,omitempty"`
 }
@@ -70,7 +86,7 @@ func (g *Group) IsClockSynchronized() bool {
 // IsHonest reports whether the group's peers follow the protocol.
 func (g *Group) IsHonest() bool { return g.Behavior == BehaviorHonest }
 
-// Link is the access link of one peer.
+// Link is the access link of one peer. Rates include IP and UDP headers, and the delay is one-way. NewLink has the defaults.
 type Link struct {
 	UpKbit             float64 `json:"up_kbit" scenario:"required"`
 	DownKbit           float64 `json:"down_kbit" scenario:"required"`
@@ -85,21 +101,34 @@ type Behavior string
 
 // The behaviors of the file format.
 const (
-	BehaviorHonest      Behavior = "honest"
-	BehaviorForge       Behavior = "forge"
-	BehaviorOutsider    Behavior = "outsider"
-	BehaviorDrop        Behavior = "drop"
-	BehaviorStall       Behavior = "stall"
-	BehaviorEclipse     Behavior = "eclipse"
-	BehaviorDelay       Behavior = "delay"
-	BehaviorCensor      Behavior = "censor"
-	BehaviorLie         Behavior = "lie"
-	BehaviorReplay      Behavior = "replay"
-	BehaviorLeech       Behavior = "leech"
+	BehaviorHonest Behavior = "honest"
+	// BehaviorForge sends invented, tampered and under-signed envelopes and pieces, and dials a new victim every second.
+	BehaviorForge Behavior = "forge"
+	// BehaviorOutsider has no credentials, and sends forged packets and handshakes.
+	BehaviorOutsider Behavior = "outsider"
+	// BehaviorDrop claims to hold what its neighbor holds, and relays nothing.
+	BehaviorDrop Behavior = "drop"
+	// BehaviorStall offers each order first, and serves it just before each timeout.
+	BehaviorStall Behavior = "stall"
+	// BehaviorEclipse drops too, advertises only hostile peers and takes every link it can, even in the warm-up.
+	BehaviorEclipse Behavior = "eclipse"
+	// BehaviorDelay offers each order first, and serves it after 2 to 6 s.
+	BehaviorDelay Behavior = "delay"
+	// BehaviorCensor relays every checkpoint, but hides the first order and a quarter of the others.
+	BehaviorCensor Behavior = "censor"
+	// BehaviorLie relays no order, and makes false claims about orders, heads, rates and storage.
+	// As a witness, it also lies about tokens, checkpoints and the time.
+	BehaviorLie Behavior = "lie"
+	// BehaviorReplay pushes old orders with other valid subsets of signers.
+	BehaviorReplay Behavior = "replay"
+	// BehaviorLeech requests everything, and reconnects every 30 s for fresh budgets.
+	BehaviorLeech Behavior = "leech"
+	// BehaviorRemovedKeys offers orders and competing rotations that leaked keys have signed.
 	BehaviorRemovedKeys Behavior = "removed_keys"
 )
 
-// Stream describes the number, payload sizes and subjects of a series of orders.
+// Stream describes the number, payload sizes and subjects of a series of orders. NewStream has the defaults.
+// A subject keeps its first target, and its later orders rank higher. Commands expire after an hour.
 type Stream struct {
 	Count          int     `json:"count"`
 	Arrival        Arrival `json:"arrival"`
@@ -137,21 +166,26 @@ type EventType string
 
 // The event types of the file format.
 const (
-	EventPublish   EventType = "publish"
-	EventRotate    EventType = "rotate"
+	// EventPublish hands each order of a stream to a random peer of From, and to another if that one stops before it confirms.
+	EventPublish EventType = "publish"
+	// EventRotate replaces Replace of the five administrators. Without Erase, BehaviorRemovedKeys gets the old keys 30 s later.
+	EventRotate EventType = "rotate"
+	// EventPartition separates Sides, which are lists of groups. Other groups reach all sides.
 	EventPartition EventType = "partition"
 	EventHeal      EventType = "heal"
 	EventStop      EventType = "stop"
 	EventStart     EventType = "start"
-	EventChurn     EventType = "churn"
-	EventSetLink   EventType = "set_link"
-	EventSetLoss   EventType = "set_loss"
+	// EventChurn takes links down and up at exponential intervals.
+	EventChurn EventType = "churn"
+	// EventSetLink replaces the link without telling the peers.
+	EventSetLink EventType = "set_link"
+	EventSetLoss EventType = "set_loss"
 )
 
 // StopMode is the way in which a peer stops.
 type StopMode string
 
-// The stop modes of the file format.
+// The stop modes of the file format. StopPowerLoss discards unsynced writes.
 const (
 	StopKill      StopMode = "kill"
 	StopPowerLoss StopMode = "power_loss"
@@ -161,7 +195,7 @@ const (
 // Disk is the state of the disk with which a peer starts.
 type Disk string
 
-// The disk states of the file format.
+// The disk states of the file format. DiskOld is the disk as of time 0.
 const (
 	DiskKept  Disk = "kept"
 	DiskEmpty Disk = "empty"
@@ -169,6 +203,7 @@ const (
 )
 
 // Event is one entry of a scenario's events. eventKeys lists the fields that apply to each type.
+// Percent selects a random share of Groups. NewEvent has the defaults.
 type Event struct {
 	AtSeconds float64   `json:"at_s" scenario:"required"`
 	Type      EventType `json:"type" scenario:"required"`

@@ -3,7 +3,7 @@
 // The file holds two copies of a log. Each starts with a snapshot, which the later batches follow. A batch is written to
 // both copies, so damage to one loses nothing. Compaction overwrites one copy at a time with a new snapshot, and
 // therefore needs no free space. The file is allocated in advance, so a commit changes no metadata of the file system.
-// docs/storage.md specifies the format.
+// internal/node/store/FORMAT.md specifies the format.
 package journal
 
 import (

@@ -1,6 +1,12 @@
 // Package migration converts the states of the releases that predate the journal into cursors and a fence.
 //
-// It copies what those states record, and infers nothing about earlier groups, filters or names. docs/storage.md has the rules.
+// It copies what those states record, and infers nothing about earlier groups, filters or names.
+//
+//   - An order that a consumer was handed or has passed does not run again, nor does a lower one.
+//   - An outstanding setpoint continues with the next attempt, and an unresolved order keeps its report.
+//   - An outstanding command is reported unless its process acknowledges it, and an unread one is fenced.
+//   - An unfinished recovery, or a state from before a restore, causes a fence.
+//   - A passed head without proof of success is reported once as unverified.
 package migration
 
 import (

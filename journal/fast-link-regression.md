@@ -110,4 +110,4 @@ One real run just before bd779b3, which redesigned rate estimates, sent 41.2. Po
 | 4abc533 | 0.132, 0.152, 0.136 | 0.112, 0.119, 0.109 | 18.9 |
 | 690839c1 | 0.131, 0.130, 0.152 | 0.118, 0.116, 0.114 | 22.0 |
 
-The two do not differ beyond their spread, and both miss the target of 0.10 s. Nothing has been tried yet against the [wait in the sender's queue](where-the-time-goes.md).
+The two do not differ beyond their spread, and both miss the target of 0.10 s. The wait in the sender's queue is [the hub's uplink](busy-sources.md#small-orders-no-gain).

@@ -69,4 +69,4 @@ Real processes: 330 daemons on one overloaded machine, three of them hubs of 20 
 `perf` shows no large item in the core. For a small order, 37% is system calls, which on loopback include the delivery to the receiver, and 13% the scheduler: the hub wakes up 400 times.
 For 64 KiB, the hub **receives** 2.0 to 2.4 MB, and each leaf sends 20 kB. The three uplinks need 3 s for the fleet, and the leaves probably repeat their requests all that time at their timeout of tens of milliseconds.
 With orders 1.5 s apart, handling requests was 23%, sending 16%, garbage collection 10% and the wrappers of pieces 7%. Removing the last two would not reach 400 ms.
-The target needs fewer packets: a client must ask less often while its source's uplink is the limit. That was not tried.
+The target needs fewer packets: a client must ask less often while its source's uplink is the limit. [That](busy-sources.md) later brought 64 KiB to about 300 ms.

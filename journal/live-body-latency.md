@@ -32,7 +32,7 @@ The cache kept every payload of a burst up to its 3 MB; it now drops those unuse
 | `compare-large`, the same, seeds 2 and 31 to 35 | 1.05 to 1.18 | 1.06, then 0.83 to 0.89 |
 
 In each burst, one or two of the 2,500 transfers to radios exceed 0.9 s. On seed 2, one radio's requests waited 0.35 s behind its own uplink train of 49 kB.
-Another got no envelope push, and so dropped its pushed pieces. [The comparison](../docs/comparison.md#bursts-at-150-processes) has real processes.
+Another got no envelope push, and so dropped its pushed pieces. On 150 real processes and a busy machine, the last peer took 0.93 to 1.09 s at 5fb0cab, and 1.08 to 1.31 s at 1d30abd.
 
 `slow-burst --scale 0.06` missed 5 deadlines in 9 seeds before the first two changes and 5 after, and none in 3 seeds before or after the push.
 In `hostile-hubs --scale 0.08` nothing was missed, and the percentiles stayed within their spread.

@@ -43,6 +43,8 @@ type Order struct {
 	Rank string `json:"rank"`
 	// Tombstone is true for an order that supersedes the lower ones of its subject, and that no actuator gets.
 	Tombstone bool `json:"tombstone,omitempty"`
+	// Compressed is true for an order that peers store and relay compressed. Payload is always expanded.
+	Compressed bool `json:"compressed,omitempty"`
 	// Targeted is true if the order has no targets, or names this device or one
 	// of its groups.
 	Targeted bool `json:"targeted"`
@@ -60,8 +62,8 @@ type Order struct {
 	// Held is empty, or says what the order would wait for at a consumer that has got nothing yet.
 	// A Consumer never receives a held order.
 	Held string `json:"held,omitempty"`
-	// Unavailable is empty, or says why Payload is nil: PayloadPruned or
-	// PayloadDamaged. A Consumer never receives such an entry.
+	// Unavailable is empty, or says why Payload is nil: PayloadPruned, PayloadDamaged
+	// or PayloadMalformed. A Consumer never receives such an entry.
 	Unavailable string `json:"unavailable,omitempty"`
 }
 
@@ -73,6 +75,8 @@ const (
 	PayloadIncomplete = "incomplete"
 	// PayloadDamaged lasts until the peer has fetched the order again.
 	PayloadDamaged = "damaged"
+	// PayloadMalformed means that a compressed payload does not expand to its signed size. The order fails at every consumer.
+	PayloadMalformed = "malformed"
 )
 
 // The values of Order.Held.

@@ -61,6 +61,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Hostile and dead witnesses](hostile-and-dead-witnesses.md)
 - [Erasing old administrator keys](key-erasure.md)
 - [Record format](record-format.md)
+- [Compressed payloads](compressed-bodies.md)
 - [Starts without sessions](starts.md)
 - [A witness is its key](witness-keys.md)
 

@@ -39,6 +39,8 @@ var (
 	ErrArmor           = errors.New("cannot read armored text")
 	ErrDifferentRecord = errors.New("files hold different records")
 	ErrSigningOrder    = errors.New("the incoming generation signs first")
+	// ErrInvalidCompression causes no ban, because peers relay a signed payload without expanding it.
+	ErrInvalidCompression = errors.New("the compressed payload does not expand to its signed size")
 )
 
 var provableCauses = []error{

@@ -27,6 +27,11 @@ type File struct {
 // NewOrderFile returns an unsigned order of the chain's current generation. It sets the header's
 // Generation and payload fields; the caller sets Nonce and IssuedAt.
 func NewOrderFile(chain *Chain, header Header, payload []byte) (*File, error) {
+	header.ExpandedSize = 0
+	return newOrderFile(chain, header, payload)
+}
+
+func newOrderFile(chain *Chain, header Header, payload []byte) (*File, error) {
 	header.Generation = chain.head.Number
 	if !header.System && strings.HasPrefix(FoldName(header.Subject), SystemSubjectPrefix) {
 		return nil, fmt.Errorf("create order: subject %.80q has the prefix of system orders, whose only subjects are %q and %q",
@@ -45,7 +50,7 @@ func NewOrderFile(chain *Chain, header Header, payload []byte) (*File, error) {
 	return file, nil
 }
 
-// ExportOrder returns the file of a delivered order, for an auditor.
+// ExportOrder returns the file of a delivered order, for an auditor. payload is as peers store it.
 func (c *Chain) ExportOrder(envelope *Envelope, payload []byte) (*File, error) {
 	if _, err := c.VerifyEnvelope(envelope, nil); err != nil {
 		return nil, err
@@ -191,8 +196,8 @@ func (f *File) Signatures() []Signature { return f.signatures }
 // Header returns the content of an order, and nil for other types.
 func (f *File) Header() *Header { return f.header }
 
-// Payload returns the whole payload of an order, and nil for other types.
-func (f *File) Payload() []byte {
+// StoredPayload returns the payload of an order as peers store and relay it, and nil for other types.
+func (f *File) StoredPayload() []byte {
 	switch {
 	case f.header == nil:
 		return nil

@@ -16,7 +16,7 @@ func acceptSignature(ed25519.PublicKey, []byte, []byte) bool { return true }
 // fuzzCanonical seeds f with the vectors of recordType. reencode returns nil for input that it refuses,
 // and otherwise encodes the decoded fields, which must give the input again.
 func fuzzCanonical(f *testing.F, recordType string, reencode func(encoded []byte) []byte) {
-	for _, v := range readVectors().Vectors {
+	for _, v := range append(readVectors().Vectors, generateCompressionVectors().Vectors...) {
 		if v.Type == recordType {
 			f.Add(must(hex.DecodeString(v.Encoded)))
 		}

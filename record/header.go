@@ -34,8 +34,10 @@ type Header struct {
 	// Tombstone marks a setpoint without a payload, which no actuator gets.
 	Tombstone bool
 	// System marks an order for the peer itself. It requires IsSystemSubject, and excludes OneShot and ExpiresAt.
-	System      bool
-	PayloadSize int
+	System bool
+	// ExpandedSize is 0, or the size of the payload after ExpandPayload. The next three fields describe it before that.
+	ExpandedSize int
+	PayloadSize  int
 	// InlinePayload is the payload if Body is nil.
 	InlinePayload []byte
 	Body          *BodyCommitment

@@ -72,9 +72,9 @@ func (h *Header) GetVersion() int64 { return max(h.IssuedAt, h.Version) }
 // GetRank returns the rank of the order id, whose header is h.
 func (h *Header) GetRank(id OrderID) Rank { return Rank{h.Generation, h.GetVersion(), id} }
 
-// listExtensions returns Extensions and those that encode Version, Tombstone, Predecessor and System.
+// listExtensions returns Extensions and those that encode Version, Tombstone, Predecessor, System and ExpandedSize.
 func (h *Header) listExtensions() []Extension {
-	if h.Version <= h.IssuedAt && !h.Tombstone && h.Predecessor == 0 && !h.System {
+	if h.Version <= h.IssuedAt && !h.Tombstone && h.Predecessor == 0 && !h.System && !h.IsCompressed() {
 		return h.Extensions
 	}
 	extensions := slices.Clone(h.Extensions)
@@ -90,16 +90,23 @@ func (h *Header) listExtensions() []Extension {
 	if h.System {
 		extensions = append(extensions, Extension{Tag: systemTag, Critical: true})
 	}
+	if h.IsCompressed() {
+		extensions = append(extensions, Extension{Tag: compressionTag, Critical: true, Value: appendVarint(nil, h.ExpandedSize)})
+	}
 	slices.SortStableFunc(extensions, compareExtensionTags)
 	return extensions
 }
 
-// decodeExtensions sets Version, Tombstone, Predecessor, System and Extensions. An ignorable extension with an invalid value
-// stays in Extensions, since a peer that predates its tag accepts and relays it.
+// decodeExtensions sets Version, Tombstone, Predecessor, System, ExpandedSize and Extensions. An ignorable extension
+// with an invalid value stays in Extensions, since a peer that predates its tag accepts and relays it.
 func (h *Header) decodeExtensions(d *decoder) {
-	h.Extensions = slices.DeleteFunc(d.readExtensions(tombstoneTag, systemTag), func(extension Extension) bool {
+	h.Extensions = slices.DeleteFunc(d.readExtensions(tombstoneTag, systemTag, compressionTag), func(extension Extension) bool {
 		if extension.Critical && extension.Tag == systemTag {
 			h.decodeSystemExtension(d, extension.Value)
+			return true
+		}
+		if extension.Critical && extension.Tag == compressionTag {
+			h.decodeCompressionExtension(d, extension.Value)
 			return true
 		} else if extension.Critical {
 			if h.Tombstone = true; len(extension.Value) > 0 || h.OneShot || h.PayloadSize > 0 {

@@ -19,13 +19,16 @@ func (f *File) CheckIssueTime(now time.Time) error {
 }
 
 // CheckSigner reports whether key may sign file now: the record is of the chain's current generation,
-// a rotation obeys the chain's rules, key belongs to a generation that signs the record, and the
+// an order's payload expands, a rotation obeys the chain's rules, key belongs to a generation that signs the record, and the
 // incoming generation has signed a rotation before a key that is only in the outgoing one does.
 func (c *Chain) CheckSigner(file *File, key PublicKey) error {
 	if _, err := c.findSigners(file.NetworkID(), file.Generation()); err != nil {
 		return err
 	}
 	if err := c.checkCurrent(file.Generation()); err != nil {
+		return err
+	}
+	if err := file.CheckPayload(); err != nil {
 		return err
 	}
 	rotation := file.rotation

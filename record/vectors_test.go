@@ -30,6 +30,7 @@ type vector struct {
 	Chain     string `json:"chain,omitempty"`
 	Encoded   string `json:"encoded"`
 	Payload   string `json:"payload,omitempty"`
+	Expanded  string `json:"expanded,omitempty"`
 	Expected  string `json:"expected"`
 	ID        string `json:"id,omitempty"`
 	Rank      string `json:"rank,omitempty"`
@@ -42,7 +43,7 @@ var vectorResults = map[string]error{
 	"repeated_signer": record.ErrRepeatedSigner, "unknown_signer": record.ErrUnknownSigner, "invalid_threshold": record.ErrInvalidThreshold,
 	"invalid_key": record.ErrInvalidKey, "key_reuse": record.ErrKeyReuse, "renewal_required": record.ErrRenewalRequired,
 	"unknown_generation": record.ErrUnknownGeneration, "superseded": record.ErrSuperseded, "wrong_parent": record.ErrWrongParent,
-	"unknown_issuer": record.ErrUnknownIssuer,
+	"unknown_issuer": record.ErrUnknownIssuer, "invalid_compression": record.ErrInvalidCompression,
 }
 
 // evaluate verifies a vector as a peer would, and returns the record's ID.
@@ -64,6 +65,11 @@ func (f *vectorFile) evaluate(v vector) (id record.Hash, err error) {
 		}
 		if v.Payload != "" {
 			_, err = order.Header().Body.EncodePieces(must(hex.DecodeString(v.Payload)))
+		} else if header := order.Header(); header.IsCompressed() {
+			var payload []byte
+			if payload, err = header.ExpandPayload(header.InlinePayload); err == nil && hex.EncodeToString(payload) != v.Expanded {
+				err = record.ErrPayloadMismatch
+			}
 		}
 		return record.Hash(order.ID()), err
 	case "rotation":
@@ -221,7 +227,7 @@ func checkVectorFile(t *testing.T, path string, vectors *vectorFile) {
 			if err == nil && id.String() != v.ID {
 				t.Errorf("ID %s, expected %s", id, v.ID)
 			}
-			dependsOnVerifier := slices.Contains([]string{"valid", "unsupported", "unknown_generation", "superseded", "wrong_parent", "unknown_issuer"}, v.Expected)
+			dependsOnVerifier := slices.Contains([]string{"valid", "unsupported", "unknown_generation", "superseded", "wrong_parent", "unknown_issuer", "invalid_compression"}, v.Expected)
 			if record.IsProvablyInvalid(err) == dependsOnVerifier {
 				t.Errorf("IsProvablyInvalid(%v) is %t", err, dependsOnVerifier)
 			}

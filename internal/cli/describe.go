@@ -46,6 +46,7 @@ type orderDescription struct {
 	TargetGroups  []string         `json:"target_groups,omitempty"`
 	OneShot       bool             `json:"one_shot"`
 	Tombstone     bool             `json:"tombstone,omitempty"`
+	Compressed    bool             `json:"compressed,omitempty"`
 	Version       int64            `json:"version"`
 	ExpiresAt     client.Timestamp `json:"expires_at,omitzero"`
 	PayloadSHA256 record.Hash      `json:"payload_sha256"`
@@ -98,6 +99,9 @@ func describeDocument(chain *record.Chain, document *record.Document, fleet *ros
 
 // describeRecord decodes file for display. With a nil chain, signers are not named.
 func describeRecord(chain *record.Chain, file *record.File, now time.Time) (*recordDescription, error) {
+	if err := file.CheckPayload(); err != nil {
+		return nil, fmt.Errorf("order %s: %w", file.ID(), err)
+	}
 	description := &recordDescription{
 		Type: file.Type().String(), ID: file.ID(), NetworkID: file.NetworkID(), Generation: file.Generation(),
 		IssuedAt: client.Timestamp{Time: time.UnixMilli(file.IssuedAt())}, Signatures: []signatureDescription{}, now: now,
@@ -133,7 +137,7 @@ func describeRecord(chain *record.Chain, file *record.File, now time.Time) (*rec
 func describeOrderHeader(header *record.Header, now time.Time) *orderDescription {
 	return &orderDescription{
 		Subject: header.Subject, TargetGroups: header.TargetGroups, OneShot: header.OneShot, Tombstone: header.Tombstone,
-		Version: header.GetVersion(), ExpiresAt: client.NewTimestamp(header.ExpiresAt), header: header, now: now,
+		Version: header.GetVersion(), ExpiresAt: client.NewTimestamp(header.ExpiresAt), Compressed: header.IsCompressed(), header: header, now: now,
 	}
 }
 

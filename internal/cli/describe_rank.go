@@ -29,13 +29,16 @@ func formatVersion(header *record.Header) string {
 	return fmt.Sprintf("%d: it ranks as if issued at %s, %s after its issue time", header.GetVersion(), formatTime(header.GetVersion()), leadText)
 }
 
-// printRankFields writes nothing for a setpoint or command whose version is its issue time.
+// printRankFields writes nothing for an uncompressed setpoint or command whose version is its issue time.
 func printRankFields(output io.Writer, header *record.Header) {
 	if hasOwnVersion(header) {
 		printField(output, "Version", "%s", formatVersion(header))
 	}
 	if header.Tombstone {
 		printField(output, "TOMBSTONE", tombstoneMeaning)
+	}
+	if header.IsCompressed() {
+		printField(output, "Compressed", "from %d to %d bytes", header.ExpandedSize, header.PayloadSize)
 	}
 }
 
@@ -48,6 +51,9 @@ func listOrderWarnings(header *record.Header, now time.Time) (warnings []string)
 	case header.Tombstone:
 		warnings = append(warnings, "a tombstone needs an upgraded fleet: a station of a release without ranks refuses it, "+
 			"and still acts on the cancelled order; 'quorumcast coverage' shows the stations' releases")
+	case header.IsCompressed():
+		warnings = append(warnings, "a compressed order needs an upgraded fleet: a station of a release without ranks refuses it, "+
+			"and keeps the earlier order; 'quorumcast coverage' shows the stations' releases")
 	case hasOwnVersion(header):
 		warnings = append(warnings, "this version needs an upgraded fleet: a station of a release without ranks compares issue times, "+
 			"and may keep the earlier order; 'quorumcast coverage' shows the stations' releases")

@@ -88,6 +88,8 @@ func describeText(text []byte, options *inspectOptions) (documentDescription, er
 	if options.payloadPath != "" {
 		if document.Label() != record.TypeOrder.String() {
 			return nil, fmt.Errorf("--payload-out needs an order, and this is a %s", document.Label())
+		} else if err := document.Files()[0].CheckPayload(); err != nil {
+			return nil, err
 		}
 		if err := writeOutputFile(options.payloadPath, document.Files()[0].Payload()); err != nil {
 			return nil, err

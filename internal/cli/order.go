@@ -17,6 +17,8 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
+const compressUsage = "compress each payload that gets smaller, which halves the time of a large table on a radio link; needs an upgraded fleet"
+
 type orderOptions struct {
 	targetOptions
 	mapFlag
@@ -26,7 +28,7 @@ type orderOptions struct {
 	subject, issuedAt, expiresAt                  string
 	expiresIn                                     time.Duration
 	groups, devices                               []string
-	isOneShot, hasNoExpiry                        bool
+	isOneShot, hasNoExpiry, compresses            bool
 }
 
 func newOrderCommand() *cobra.Command {
@@ -69,6 +71,7 @@ Two subjects are system orders, which the daemons apply. Both need the roster:
 	flags.DurationVar(&options.expiresIn, "expires-in", 0, fmt.Sprintf("`DURATION` of validity, such as 30m or 12h (default: %s with --one-shot, otherwise no expiry)", drafting.DefaultOneShotLifetime))
 	flags.StringVar(&options.expiresAt, "expires-at", "", "end of validity, as an RFC 3339 `TIME`")
 	flags.BoolVar(&options.hasNoExpiry, "no-expiry", false, "a one-shot command never expires")
+	flags.BoolVar(&options.compresses, "compress", false, compressUsage)
 	flags.StringVar(&options.issuedAt, "issued-at", "", "issue `TIME` in RFC 3339 (default: now)")
 	flags.StringVar(&options.dataPath, "data", "", "learn the subjects' versions from the peer with data directory `DIR`, running or not")
 	flags.StringArrayVar(&options.knownPaths, "known", nil, "learn them from a `FILE` of 'state --export', or of a signed order or batch (repeatable)")
@@ -153,7 +156,9 @@ func (d *orderDrafter) learnVersions(drafts []drafting.Draft) error {
 func (o *orderOptions) hasTargetFlags() bool { return len(o.groups)+len(o.devices) > 0 }
 
 func (d *orderDrafter) parseFlags() (err error) {
-	d.defaults = drafting.Draft{Subject: d.subject, IsOneShot: d.isOneShot, Expiry: drafting.Expiry{Lifetime: d.expiresIn, IsNever: d.hasNoExpiry}}
+	d.defaults = drafting.Draft{
+		Subject: d.subject, IsOneShot: d.isOneShot, Compresses: d.compresses, Expiry: drafting.Expiry{Lifetime: d.expiresIn, IsNever: d.hasNoExpiry},
+	}
 	if d.command.Flags().Changed("expires-in") && d.expiresIn <= 0 {
 		return fmt.Errorf("--expires-in %s: expected a positive duration; for no expiry, use --no-expiry", d.expiresIn)
 	}

@@ -54,6 +54,7 @@ the proposal on disk; --withdraw needs all of them.`,
 	flags.BoolVar(&options.order.OneShot, "one-shot", false, "a command, which runs at most once and supersedes no other order")
 	flags.StringVar(&options.order.Expires, "expires", "", "a duration such as 30m, an RFC 3339 `TIME`, or never")
 	flags.StringVar(&options.sheetPath, "from", "", "`SHEET` of orders as for 'order create', or - for standard input")
+	flags.BoolVar(&options.draft.Compress, "compress", false, compressUsage)
 	flags.StringVar(&options.draft.Cancel, "cancel", "", "propose the cancellation of the proposal or published order `ID`")
 	flags.BoolVar(&options.draft.Tombstone, "tombstone", false, "cancel by a tombstone in any case")
 	flags.StringVar(&options.withdrawnID, "withdraw", "", "close the open proposal `ID`")
@@ -76,6 +77,9 @@ func (o *proposeOptions) checkFlags(command *cobra.Command, paths []string) erro
 	}
 	if hasFlag("withdraw") && !orderIDPattern.MatchString(o.withdrawnID) {
 		return fmt.Errorf("--withdraw is %.70q, expected 8 to 64 hexadecimal digits", o.withdrawnID)
+	}
+	if o.draft.Compress && !hasFlag("subject") && !hasFlag("from") {
+		return errors.New("--compress has an effect only with --subject or --from")
 	}
 	if o.draft.Tombstone && !hasFlag("cancel") {
 		return errors.New("--tombstone has an effect only with --cancel")

@@ -109,6 +109,10 @@ func printOrderHeader(output io.Writer, chain *record.Chain, envelope *record.En
 	fmt.Fprintf(output, "ADOPTED ORDER %s\n", envelope.ID())
 	printField(output, "Issued", "%s", client.NewTimestamp(header.IssuedAt))
 	describeOrderHeader(header, time.Now()).printFields(output)
-	printField(output, "Payload", "%d bytes, SHA-256 %s, NOT SHOWN: compare the hash with the issued payload", header.PayloadSize, header.Body.PayloadHash)
+	advice := "compare the hash with the issued payload"
+	if header.IsCompressed() { // The hash is that of the compressed bytes.
+		advice = "compare the order ID with that of the issued order"
+	}
+	printField(output, "Payload", "%d bytes, SHA-256 %s, NOT SHOWN: %s", header.PayloadSize, header.Body.PayloadHash, advice)
 	printField(output, "Signatures", "generation %d: %s", header.Generation, joinEscaped(record.ListNames(chain.ListSigners(envelope))))
 }

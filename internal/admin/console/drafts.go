@@ -36,13 +36,13 @@ func (s *Server) createDraft(request *http.Request, body DraftRequest) (Draft, e
 	var document *record.Document
 	var err error
 	switch hasOrder, hasSheet, hasCancel := body.Order != nil, body.Sheet != nil, body.Cancel != ""; {
-	case hasCancel && !hasOrder && !hasSheet:
+	case hasCancel && !hasOrder && !hasSheet && !body.Compress:
 		d.mayLackOrders = !body.Tombstone && !drafting.WaitForSynchronization(ctx, s.peer)
 		document, err = d.draftCancellation(strings.ToLower(strings.TrimSpace(body.Cancel)), body.Tombstone)
 	case hasOrder != hasSheet && !hasCancel && !body.Tombstone:
 		document, err = d.draftOrders(ctx, body)
 	default:
-		err = errors.New("expected exactly one of order, sheet and cancel, and tombstone only with cancel")
+		err = errors.New("expected exactly one of order, sheet and cancel, tombstone only with cancel, and compress only without it")
 	}
 	if _, hasCode := errors.AsType[*client.Error](err); hasCode || errors.Is(err, client.ErrUnavailable) {
 		return Draft{}, err
@@ -64,7 +64,7 @@ func (s *Server) createDraft(request *http.Request, body DraftRequest) (Draft, e
 func (d *drafter) getTime() time.Time { return time.Now().Add(d.clockOffset) }
 
 func (d *drafter) parseDrafts(body DraftRequest) (drafts []drafting.Draft, err error) {
-	fleet, draft := d.options.GetRoster(), drafting.Draft{ClockOffset: d.clockOffset, Line: 1}
+	fleet, draft := d.options.GetRoster(), drafting.Draft{ClockOffset: d.clockOffset, Line: 1, Compresses: body.Compress}
 	if order := body.Order; order != nil {
 		draft.Subject, draft.Payload, draft.IsOneShot = order.Subject, []byte(order.Payload), order.OneShot
 		if order.Payload == "" {

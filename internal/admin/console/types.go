@@ -45,6 +45,7 @@ type DraftRequest struct {
 	Sheet     []byte        `json:"sheet,omitzero" jsonschema:"a CSV or tab-separated file, as for 'order create --from'"`
 	Cancel    string        `json:"cancel,omitempty" jsonschema:"at least 8 digits of the ID of a proposal or a published order"`
 	Tombstone bool          `json:"tombstone,omitempty" jsonschema:"cancel by a tombstone in any case"`
+	Compress  bool          `json:"compress,omitempty" jsonschema:"compress each payload that gets smaller; needs an upgraded fleet"`
 }
 
 // Draft is an unsigned order or batch that the console has not stored.

@@ -42,7 +42,7 @@ var conditions = []struct {
 		func(_ *Survey, r *evaluatedReceipt) bool { return r.ClonedAlarm }},
 	{"not_current", "have no recent checkpoint of a witness, so they may lack newer orders",
 		func(_ *Survey, r *evaluatedReceipt) bool { return r.NotCurrentAlarm }},
-	{"lacks_ranks", "run a release that refuses tombstones and system orders and compares issue times, so they may act on another order of this subject; upgrade them",
+	{"lacks_ranks", "run a release that refuses tombstones, system orders and compressed orders and compares issue times, so they may act on another order of this subject; upgrade them",
 		func(_ *Survey, r *evaluatedReceipt) bool { return r.LacksRanks && r.needsRanks }},
 	{survey.FaultDrifted, "report equipment that has left its setpoint; it is not moved back, so check it",
 		func(_ *Survey, r *evaluatedReceipt) bool { return slices.Contains(r.faults, survey.FaultDrifted) }},

@@ -191,7 +191,8 @@ func isSuccessor(later, earlier *client.Order) bool {
 
 // NeedsRanks reports whether a release that compares issue times may treat order differently.
 func NeedsRanks(order *client.Order) bool {
-	return order.Tombstone || record.IsSystemSubject(order.Subject) || order.Version > order.IssuedAt.UnixMilli() && !order.IssuedAt.IsZero()
+	return order.Tombstone || order.Compressed || record.IsSystemSubject(order.Subject) ||
+		order.Version > order.IssuedAt.UnixMilli() && !order.IssuedAt.IsZero()
 }
 
 // InterpretResult returns the state of an order that targets the station by the roster.

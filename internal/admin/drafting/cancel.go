@@ -96,6 +96,7 @@ func (c *Canceller) cancelSubjectOrders(orders []*inforce.Order) ([]Cancellation
 		if cancellation.Reason == "" {
 			cancellation.Repeated, cancellation.draft.IsTombstone = previous, false
 			cancellation.draft.Payload, cancellation.draft.Expiry = previous.Payload, Expiry{Deadline: previous.ExpiresAt}
+			cancellation.draft.Compresses = order.IsCompressed // Every station that can read the order can read its cancellation.
 		}
 		cancellations[index] = cancellation
 	}
@@ -218,6 +219,8 @@ func (c *Canceller) findObstacle(cancelled, previous *inforce.Order, firstIssued
 	}
 	if err := previous.Verify(c.Chain); err != nil {
 		return describe("cannot be verified: " + err.Error())
+	} else if previous.Unavailable != "" {
+		return describe("has a payload that is " + previous.Unavailable)
 	}
 	return ""
 }

@@ -60,6 +60,9 @@ type Draft struct {
 	Targets                []string
 	IsOneShot, IsTombstone bool
 	Expiry                 Expiry
+	// Compresses more than halves the time of a table or text of 16 KiB or more on a UHF link (journal/compressed-bodies.md).
+	// It is off by default, because a release without ranks refuses a compressed order. Turn it on once the fleet is upgraded.
+	Compresses bool
 	// HighestVersion is the highest known version of the subject in the chain's generation, or 0.
 	HighestVersion int64
 	// ClockOffset corrects this machine's clock.
@@ -105,6 +108,9 @@ func (d *Draft) Build(chain *record.Chain, issuedAt int64) (*record.File, error)
 		header.ExpiresAt = max(issuedAt, time.Now().Add(d.ClockOffset).UnixMilli()) + DefaultOneShotLifetime.Milliseconds()
 	}
 	_, _ = rand.Read(header.Nonce[:]) // crypto/rand.Read never returns an error.
+	if d.Compresses {
+		return record.NewCompressedOrderFile(chain, header, d.Payload)
+	}
 	return record.NewOrderFile(chain, header, d.Payload)
 }
 

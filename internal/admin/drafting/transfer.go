@@ -65,7 +65,7 @@ func computeDeviceSizes(orders []*record.File, fleet *roster.Roster) []int {
 	const separator = "\x00" // No target contains a control character.
 	sizesByTargets, sizes := map[string]int{}, make([]int, len(fleet.Devices()))
 	for _, order := range orders {
-		sizesByTargets[strings.Join(order.Header().TargetGroups, separator)] += len(order.Payload()) + orderOverheadSize
+		sizesByTargets[strings.Join(order.Header().TargetGroups, separator)] += len(order.StoredPayload()) + orderOverheadSize
 	}
 	for targets, size := range sizesByTargets {
 		for _, index := range fleet.ListTargeted(slices.DeleteFunc(strings.Split(targets, separator), isEmpty)) {
@@ -81,7 +81,7 @@ func isEmpty(target string) bool { return target == "" }
 func computeLargestTargetSize(orders []*record.File) int {
 	sizesByTarget, untargetedSize := map[string]int{}, 0
 	for _, order := range orders {
-		size := len(order.Payload()) + orderOverheadSize
+		size := len(order.StoredPayload()) + orderOverheadSize
 		if len(order.Header().TargetGroups) == 0 {
 			untargetedSize += size
 		}

@@ -110,8 +110,10 @@ func (l *Log) LoadPayload(order *Order) error {
 	if !isStored {
 		return nil
 	}
-	stored, err := l.snapshot.Store.Read(entry.Sequence)
-	switch order.Payload = stored.Payload; {
+	payload, err := l.snapshot.Store.ReadExpandedPayload(entry.Sequence)
+	switch order.Payload = payload; {
+	case errors.Is(err, record.ErrInvalidCompression):
+		order.Unavailable = client.PayloadMalformed
 	case errors.Is(err, store.ErrPruned):
 		order.Unavailable = client.PayloadPruned
 	case errors.Is(err, store.ErrDamaged):

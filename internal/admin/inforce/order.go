@@ -21,6 +21,8 @@ type Order struct {
 	IssuedAt, ExpiresAt, DeliveredAt int64
 	IsOneShot, IsTombstone           bool
 	IsExpired                        bool
+	// IsCompressed is record.Header.IsCompressed. For an order of a Log, Verify sets it.
+	IsCompressed bool
 	// IsSealUnchecked marks an order of an earlier generation from a file. Removed keys can forge one.
 	IsSealUnchecked bool
 	// Payload is nil for an order of a Log until Verify or Log.LoadPayload has read it.
@@ -36,13 +38,17 @@ type Order struct {
 	read func(record.OrderID) (envelope, payload []byte, err error)
 }
 
-// NewOrder describes a header and its payload. now is a Unix time in milliseconds.
+// NewOrder describes a header and the result of record.File.Payload. now is a Unix time in milliseconds.
 func NewOrder(id record.OrderID, header *record.Header, payload []byte, now int64) *Order {
-	return &Order{
+	order := &Order{
 		Rank: header.GetRank(id), Subject: header.Subject, Targets: header.TargetGroups, IssuedAt: header.IssuedAt,
 		ExpiresAt: header.ExpiresAt, IsOneShot: header.OneShot, IsTombstone: header.Tombstone,
-		IsExpired: hasExpired(header.ExpiresAt, now), Payload: payload, Predecessor: header.Predecessor,
+		IsExpired: hasExpired(header.ExpiresAt, now), Payload: payload, Predecessor: header.Predecessor, IsCompressed: header.IsCompressed(),
 	}
+	if order.IsCompressed && payload == nil {
+		order.Unavailable = client.PayloadMalformed
+	}
+	return order
 }
 
 // NewOrders is NewOrder for each order of document.
@@ -60,7 +66,7 @@ func ConvertOrder(order *client.Order) (*Order, error) {
 	converted := &Order{
 		Rank: rank, Subject: order.Subject, Targets: order.TargetGroups, IssuedAt: order.IssuedAt.UnixMilli(),
 		IsOneShot: order.OneShot, IsTombstone: order.Tombstone, IsExpired: order.Expired,
-		Payload: order.Payload, Unavailable: order.Unavailable,
+		Payload: order.Payload, Unavailable: order.Unavailable, IsCompressed: order.Compressed,
 	}
 	if !order.ExpiresAt.IsZero() {
 		converted.ExpiresAt = order.ExpiresAt.UnixMilli()
@@ -87,7 +93,7 @@ func (o *Order) Verify(chain *record.Chain) error {
 		signed.ExpiresAt != o.ExpiresAt || signed.IsOneShot != o.IsOneShot || signed.IsTombstone != o.IsTombstone {
 		return fmt.Errorf("the log's entry of order %s differs from its signed header", o.Rank.ID)
 	}
-	o.Payload, o.Predecessor = signed.Payload, signed.Predecessor
+	o.Payload, o.Unavailable, o.IsCompressed, o.Predecessor = signed.Payload, signed.Unavailable, signed.IsCompressed, signed.Predecessor
 	return nil
 }
 

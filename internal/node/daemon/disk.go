@@ -236,7 +236,7 @@ func buildIndex(orderStore *store.Store) *orderset.Index {
 			entries = append(entries, orderset.Entry{
 				ID: entry.ID, IssuedAt: entry.IssuedAt, ExpiresAt: entry.ExpiresAt, Generation: entry.Generation,
 				Version: entry.Rank().Version, Tombstone: entry.Tombstone, Subject: orderset.NewSubject(entry.Subject),
-				Targets: orderset.NewTargetSet(entry.TargetGroups), OneShot: entry.OneShot,
+				Targets: orderset.NewTargetSet(entry.TargetGroups), OneShot: entry.OneShot, Compressed: entry.Compressed,
 				PayloadSize: entry.PayloadSize, Pruned: entry.State == store.StatePruned, Damaged: entry.State == store.StateDamaged,
 			})
 		}

@@ -112,6 +112,7 @@ func (d *Daemon) ListHeads(subjectPatterns []string) (entries []store.Entry) {
 			entries = append(entries, store.Entry{
 				ID: head.ID, Generation: head.Generation, Version: head.Version, IssuedAt: head.IssuedAt, ExpiresAt: head.ExpiresAt,
 				Subject: head.Subject.String(), TargetGroups: head.Targets.List(), OneShot: head.OneShot, Tombstone: head.Tombstone,
+				Compressed: head.Compressed,
 			})
 		}
 	}

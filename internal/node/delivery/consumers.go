@@ -216,6 +216,15 @@ func (c *Consumers) NextAfter(ctx context.Context, name string, epoch uint64, re
 		}
 		if applied = nil; handout != nil { // Any further turn follows a sync.
 			delivery, isCurrent := c.buildDelivery(name, handout)
+			if delivery.Unavailable == client.PayloadMalformed { // No retry can succeed.
+				failure := client.Acknowledgement{
+					ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultFailed, Undelivered: true, Reason: record.ErrInvalidCompression.Error(),
+				}
+				if err := c.Acknowledge(name, 0, failure); err != nil {
+					return client.Delivery{}, false, err
+				}
+				continue
+			}
 			if delivery.Unavailable != "" {
 				unreadableSubjects = append(unreadableSubjects, delivery.Subject)
 			} else if isCurrent {

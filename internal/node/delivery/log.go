@@ -233,13 +233,15 @@ func (l *Log) readPayload(sequence uint64) (payload []byte, unavailable string) 
 	if sequence == 0 {
 		return nil, client.PayloadIncomplete
 	}
-	switch stored, err := l.store.Read(sequence); {
+	switch payload, err := l.store.ReadExpandedPayload(sequence); {
+	case errors.Is(err, record.ErrInvalidCompression):
+		return nil, client.PayloadMalformed
 	case errors.Is(err, store.ErrPruned):
 		return nil, client.PayloadPruned
 	case err != nil:
 		return nil, client.PayloadDamaged
 	default:
-		return stored.Payload, ""
+		return payload, ""
 	}
 }
 
@@ -269,6 +271,7 @@ func describeOrder(now time.Duration, core Core, entry *store.Entry, options act
 		Generation: entry.Generation, Version: entry.Rank().Version, Rank: entry.Rank().String(),
 		IssuedAt: client.NewTimestamp(entry.IssuedAt), ExpiresAt: client.NewTimestamp(entry.ExpiresAt),
 		DeliveredAt: client.Timestamp{Time: time.UnixMilli(entry.DeliveredAt).UTC()}, OneShot: entry.OneShot, Tombstone: entry.Tombstone,
+		Compressed: entry.Compressed,
 	}
 	if entry.Sequence != 0 {
 		order.Cursor = entry.Cursor()

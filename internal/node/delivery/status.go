@@ -208,7 +208,9 @@ func (c *Consumers) GetSubject(name string, epoch uint64, subject string) (clien
 	status := describeSubject(&state)
 	if state.Setpoint != nil {
 		delivery, isCurrent := c.buildDelivery(name, state.Setpoint)
-		if status.Delivery = &delivery; delivery.Unavailable != "" || !isCurrent {
+		if status.Delivery = &delivery; delivery.Unavailable == client.PayloadMalformed {
+			status = describeSubject(&actuator.SubjectState{Subject: subject, FenceTime: state.FenceTime})
+		} else if delivery.Unavailable != "" || !isCurrent {
 			status.State, status.Delivery = client.SubjectPending, nil
 		}
 	}

@@ -89,8 +89,8 @@ func newPendingRecord(id record.OrderID, header *record.Header, envelope, payloa
 	if header.OneShot {
 		pending.flags |= flagOneShot
 	}
-	if header.Tombstone {
-		pending.flags |= flagTombstone
+	if header.Tombstone || header.IsCompressed() {
+		pending.flags |= flagCritical
 	}
 	pending.envelopeSize, pending.payloadOffset = uint32(len(envelope)), uint32(len(envelope))
 	if header.Body == nil {

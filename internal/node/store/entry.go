@@ -40,6 +40,7 @@ type Entry struct {
 	TargetGroups []string
 	OneShot      bool
 	Tombstone    bool
+	Compressed   bool
 	Recovered    bool
 	Published    bool
 	State        State
@@ -55,10 +56,12 @@ func (m *metadata) toEntry(sequence uint64) Entry {
 	}
 	labels, version := m.splitVersion()
 	subject, targetGroups := decodeLabels(labels)
+	isCritical := m.flags&flagCritical != 0
 	return Entry{
 		Sequence: sequence, ID: m.id, Generation: m.generation, PayloadSize: m.payloadSize,
 		IssuedAt: m.issuedAt, ExpiresAt: m.expiresAt, DeliveredAt: m.deliveredAt,
-		Subject: subject, TargetGroups: targetGroups, Version: version, Tombstone: m.flags&flagTombstone != 0,
+		Subject: subject, TargetGroups: targetGroups, Version: version,
+		Tombstone: isCritical && m.payloadSize == 0, Compressed: isCritical && m.payloadSize > 0,
 		OneShot: m.flags&flagOneShot != 0, Recovered: m.flags&flagRecovered != 0, Published: m.flags&flagPublished != 0,
 		State: m.state, startID: m.startID,
 	}

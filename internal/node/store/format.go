@@ -36,9 +36,10 @@ const (
 	flagRanked
 	// flagVersioned means that the last label is the order's version. Otherwise the version is the issue time.
 	flagVersioned
-	flagTombstone
+	// flagCritical marks a tombstone if the payload is empty, and otherwise a compressed order.
+	flagCritical
 
-	rankFlags = flagRanked | flagVersioned | flagTombstone
+	rankFlags = flagRanked | flagVersioned | flagCritical
 )
 
 var (

@@ -17,7 +17,7 @@ const readAheadSize = 1024
 type Record struct {
 	Entry
 	Envelope []byte
-	Payload  []byte // the whole payload, inline or not
+	Payload  []byte // the whole payload, inline or not, without expansion
 
 	isInline bool
 }
@@ -52,6 +52,19 @@ func (s *Store) Read(sequence uint64) (Record, error) {
 		result.isInline = payloadEnd <= header.envelopeSize
 		return result, nil
 	}
+}
+
+// ReadExpandedPayload returns the payload for applications. It fails like Read, or with record.ErrInvalidCompression.
+func (s *Store) ReadExpandedPayload(sequence uint64) ([]byte, error) {
+	stored, err := s.Read(sequence)
+	if err != nil || !stored.Compressed {
+		return stored.Payload, err
+	}
+	envelope, err := record.DecodeEnvelope(s.config.Network, stored.Envelope)
+	if err != nil {
+		return nil, fmt.Errorf("read order %s: %w: %w", stored.ID, ErrDamaged, err)
+	}
+	return envelope.Header().ExpandPayload(stored.Payload)
 }
 
 // ReadOrder returns an order's envelope, and its payload unless that is inline.

@@ -40,5 +40,5 @@ func (s *Synchronizer) wasValidAtUpgrade(entry *orderset.Entry, result lookupRes
 		return false
 	}
 	_, isKnown := s.config.Index.Find(entry.ID)
-	return isKnown && !entry.IsAcceptedSinceStart && (s.mayPrecedeSeal(entry) || result == entryPending && entry.IssuedAt < s.getPageWindowStart())
+	return isKnown && !entry.IsAcceptedSinceStart() && (s.mayPrecedeSeal(entry) || result == entryPending && entry.IssuedAt < s.getPageWindowStart())
 }

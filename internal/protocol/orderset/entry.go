@@ -3,6 +3,7 @@ package orderset
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"marrowbasin.example/quorumcast/record"
 )
@@ -70,14 +71,24 @@ type Entry struct {
 	PayloadSize uint32
 	OneShot     bool
 	Tombstone   bool
+	Compressed  bool
 	Pruned      bool // the order was delivered, and its body is gone
 	// Damaged means that the order was delivered, and its record cannot be read until it is repaired. With Pruned, it is a head that is being fetched again.
 	Damaged bool
-	// Origin is valid if IsAcceptedSinceStart.
-	Origin               Origin
-	IsAcceptedSinceStart bool
+	// Acceptance is 0 unless IsAcceptedSinceStart, and then 1 plus the Origin. One byte for both keeps an Entry at 112 bytes.
+	Acceptance uint8
 	// writeDelay is the number of milliseconds by which the write has advanced ArrivedAt, up to the maximum of its type.
 	writeDelay uint16
+}
+
+// IsAcceptedSinceStart reports whether e was accepted by this process, instead of loaded from the log.
+func (e *Entry) IsAcceptedSinceStart() bool { return e.Acceptance != 0 }
+
+// HasOrigin reports whether e was accepted since the start with origin.
+func (e *Entry) HasOrigin(origin Origin) bool { return e.Acceptance == 1+uint8(origin) }
+
+func (e *Entry) setArrival(now time.Duration, origin Origin) {
+	e.ArrivedAt, e.Acceptance = now.Milliseconds(), 1+uint8(origin)
 }
 
 // IsAcceptedBefore reports whether e was accepted before other. It requires IsAcceptedSinceStart for both.
@@ -94,6 +105,7 @@ func DescribeHeader(id record.OrderID, header *record.Header) Entry {
 		ID: id, IssuedAt: header.IssuedAt, ExpiresAt: header.ExpiresAt, Version: header.GetVersion(),
 		Subject: NewSubject(header.Subject), Targets: NewTargetSet(header.TargetGroups),
 		Generation: header.Generation, PayloadSize: uint32(header.PayloadSize), OneShot: header.OneShot, Tombstone: header.Tombstone,
+		Compressed: header.IsCompressed(),
 	}
 }
 
@@ -109,7 +121,9 @@ func CompareRanks(a, b *Entry) int { return a.Rank().Compare(b.Rank()) }
 func (e *Entry) Key() Key { return Key{e.IssuedAt, e.ID.Prefix()} }
 
 // NeedsRanks reports whether e has a critical extension, which a peer without link.Link.SupportsRanks refuses.
-func (e *Entry) NeedsRanks() bool { return e.Tombstone || record.IsSystemSubject(e.Subject.text) }
+func (e *Entry) NeedsRanks() bool {
+	return e.Tombstone || e.Compressed || record.IsSystemSubject(e.Subject.text)
+}
 
 // IsReadable reports whether this peer can prove the header of e and serve its payload, as far as it knows.
 func (e *Entry) IsReadable() bool { return !e.Pruned && !e.Damaged }

@@ -42,11 +42,11 @@ func (l *OrderSet) selectEviction() (id record.OrderID, isFound bool) {
 	var candidates []Entry
 	for _, id := range l.writes.queued {
 		if entry, _ := l.index.Find(id); l.writes.isEvictable(id) {
-			if !entry.IsAcceptedSinceStart { // a repair
+			if !entry.IsAcceptedSinceStart() { // a repair
 				entry.ArrivedAt = 0
 			}
 			if refetchedAt, isRefetched := l.writes.refetchedAt[id]; isRefetched {
-				entry.ArrivedAt, entry.Origin = refetchedAt.Milliseconds(), OriginLive
+				entry.setArrival(refetchedAt, OriginLive)
 			}
 			candidates = append(candidates, entry)
 		}
@@ -55,8 +55,8 @@ func (l *OrderSet) selectEviction() (id record.OrderID, isFound bool) {
 		return id, false
 	}
 	oldest := slices.MinFunc(candidates, func(a, b Entry) int { return cmp.Compare(a.ArrivedAt, b.ArrivedAt) })
-	if oldest.Origin == OriginCatchUp {
-		oldest = slices.MinFunc(slices.DeleteFunc(candidates, func(entry Entry) bool { return entry.Origin != OriginCatchUp }), compareEntryKeys)
+	if oldest.HasOrigin(OriginCatchUp) {
+		oldest = slices.MinFunc(slices.DeleteFunc(candidates, func(entry Entry) bool { return !entry.HasOrigin(OriginCatchUp) }), compareEntryKeys)
 	}
 	return oldest.ID, true
 }

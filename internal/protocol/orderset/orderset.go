@@ -300,7 +300,7 @@ func (l *OrderSet) Accept(now time.Duration, write Write) error {
 		l.remembered = slices.Delete(l.remembered, index, index+1)
 	}
 	entry := NewEntry(write.Order)
-	entry.ArrivedAt, entry.Origin, entry.IsAcceptedSinceStart = now.Milliseconds(), write.Origin, true
+	entry.setArrival(now, write.Origin)
 	l.insertEntry(entry)
 	if len(l.writes.awaitingSeal) == 0 {
 		l.writes.sealExpiresAt = now + sealTimeout

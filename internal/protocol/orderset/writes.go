@@ -195,7 +195,7 @@ func (l *OrderSet) HandleWritten(now time.Duration, ids []record.OrderID, err er
 	if err == nil {
 		// A command's wait for a lower order runs from ArrivedAt. A write that is held or repeated must not use it up.
 		l.index.modifyEntries(ids, func(entry *Entry) {
-			if entry.OneShot && entry.IsAcceptedSinceStart {
+			if entry.OneShot && entry.IsAcceptedSinceStart() {
 				delay := int64(entry.writeDelay) + now.Milliseconds() - entry.ArrivedAt
 				entry.ArrivedAt, entry.writeDelay = now.Milliseconds(), uint16(min(delay, math.MaxUint16))
 			}

@@ -136,8 +136,8 @@ func (p *testPeer) reloadIndex(index *orderset.Index) *orderset.Index {
 	var entries []orderset.Entry
 	for held := range index.Descending(orderset.Range{To: orderset.MaxKey}) {
 		entry := *held
-		if entry.IsAcceptedSinceStart {
-			entry.ArrivedAt, entry.IsAcceptedSinceStart = credentials.Epoch+entry.ArrivedAt, false
+		if entry.IsAcceptedSinceStart() {
+			entry.ArrivedAt, entry.Acceptance = credentials.Epoch+entry.ArrivedAt, 0
 		}
 		entries = append(entries, entry)
 	}

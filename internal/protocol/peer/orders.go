@@ -30,7 +30,7 @@ func (o *KnownOrder) ToDecisionOrder() decision.Order {
 		Kind:       decision.GetKind(&record.Header{OneShot: o.OneShot, Tombstone: o.Tombstone}),
 		IsComplete: o.IsComplete, IsSealAwaited: o.Validity == orderset.SealAwaited, IsLowerOrderMissing: o.IsLowerOrderMissing,
 	}
-	if o.IsAcceptedSinceStart {
+	if o.IsAcceptedSinceStart() {
 		order.CompletedAt = time.Duration(o.ArrivedAt) * time.Millisecond
 	}
 	return order

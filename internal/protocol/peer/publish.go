@@ -120,6 +120,9 @@ func (p *Peer) acceptRecord(now time.Duration, waiting *publication) (duplicate 
 		return false, err
 	}
 	if _, isKnown := p.orderSet.Index().Find(order.ID()); !isKnown {
+		if err := file.CheckPayload(); err != nil {
+			return false, err
+		}
 		if waiting.verified == nil {
 			waiting.verified = new(orderset.NewEntry(order))
 			p.handleOrderChanged(waiting.verified)
@@ -133,7 +136,7 @@ func (p *Peer) acceptRecord(now time.Duration, waiting *publication) (duplicate 
 			return false, err
 		}
 	}
-	err = p.orderSet.Accept(now, orderset.Write{Order: order, Payload: file.Payload(), Origin: orderset.OriginPublish})
+	err = p.orderSet.Accept(now, orderset.Write{Order: order, Payload: file.StoredPayload(), Origin: orderset.OriginPublish})
 	if errors.Is(err, orderset.ErrDuplicate) {
 		return true, nil
 	}
@@ -181,7 +184,7 @@ func (p *Peer) findHigherOrder(id record.OrderID, isCommand bool) (higher record
 	overlapping, isCovered := entry.SelectOverlapping(candidates)
 	// The publisher knows of the orders that followed in its own batch.
 	isUnexpected := func(other *orderset.Entry) bool {
-		return !other.IsAcceptedSinceStart || other.Origin != orderset.OriginPublish || other.IsAcceptedBefore(&entry)
+		return !other.HasOrigin(orderset.OriginPublish) || other.IsAcceptedBefore(&entry)
 	}
 	if len(overlapping) == 0 {
 		return higher, false

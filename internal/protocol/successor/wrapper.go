@@ -42,10 +42,10 @@ func (t *Tracker) BuildWrapper(now time.Duration, l *link.Link, orderPrefix uint
 	}
 	supportsRanks := l.SupportsRanks()
 	successors, isCovered := t.listSuccessors(&entry, targets, func(other *orderset.Entry) bool {
-		return other.IsReadable() && (supportsRanks || !other.Tombstone)
+		return other.IsReadable() && (supportsRanks || !other.NeedsRanks())
 	})
 	if !isCovered { // The remote end takes the order only once another peer has proved the header of a pruned successor.
-		successors, isCovered = t.listSuccessors(&entry, targets, func(other *orderset.Entry) bool { return supportsRanks || !other.Tombstone })
+		successors, isCovered = t.listSuccessors(&entry, targets, func(other *orderset.Entry) bool { return supportsRanks || !other.NeedsRanks() })
 	}
 	var lowerOrders []*orderset.Entry
 	if entry.OneShot && namesLowerOrders && supportsRanks && !isCovered {

@@ -15,7 +15,7 @@ const pushedPieceDivisor = 16
 func (t *Transfer) pushPieces(now time.Duration, n *neighbor, it *item) {
 	remote, commitment, roundTrip := n.link.GetRemoteAccess(), it.order.Header().Body, n.link.MinRoundTrip()
 	// A pushed piece may be useless, which a slow or metered peer counts as waste.
-	if n.subscription.CopyCount == 0 || remote.IsMetered || remote.IsSlow() ||
+	if n.subscription.CopyCount == 0 || remote.IsMetered || remote.IsSlow() || t.isUnsupported(n, it.prefix) ||
 		fasterDownlinkFactor*remote.Downlink > t.getAccess().Uplink ||
 		selectForm(commitment, n.link.MaxUnfragmentedSize(), true) != FormProvenShards {
 		return

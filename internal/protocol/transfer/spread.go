@@ -144,13 +144,16 @@ func (t *Transfer) spreadOrder(now time.Duration, it *item, write orderset.Write
 	}
 }
 
-// isUnsupported reports whether the order is a tombstone or a system order,
+// isUnsupported reports whether the order has a critical extension,
 // which n would take for a useless envelope or a false offer.
 func (t *Transfer) isUnsupported(n *neighbor, prefix uint64) bool {
 	if t.config.SupportsRanks == nil || t.config.SupportsRanks(n.link) {
 		return false
 	}
 	entry, _ := t.config.OrderSet.Index().FindEntryByPrefix(prefix)
+	if it := t.missing.byPrefix[prefix]; it != nil && it.order != nil { // Its header spreads before its body is complete.
+		entry = orderset.NewEntry(it.order)
+	}
 	return entry.NeedsRanks()
 }
 

@@ -73,7 +73,7 @@ function setPreview(draft) {
 
 function resetPreview() {
   editCount++;
-  for (const fieldset of form.querySelectorAll("[data-kind]")) fieldset.hidden = fieldset.disabled = fieldset.dataset.kind !== form.elements.kind.value;
+  for (const fieldset of form.querySelectorAll("[data-kind]")) fieldset.hidden = fieldset.disabled = !fieldset.dataset.kind.includes(form.elements.kind.value);
   setPreview(null);
   setText("draft-error", "");
 }
@@ -91,10 +91,11 @@ const readBase64 = (file) => new Promise((resolve, reject) => Object.assign(new 
 
 async function buildDraftRequest() {
   const fields = Object.fromEntries(new FormData(form));
-  if (fields.kind === "sheet") return { sheet: await readBase64(fields.sheet) };
+  const compress = Boolean(fields.compress);
+  if (fields.kind === "sheet") return { compress, sheet: await readBase64(fields.sheet) };
   if (fields.kind === "cancel") return { cancel: fields.cancel.trim() };
   const [devices, groups] = [fields.devices, fields.groups].map((text) => [text.trim()].filter(Boolean));
-  return { order: { subject: fields.subject.trim(), payload: fields.payload, devices, groups, one_shot: Boolean(fields.one_shot), expires: fields.expires.trim() } };
+  return { compress, order: { subject: fields.subject.trim(), payload: fields.payload, devices, groups, one_shot: Boolean(fields.one_shot), expires: fields.expires.trim() } };
 }
 
 async function submitDraft() {

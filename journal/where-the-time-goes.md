@@ -12,7 +12,7 @@ On real processes the fleet failed at 20,000, because the witnesses ran out of C
 [A rerun](#the-rerun) without that cause failed too, on two overloaded machines.
 
 All other runs have the protocol of 0a6a2e76, 20% loss and seed 1. Each was made once, so a "last" is one sample: at 3,000 peers, LTE-M's was 2.0 s.
-[The manual](../docs/timeline.md) defines the phases and causes.
+[The manual](../docs/lab.md#timeline) defines the phases and causes.
 
 ## The table
 
@@ -155,7 +155,6 @@ In the order of their cost to a user. The figures are simulated unless stated.
 | 8 | Two syncs precede a handout | 22 to 28% of a small order on LTE-M and weak 4G; real: a third on shared disks | within it | Share one sync between the log and the cursor |
 
 The bodies on NB-IoT and UHF are within twice the time that the whole burst needs, at 1.5 and 1.6 times. They still take up to 410 s, and only fewer bytes can shorten that.
-
 
 ## The rerun
 

@@ -140,9 +140,13 @@ func (t *Table) markUnsaved(e *entry) {
 func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, request *Request, isBusy bool, reply func(Answer)) error {
 	e := t.findEntry(sender.Serial)
 	replyStatus := func(status Status) { reply(Answer{Status: status}) }
-	isStore := request.Token != nil
-	isHeld := isStore && e.token.Value == request.Token.Value && bytes.Equal(e.token.Signature, request.Token.Signature)
-	isDeferred := isStore && isBusy && bytes.Equal(e.token.Certificate, sender.Encode())
+	isStore, isSameSender := request.Token != nil, bytes.Equal(e.token.Certificate, sender.Encode())
+	if !isSameSender { // An unchecked token may decide only the answers to its own sender.
+		t.checkToken(e)
+	}
+	isHeld := isStore && e.token.Value == request.Token.Value && bytes.Equal(e.token.Note, request.Token.Note) &&
+		bytes.Equal(e.token.Signature, request.Token.Signature)
+	isDeferred := isStore && isBusy && isSameSender
 	mayFollow := isDeferred && request.Token.Value > e.token.Value && len(e.previous) < maxPreviousCount
 	if !isHeld && (isStore && !mayFollow || e.token.Value > request.Floor && e.token.Value != request.Seen) {
 		t.checkToken(e)
@@ -160,7 +164,7 @@ func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, req
 		replyStatus(StatusRead)
 	case isUnseen || e.token.Value >= request.Token.Value && !t.isExcluded(e.token):
 		later := e.token
-		if bytes.Equal(later.Certificate, sender.Encode()) {
+		if isSameSender {
 			later.Certificate = nil
 		}
 		reply(Answer{Status: StatusRead, Later: &later})

@@ -60,6 +60,8 @@ type member struct {
 	digestAt time.Duration
 	// joinBudget limits its replays, each of which costs a pass over the newest orders.
 	joinBudget wire.Budget
+	// repairBudget counts the air time of the shards that it has asked for, in seconds.
+	repairBudget wire.Budget
 }
 
 type sentTag struct {
@@ -126,7 +128,7 @@ func (b *Base) HandleLinkUp(now time.Duration, l *link.Link) {
 	if b.members.Len()-b.stationCount >= maxApplicantCount {
 		b.findOldestApplicant().Close(link.ReasonFull)
 	}
-	*b.members.Add(l) = member{digestAt: wire.Past, joinBudget: wire.NewBudget(0.1, 8)}
+	*b.members.Add(l) = member{digestAt: wire.Past, joinBudget: wire.NewBudget(0.1, 8), repairBudget: wire.NewBudget(repairShare, repairBurst.Seconds())}
 	if b.stationCount == 0 { // It has heard no broadcast yet.
 		b.beaconAt = min(b.beaconAt, now+transitTime)
 	}
@@ -189,7 +191,7 @@ func (b *Base) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, bo
 	case m != nil && m.isAdmitted && kind == KindRepair:
 		repairs, err := decodeRepairs(body)
 		if err == nil {
-			b.scheduleRepairs(now, repairs)
+			b.scheduleRepairs(now, &m.repairBudget, repairs)
 		}
 		return err
 	}

@@ -2,6 +2,8 @@ package cell
 
 import (
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 const (
@@ -20,6 +22,9 @@ const (
 	repairedShare                             = 0.35
 	// A live block that has been sent maxRepairFactor times over yields to the new ones, so that one station cannot starve them.
 	maxRepairFactor = 6
+	// The repairs for one station may take repairBurst of air time at once, and then repairShare. Further ones need an idle channel.
+	repairBurst = 10 * time.Second
+	repairShare = 0.25
 )
 
 // block is an erasure-coded list of items.
@@ -109,12 +114,13 @@ func (b *Base) addBlock(now time.Duration, l lane, items []*item) {
 }
 
 // scheduleRepairs ignores a request that has crossed the last shards of its block.
-func (b *Base) scheduleRepairs(now time.Duration, repairs []repair) {
+func (b *Base) scheduleRepairs(now time.Duration, budget *wire.Budget, repairs []repair) {
 	s := &b.blocks
 	b.counters.RepairRequests++
 	for _, r := range repairs {
 		index := r.number - s.getOldestNumber()
-		if index >= uint32(len(s.retained)) {
+		isOverBudget := budget.Available(now) <= 0
+		if index >= uint32(len(s.retained)) || isOverBudget && b.hasBacklog() {
 			continue
 		}
 		requested := s.retained[index]
@@ -127,7 +133,8 @@ func (b *Base) scheduleRepairs(now time.Duration, repairs []repair) {
 		if !requested.wasRepaired && !requested.isReplay && requested.pendingCount == 0 && now < requested.createdAt+liveDuration {
 			requested.wasRepaired, s.lossRate = true, min(s.lossRate+lossStep, maxLossRate)
 		}
-		dataCount := selectCode(len(requested.encoded)).DataCount()
+		code := selectCode(len(requested.encoded))
+		dataCount := code.DataCount()
 		missingCount := min(r.missingCount, dataCount)
 		if missingCount == 0 && requested.class == classLive {
 			missingCount = dataCount
@@ -139,7 +146,10 @@ func (b *Base) scheduleRepairs(now time.Duration, repairs []repair) {
 		if requested.class == classLive && requested.sentCount > requested.firstCount {
 			success = urgentSuccess
 		}
-		requested.pendingCount = max(requested.pendingCount, computeShardCount(missingCount, requested.requestCount, s.lossRate, success))
+		addedCount := max(computeShardCount(missingCount, requested.requestCount, s.lossRate, success)-requested.pendingCount, 0)
+		if requested.pendingCount += addedCount; !isOverBudget {
+			budget.Charge(now, float64(addedCount)*computeAirTime(b.rate, sealOverhead+code.ShardLength()).Seconds())
+		}
 	}
 	b.wakeAt(now)
 }

@@ -164,18 +164,22 @@ func (s *Station) HandleBroadcast(now time.Duration, from netip.AddrPort, packet
 		return
 	}
 	base := s.dialer.bases[index]
-	base.heardAt, base.stationCount, base.dialCount, base.packetTag = now, header.stationCount, header.dialCount, getPacketTag(packet)
-	s.peakStationCount = max(s.peakStationCount, min(max(header.stationCount, header.dialCount), maxHintedStationCount))
-	if !s.hasLiveBase(now) {
-		s.rate = header.rate
+	isOwn := s.link != nil && base == s.base
+	var encodedFrame []byte
+	if isOwn && header.number > s.packetNumber {
+		encodedFrame = openPacket(s.config.Chain.Chain().NetworkID(), s.cipher, s.link.Certificate().DeviceKey, s.config.VerifySignature, header, packet)
+	}
+	// Anybody on the channel can forge a header. While the station has a base, an unsigned one only describes another base.
+	isTrusted := encodedFrame != nil || !s.hasLiveBase(now)
+	if base.heardAt, base.packetTag = now, getPacketTag(packet); isTrusted || !isOwn {
+		base.stationCount, base.dialCount = header.stationCount, header.dialCount
+	}
+	if isTrusted {
+		s.rate, s.peakStationCount = header.rate, max(s.peakStationCount, min(max(header.stationCount, header.dialCount), maxHintedStationCount))
 	}
 	s.hastenDial(now, base)
-	if s.wakeAt(now); s.link == nil || base != s.base {
+	if s.wakeAt(now); !isOwn {
 		return
-	}
-	var encodedFrame []byte
-	if header.number > s.packetNumber {
-		encodedFrame = openPacket(s.config.Chain.Chain().NetworkID(), s.cipher, s.link.Certificate().DeviceKey, s.config.VerifySignature, header, packet)
 	}
 	if encodedFrame == nil { // A new key may be on its way. A lower number shows a restart of the base, or is a forgery.
 		s.counters.RefusedBroadcasts++
@@ -183,7 +187,9 @@ func (s *Station) HandleBroadcast(now time.Duration, from netip.AddrPort, packet
 		return
 	}
 	s.hasRestarted = false
-	s.packetNumber, s.heardAt, s.rate = header.number, now, header.rate
+	if s.packetNumber, s.heardAt = header.number, now; header.stationCount > s.peakStationCount && s.isServed(now) {
+		s.peakStationCount = header.stationCount
+	}
 	s.counters.Broadcasts++
 	s.counters.BroadcastBytes += uint64(len(packet))
 	if f, err := decodeFrame(encodedFrame); err != nil || s.handleFrame(now, &f) != nil {
@@ -238,7 +244,6 @@ func (s *Station) watchBase(now time.Duration) {
 	}
 	if isServed {
 		s.base.joinCount, s.base.suspectUntil = 0, wire.Past
-		s.peakStationCount = max(s.peakStationCount, s.base.stationCount)
 	}
 	if isServed && s.catchUp.neededAt == wire.Never && s.isIdle() {
 		s.catchUp.completeUntil = s.config.OrderSet.NewestIssuedAt()

@@ -38,18 +38,22 @@ func runPartitionedSites(t *testing.T, stationClass record.LinkClass, lossRate f
 	for _, class := range []record.LinkClass{narrowbandClass, uhfClass} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprintf("%v kbit, seed %d", class.DownlinkKbit, seed), func(t *testing.T) {
-				f := newConnectedSiteFleet(t, seed, class, stationClass, lossRate)
-				f.publishSpacedOrders(f.relays[0], 30, 200, 1500*time.Millisecond)
-				f.Run(10 * time.Second)
-				f.partitionSite()
-				f.Run(45 * time.Second)
-				for _, p := range f.peers {
-					p.ignoresCheckpoints = true
-				}
-				run(f)
+				run(newPartitionedSite(t, seed, class, stationClass, lossRate))
 			})
 		}
 	}
+}
+
+func newPartitionedSite(t *testing.T, seed uint64, class, stationClass record.LinkClass, lossRate float64) slowPathFleet {
+	f := newConnectedSiteFleet(t, seed, class, stationClass, lossRate)
+	f.publishSpacedOrders(f.relays[0], 30, 200, 1500*time.Millisecond)
+	f.Run(10 * time.Second)
+	f.partitionSite()
+	f.Run(45 * time.Second)
+	for _, p := range f.peers {
+		p.ignoresCheckpoints = true
+	}
+	return f
 }
 
 // publishSpacedOrders publishes orderCount orders of payloadSize bytes at publisher, one in each interval.
@@ -123,23 +127,30 @@ func TestSiteWithLimitedDownlinksSubscribesToItsSlowGateway(t *testing.T) {
 }
 
 func TestBurstsCrossASlowGatewayInBothDirections(t *testing.T) {
+	const usualLimit, furtherSeedCount = liveDeadline + 20*time.Second, 12
+	measureLatency := func(f slowPathFleet) time.Duration {
+		return max(f.measureBurst(f.stations[0], 70, f.relays), f.measureBurst(f.relays[0], 70, f.stations))
+	}
 	lateCount := 0
 	runPartitionedSites(t, wiredClass, 0.2, func(f slowPathFleet) {
-		outbound := f.measureBurst(f.stations[0], 70, f.relays)
-		inbound := f.measureBurst(f.relays[0], 70, f.stations)
+		latency := measureLatency(f)
 		var violation error
-		if max(outbound, inbound) > liveDeadline {
-			violation = fmt.Errorf("orders took up to %v outbound and %v inbound, expected at most %v", outbound, inbound, liveDeadline)
+		if latency > liveDeadline {
+			violation = fmt.Errorf("orders took up to %v, expected at most %v", latency, liveDeadline)
 		}
 		// One seed in six is late on UHF. On NB-IoT one in twelve is, and one in forty takes 50 to 80 s.
 		if f.gateway.config.Link != uhfClass && violation != nil {
-			lateCount++
+			if lateCount++; lateCount > 1 || latency > 3*liveDeadline {
+				f.t.Fatal(violation)
+			}
+			// Such an outlier passes only if further seeds show that it is rare.
+			for seed := uint64(100); latency > usualLimit && seed < 100+furtherSeedCount; seed++ {
+				if further := measureLatency(newPartitionedSite(t, seed, narrowbandClass, wiredClass, 0.2)); further > usualLimit {
+					f.t.Fatalf("orders took up to %v, and %v on seed %d, expected at most one over %v", latency, further, seed, usualLimit)
+				}
+			}
 		}
-		if f.gateway.config.Link == uhfClass || lateCount <= 1 && max(outbound, inbound) <= 3*liveDeadline {
-			knownbug.AllowFailure(f.t, "Y41", violation)
-		} else if violation != nil {
-			f.t.Error(violation)
-		}
+		knownbug.AllowFailure(f.t, "Y41", violation)
 	})
 }
 

@@ -58,9 +58,9 @@ Both rules were removed; a9fb0169 has them. The third and fourth rows stay for t
 ## The timeouts of a mass recovery
 
 A wiped fleet needs 30 s of all uplinks for its orders, so no wait of 10 s can close its fences. But the end of the wait releases only new orders, and only a head of the last minute, or a postdated one, can outrank those.
-So a witness that defers a comparison states a fingerprint of these heads. A station that has them has passed that rank. One that lacks them waits up to 25 s, and only it counts as timed out.
+So a witness that defers a comparison states a fingerprint of these heads. A station that has them has passed that rank. One that lacks them waits up to 25 s.
 
-The wait does not end early, since a new command would then overtake older setpoints more often. **So the count has changed its meaning:** the wait still runs to its bound, but with the evidence that new orders need.
+The wait does not end early, since a new command would then overtake older setpoints more often. The figures here count only the waits that lacked those heads. [A review](review-of-start-storms.md#the-count-of-timeouts) restored the full count, which is 690 of 800.
 
 With 800 stations, a tenth of the witnesses' capacity and 400 orders, 415 starts timed out before. The fingerprint and a join through one witness while they are busy left 11, and awaiting the verdict before a comparison none.
 That also cut the lists of heads from 3.3 MB to 0.4 MB at each witness.

@@ -57,6 +57,5 @@ func TestWipedStationsWithoutUDPStartAndCatchUpInTime(t *testing.T) {
 	if stations.StartTimeouts > 0 {
 		violation = fmt.Errorf("%d of %d starts timed out, expected none", stations.StartTimeouts, stations.PeerCount)
 	}
-	// About one seed in ten fails, and any change of the protocol moves that to other seeds.
-	knownbug.AllowFailure(t, "R132", violation)
+	knownbug.ExpectFailure(t, "R132", violation)
 }

@@ -327,15 +327,15 @@ func (t *Tracker) Advance(now time.Duration, inputs Inputs) (deadline time.Durat
 	} else if !t.hasEvidence || inputs.IsTimeDisputed {
 		endsAt = t.waitBeganAt + min(max(inputs.WaitTime, MinWaitTime), MaxWaitTime)
 	}
-	// The end of the wait releases only new orders, which no head below RecentRank can outrank.
-	isComplete := t.hasEvidence || inputs.IsConfirmed && !t.passedRank.IsAbove(inputs.RecentRank)
-	if t.hasBusyWitness && (!inputs.IsConfirmed || inputs.IsDeferred && !isComplete) {
+	// The end of the wait releases only new orders, so it is not prolonged for the heads below RecentRank.
+	lacksRecentHeads := !t.isPassed && t.passedRank.IsAbove(inputs.RecentRank)
+	if t.hasBusyWitness && (!inputs.IsConfirmed || inputs.IsDeferred && lacksRecentHeads) {
 		endsAt = max(endsAt, t.startedAt+MaxBusyWaitTime)
 	}
 	if now < endsAt {
 		return min(deadline, endsAt)
 	}
-	if t.waitEndedAt = now; !isComplete && !t.hasTimedOut {
+	if t.waitEndedAt = now; !t.hasEvidence && !t.hasTimedOut {
 		t.timeoutCount, t.hasTimedOut = t.timeoutCount+1, true
 	}
 	return now // The fence may be dated now.
@@ -433,7 +433,7 @@ func (t *Tracker) IsCopying() bool { return t.state.IsWitness && t.state.NeedsCo
 // NeedsFleet reports whether the neighbors must supply their heads, because too few witnesses have kept theirs.
 func (t *Tracker) NeedsFleet() bool { return t.needsFleet && (t.IsRecovering() || t.IsCopying()) }
 
-// GetTimeoutCount returns the number of starts whose wait has ended without the registration, or the heads that can outrank a new order.
+// GetTimeoutCount returns the number of starts whose wait has ended without the registration or the fence.
 func (t *Tracker) GetTimeoutCount() int { return t.timeoutCount }
 
 // GetEvidence returns the device's evidence at the monotonic time now.

@@ -27,11 +27,24 @@ So does a slow link outside a burst. The forecast took a pause of a catch-up's o
 | S, 10 | UHF | 2.7 / 11.5 / 17.2 | 2.2 / 10.9 / 15.4 | 1 → 1 | 0 → 0 |
 | S, 10 | NB-IoT | 2.6 / 10.9 / 16.7 | 2.7 / **11.6 / 19.0** | 61 → 47 | 3 → 2 |
 | I, 10 | NB-IoT | 2.7 / 10.9 / 16.3 | 2.6 / 10.9 / 15.1 | 68 → 48 | 10 → 5 |
-| P, own orders, 4 | UHF | 2.0 / 9.4 / 14.1 | 1.7 / 7.9 / **10.1** | 16 → 14 | 2 → 1 |
-| P, own orders, 4 | NB-IoT | 2.5 / 7.8 / 10.1 | 2.1 / 7.2 / 9.7 | 3 → 3 | 0 → 0 |
+| P, own orders, 4 | UHF | 2.0 / 9.4 / 14.1 | 1.7 / **8.0 / 11.0** | 16 → 10 | 2 → 1, on any link |
+| P, own orders, 4 | NB-IoT | 2.5 / 7.8 / 10.1 | 2.1 / **6.4 / 6.7** | 3 → 2 |  |
 
 In L, the deliveries over 12 s fell from 192 to 70 on UHF, and from 102 to 36 on NB-IoT. These seeds were used once more, to lower the largest target from 3.5 to 2.6 s.
-**The costs:** in S, NB-IoT's small orders pay for the bodies. In L, the median body takes 47 s instead of 40 on UHF, and P's other orders end 3 to 10% later. Slow peers send up to 10% more bytes, since their requests are smaller.
+**The costs:** in S, NB-IoT's small orders pay for the bodies. In L, the median body takes 47 s instead of 40 on UHF, its last 5% longer, and P's other orders end 3 to 6% later. Slow peers send up to 10% more bytes, since their requests are smaller.
+
+## Full size
+
+One run each, at b6acf422. The earlier figures are of older builds, and chance decides which peers lose their sources, so none of these shows a gain.
+
+| scenario, seed | missed before | missed | deliveries over 30 s | last small order: NB-IoT / UHF |
+|---|---|---|---|---|
+| `slow-burst`, 1 | 1 | 0 | 8,117 | 27.4 / 20.7 |
+| `slow-burst`, 2 | 37 | **35**, one of them small | 8,890 | 26.0 / 36.6 |
+| `udp-blocked`, 2 | 27 | **13** small orders | 3,726 | 24.7 / 45.0 |
+
+Those 13 are at two UHF peers, and begin 7 s after the hubs lose power. They were not traced.
+In the reduced seed 2 of `slow-burst`, three bodies of 16 KiB follow the second power loss. The traced peers had only stalling hubs and witnesses left, and got the envelopes 10 to 25 s late.
 
 ## What each rule gains
 

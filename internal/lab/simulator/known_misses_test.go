@@ -122,7 +122,7 @@ func TestBodiesInABurstReachNarrowbandStationsInTime(t *testing.T) {
 	t.Parallel()
 	description := buildStationFleet(40, narrowbandLink, newBurst(0, 50, 128, 128, 128, 128, 128, 128, 128, 512, 512, 4096, 4096, 16384))
 	description.Loss.MeanBurstPackets = 3
-	knownbug.AllowFailure(t, "K54", findMiss(t, description, 4))
+	knownbug.AllowFailure(t, "K53", findMiss(t, description, 4))
 }
 
 // No protocol can pass: 65,536 bytes take 55 s at 9.6 kbit/s. The extended deadline must hold.

@@ -59,3 +59,18 @@ The least compressible tables of 64 KiB still miss 30 s.
 - **The log has no free flag.** The one unused bit is set in old logs. A tombstone has no payload, so its bit marks a compressed order if there is one.
 - **The rule for older peers had a gap.** It looked only at complete orders, since tombstones and system orders are inline. A header with a body spreads earlier, with pushed pieces.
 - **A cancellation is compressed only if the cancelled order is.** Following the repeated order instead would leave an older station on the cancelled one.
+
+## Older stations
+
+**Real processes** on loopback: five new peers and two of 4abc533, which started on empty disks and so stayed in recovery. Nobody was banned, the older ones got every plain order, and `coverage` named both with `lacks_ranks`.
+
+They still learned of the orders, presumably from checkpoints, and requested the envelopes again and again. Tombstones had the same defect. Now such a request is not served.
+Kilobytes that one of them received in the next 90 s, in one run each without loss:
+
+| Published | Served | Not served |
+|---|---|---|
+| 1 compressed order | 143 | 20 |
+| 30 compressed orders | 2,492 | 33 |
+| 30 tombstones | 1,515 | 33 |
+
+Either way, with 20% loss, plain orders of 100 bytes and 40 kB reached it within 0.11 s meanwhile. Slow links were not tried.

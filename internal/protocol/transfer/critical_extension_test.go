@@ -25,3 +25,18 @@ func TestHeaderOfACompressedOrderSpreadsOnlyToANeighborWithRanks(t *testing.T) {
 		}
 	}
 }
+
+func TestOrderWithACriticalExtensionIsServedOnlyToANeighborWithRanks(t *testing.T) {
+	t.Parallel()
+	order := administrators.SignOrder(record.Header{Subject: "s", IssuedAt: credentials.Epoch, Tombstone: true}, nil)
+	for _, supportsRanks := range []bool{false, true} {
+		f := newFixture(t, hubClass, wiredClass, hubClass)
+		f.config.SupportsRanks = func(*link.Link) bool { return supportsRanks }
+		f.receivePush(1, order, 0)
+		j := &job{neighbor: f.byLink.Get(f.links[0]), expiresAt: f.network.Now() + liveDeadline}
+		j.Prefix, j.IsLive = order.ID.Prefix(), true
+		if isServed := f.startJob(f.network.Now(), j); isServed != supportsRanks {
+			t.Errorf("served: %t, expected %t", isServed, supportsRanks)
+		}
+	}
+}

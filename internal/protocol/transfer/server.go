@@ -80,6 +80,10 @@ func (t *Transfer) computeExpiry(now, lifetime time.Duration) time.Duration {
 
 // startJob reports whether j is within the limits of its client.
 func (t *Transfer) startJob(now time.Duration, j *job) bool {
+	// Such a client learns of the order from a checkpoint, and asks again at once after each refusal of its envelope.
+	if t.isUnsupported(j.neighbor, j.Prefix) {
+		return false
+	}
 	if it := t.missing.byPrefix[j.Prefix]; it != nil && it.order != nil && j.ID == nil {
 		isAdmitted := t.admitJob(now, j, it.order.Header().IssuedAt)
 		if isAdmitted {

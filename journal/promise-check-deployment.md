@@ -76,3 +76,43 @@ a kill of the subscriber, and a power loss of the bridge's and the broker's file
 
 **`overtaken` is four times the 1.7 of 0a6a2e76 under the ordinary load, and the cause is not traced.** Those runs had other seeds and a busier machine.
 A run of 0a6a2e76 on seed 101 stopped at the violation above, before it had counted. One guess is that a faster handout leaves less time for a rival order of the other desk to arrive.
+
+## With Modbus, the console, tunnels and changes of groups
+
+| Path | How it is driven | What is required |
+|---|---|---|
+| Modbus | A PLC in the test, whose register holds an order's number. 3% of its replies are lost, and 3% of the writes refused | The rules of any equipment |
+| Console | The control room's desk drafts and proposes there, and three processes of `sign --console` answer. It is killed at intervals, and some proposals stay one signature short | Nothing accepted is lost, `published` is a confirmation, and each order has one event |
+| Tunnels | Every seventh peer has no UDP. A forwarder delays each read like a packet at 20% loss, and acknowledges it like a proxy | The same deadlines |
+| Groups | Stations join and leave a third group by system orders, during their faults | No order of that group outside a membership, no command from before it, none skipped at the final members, and no effect on other orders |
+
+A bridge that writes again after a lost reply, and a station that does not fence a joined group, each failed the check in its first run of 50 s.
+
+Real processes. The long runs have 20 peers, power loss and relays of 4abc533, and last 4 or 5 minutes. The short form is that of `go test`, and takes 40 to 77 s.
+
+| Runs | Faults | Targeted deliveries | By the console | Changes of groups | Modbus writes | `overtaken` (signed after the command had run) | Late | Other violations |
+|---|---|---|---|---|---|---|---|---|
+| 8 long, before the fix of the tunnels | 655 | 59,288 | 685 | 169 | 5,922 | 297 (185) | 17 | 0 |
+| 42 short, before it | 1,162 | 23,516 | 555 | 209 | 1,197 | 60 (31) | 0 | 0 |
+| Harsh, seeds 351 to 353, 84b491b3 | 324 | 28,497 | 281 | 92 | 2,185 | 199 (139) | 2 | 0 |
+| Ordinary, seed 361, 84b491b3 | 34 | 6,233 | 103 | 11 | 957 | 0 | 0 | 0 |
+| Short, seeds 431 to 460, 84b491b3 | 852 | 16,720 | 384 | 154 | 808 | 18 (8) | 0 | 0 |
+
+Two runs had reversals outside the assumption, at four stations. The three that were traced had been wiped in a partition with two witnesses that lacked the unconfirmed successor.
+
+- **17 late orders at one tunneled station.** It had no link to the only running witness for about 55 s. That fits a tunnel that had stalled beyond the forwarder, which stayed open until it had been unused for a minute.
+  A tunnel that answers no ping for 10 s is now dialed again. The cause is inferred: 14 attempts to repeat the case failed.
+- **2 late orders of 64 KiB,** after 35 and 39 s, at a tunneled station that was catching up from an empty disk (R131).
+
+The counts above follow six corrections of the checker, each after a run had failed and its history was read:
+
+| Report | Why the product was right |
+|---|---|
+| A late order of the third group | The station had joined after its delivery |
+| `no_neighbors` for 0.2 s | A new certificate replaces the sessions |
+| A tunneled station's backlog was late | A third peer's fetch had made old orders count as live, as it once did on slow links |
+| `orders_unavailable` | The only holder of the bodies could send their headers, but not receive |
+| A fenced command | The disk was full when the station learned the time, so a later start dated the fence |
+| Setpoints that waited for the witnesses | The wiped station was killed before it learned the time, so they preceded its fence |
+
+A busy console uses up its peer's limit of surveys, so each `coverage` there took 10 to 40 s. The final surveys therefore run at the second desk.

@@ -53,8 +53,8 @@ type Station struct {
 	// packetNumber is the highest of a verified broadcast or of a welcome, and welcomeNumber that of the latest welcome.
 	packetNumber, welcomeNumber uint64
 	// heardAt and shardAt are the arrivals of the last verified broadcast and shard.
-	heardAt, shardAt time.Duration
-	trustedUntil     time.Duration
+	heardAt, shardAt       time.Duration
+	trustedUntil, probedAt time.Duration
 	// witnessSeenAt is when the station first had a recent proof since it was last served, or wire.Never.
 	witnessSeenAt time.Duration
 	// hasRestarted means that the base seems to have lost the link.
@@ -244,6 +244,11 @@ func (s *Station) watchBase(now time.Duration) {
 	}
 	if isServed {
 		s.base.joinCount, s.base.suspectUntil = 0, wire.Past
+	}
+	// Nothing else would end the timeouts of a congested join, since an idle station sends nothing.
+	if isServed && s.isIdle() && s.base.dialCount == 0 && !s.link.IsResponsive() && now > s.probedAt+requestSilence {
+		s.probedAt = now
+		s.link.Probe()
 	}
 	if isServed && s.catchUp.neededAt == wire.Never && s.isIdle() {
 		s.catchUp.completeUntil = s.config.OrderSet.NewestIssuedAt()

@@ -1,6 +1,6 @@
 # Broadcast on a shared radio channel
 
-All figures are simulated, at 20% independent loss and 20 ms of overhead for each packet. *Narrow* is 20 stations on 9.6 kbit/s, and *wide* is 50 on 60 kbit/s.
+Except under "Real processes", figures are simulated, at 20% independent loss and 20 ms of overhead for each packet. *Narrow* is 20 stations on 9.6 kbit/s, and *wide* is 50 on 60 kbit/s.
 A figure for a single step is from one seed and two cells, unless it says otherwise, and the steps of one row were not measured apart.
 
 ## The problem
@@ -52,6 +52,41 @@ Wrong guesses:
 - The first failover figures were zero, because the stations had joined the standby during the warm-up.
 - Missed deadlines did not show that 20% to 45% of the stations were not current. They lacked an anchor at the base's witness, and their queries had backed off to minutes.
 - Keeping the link to a witness open in the fallback gained little (last station 347 s in place of 414 s), since the witness ends the visit. It was removed.
+
+## Surveys, bodies and other stations' orders
+
+| Symptom | Cause | Change, and its gain alone |
+|---|---|---|
+| A survey left a fifth of the stations unconfirmed | With one relay as its neighbor, each station fetched every round, and answered in bursts | The base paces single polls, and a station sends one packet for each. All answered after 13 to 21 s in narrow and wide cells. A broadcast poll was not built: it would save a third of the air time, and need slots. |
+| 4 KiB took up to 115 s in a wide cell that was 17% busy | Each small order postponed the requests for all blocks behind it | Only a backlog of 3 s does so: 12 s, on four seeds |
+| In a burst of 100 targeted orders, those for other stations took 2 minutes | A short block needs three copies, so the cell's own orders took the whole channel | Other orders fill each live block, as below |
+
+| Live blocks filled to | Missed: 128 bytes | Missed: 128 and 512 bytes | Missed: 300 orders in a minute, ten cells | Worst own order |
+|---|---|---|---|---|
+| Not filled | 73–254 | 305–577 | 8,700–10,900 | 33 s |
+| **3 s of air time** | 0 | 60–399 | 5,400–7,500 | 37 s |
+| 5 s | 0 | 0–304 | 3,000–9,500 | 51 s |
+
+The first column has three seeds, and the others seven. A limit that shrinks with the wait of the oldest own order gained nothing beyond the spread.
+
+## Real processes
+
+`go test ./test/process -run '^$' -bench RadioCell -benchtime 1x -timeout 1h` starts three witnesses, two bases and a cell in network namespaces. The kernel had no netem, and `tc` has no queue that both directions share, so the test copies frames between packet sockets.
+The channel has the scenario's rate, overhead, delay and loss, and no collisions. The wired side has no loss. Each figure is one run on a busy machine, between ab212a04 and cbbeefa3.
+
+| | Narrow | Wide |
+|---|---|---|
+| All stations start together, until the last is served | 257, 313, 552 s | 160, 166, 190 s |
+| Idle air time | 8.3% | 2.2%, 2.7% |
+| 11 lone orders at the last station: median, worst | 1.8 s, 9.2 s | 0.5 s, 3.4 s |
+| 100 orders at 50 a minute: median, worst | 6.6 s, 12.9 s | 0.6 s, 9.0 s |
+| A survey | 14 s | 13, 17 s |
+| The base is killed or withholds, until each station has the next order or is not current | 24 to 27 s | 26 to 28 s |
+| That order at the last station, after the base withholds | 128, 175 s | 66, 101, 121 s |
+| The same, after the second base is killed a minute later | 198 s | 88 s |
+
+These runs found three defects that no missed deadline showed. Stations lacked the anchor of their base's witness. They preferred a silent base to a suspect one that was heard, for 10 minutes.
+And a link that had timed out during the join stayed unresponsive, since an idle station sends nothing.
 
 ## Results
 

@@ -10,6 +10,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/protocol/system"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
@@ -29,10 +30,23 @@ func (p *Peer) startSystemOrders(now time.Duration, state map[string][]byte) {
 		Device: actuatorDevice{p}, Network: p.Chain().NetworkID(), Certificate: p.config.Certificate, State: state, Logger: p.config.Logger,
 		SaveState: p.saveState, ReadOrder: p.orderSet.Read, FetchBody: p.fetchPrunedOrder, VerifyCertificate: p.chain.VerifyCertificate,
 		DescribeListWait: p.witnesses.DescribeMove, OnListsChanged: p.handleListsChanged, OnCertificate: p.replaceCertificate,
-		GetEvidence: p.GetEvidence, OnHoldEnded: p.handleEvidenceChanged, CheckList: p.checkWitnessList,
+		GetEvidence: p.GetEvidence, OnHoldEnded: p.handleEvidenceChanged, CheckList: p.checkWitnessList, IterateLists: p.iterateWitnessLists,
 	})
 	if current, _ := p.system.GetWitnessLists(); current != nil {
 		p.updateContacts(now)
+	}
+}
+
+// iterateWitnessLists is system.Config.IterateLists.
+func (p *Peer) iterateWitnessLists(yield func(decision.Order) bool) {
+	index, targets := p.orderSet.Index(), p.config.Certificate.ListTargets()
+	entries := index.ListCurrent(orderset.NewSubject(record.WitnessesSubject), targets, record.MaxRank, p.chain.GetValidity)
+	for len(entries) > 0 {
+		highest := entries[len(entries)-1:]
+		if !yield(p.describeOrders(highest)[0].ToDecisionOrder()) {
+			return
+		}
+		entries = index.ListLower(highest[0], targets, 0, p.chain.GetValidity)
 	}
 }
 
@@ -132,7 +146,8 @@ func (p *Peer) updateContacts(now time.Duration) {
 		}
 		p.overlay.SetOwnAddresses(ownAddresses)
 	}
-	p.witnesses.SetCandidates(now, candidates)
+	orderID, isSuperseded := p.system.GetNextOrder()
+	p.witnesses.SetCandidates(now, candidates, orderID, isSuperseded)
 	p.checkpoints.HandleContactsChanged(now)
 }
 

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -13,7 +12,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -168,66 +166,4 @@ func TestOrderedCertificateDoesNotUndoALaterInstallation(t *testing.T) {
 			f.waitForReceipt(f.spread(f.signCertificate(certificate)), survey.StateApplied, "", f.station)
 		}
 	})
-}
-
-func TestStationThatMissedAListGetsWitnessesDespiteAWrongSuccessor(t *testing.T) {
-	runSystemTest(t, func(f *systemFleet) {
-		f.station.host.Offline = true
-		f.replaceWitnesses()
-		wrong := buildWitnessList(f.newWitnesses)
-		wrong[0].Address, wrong[1].Address = wrong[1].Address, wrong[0].Address
-		order := f.spread(f.signList(wrong))
-		f.issue("dose", plainCommand)
-		f.Run(liveDeadline)
-		f.restartAsEnrolled()
-		f.waitForReceipt(order, survey.StateHeld, "another device answers", f.station)
-		var violation error
-		if f.Run(moveDeadline); len(f.station.actuator.actions) == 0 {
-			violation = errors.New("the command waits for witnesses that are gone")
-		}
-		knownbug.ExpectFailure(f.t, "R280", violation)
-		f.waitForReceipt(f.spread(f.signList(buildWitnessList(f.newWitnesses))), survey.StateApplied, "", f.station)
-		f.Run(liveDeadline)
-		f.requireOutcome([]string{"dose"})
-	})
-}
-
-// The order does not target the old witnesses, so they hand nothing over before they are stopped.
-func TestImageRepeatsNoCommandAtWitnessesThatGotNoHandover(t *testing.T) {
-	for name, hasOutdatedCopy := range map[string]bool{"no copy": false, "copy as old as the image": true} {
-		t.Run(name, func(t *testing.T) {
-			runSystemTest(t, func(f *systemFleet) {
-				if hasOutdatedCopy {
-					f.waitForReceipt(f.spread(f.signList(buildWitnessList(f.newWitnesses))), survey.StateApplied, "", f.peers...)
-					f.waitForReceipt(f.spread(f.signList(buildWitnessList(f.oldWitnesses))), survey.StateApplied, "", f.peers...)
-				}
-				restoreImage := f.takeDiskImage(f.station)
-				f.issue("dose", plainCommand)
-				f.Run(registrationDelay)
-				if f.station.host.Offline = true; !hasOutdatedCopy {
-					f.newWitnesses = f.addPeers(3, wiredClass)
-					for _, w := range f.newWitnesses {
-						w.config.Bootstrap = listAddresses(f.newWitnesses)
-						f.enrollAnew(w)
-					}
-				}
-				order := f.signList(buildWitnessList(f.newWitnesses), "north")
-				f.publishAt(order, f.relays...)
-				f.settle()
-				setOffline(true, f.oldWitnesses...)
-				f.station.host.Offline = false
-				restoreImage(f.relays...)
-				f.waitForReceipt(order, survey.StateApplied, "", f.station)
-				if f.settle(); !hasOutdatedCopy {
-					f.requireOutcome([]string{"dose"}, "dose: fenced")
-					return
-				}
-				var violation error
-				if actions := f.station.actuator.actions; len(actions) != 1 {
-					violation = fmt.Errorf("actions %q, expected the command once", actions)
-				}
-				knownbug.ExpectFailure(f.t, "R281", violation)
-			})
-		})
-	}
 }

@@ -114,8 +114,7 @@ func (f *systemFleet) requireWitnesses(expected []*testPeer) {
 // replaceWitnesses moves every online peer to the new witnesses, and then stops the old ones.
 func (f *systemFleet) replaceWitnesses() credentials.Order {
 	f.t.Helper()
-	order := f.spread(f.signList(buildWitnessList(f.newWitnesses)))
-	f.waitForReceipt(order, survey.StateApplied, "", slices.DeleteFunc(slices.Clone(f.peers), func(p *testPeer) bool { return p.host.Offline })...)
+	order := f.moveOnlinePeers(f.newWitnesses)
 	setOffline(true, f.oldWitnesses...)
 	return order
 }
@@ -199,11 +198,7 @@ func TestImageFromBeforeTheReplacementRepeatsNoCommand(t *testing.T) {
 // These new witnesses have known only each other, so their own copy has brought them nothing.
 func TestOldWitnessesHandOverTheRecordsOfAnOfflineStation(t *testing.T) {
 	runSystemTest(t, func(f *systemFleet) {
-		f.newWitnesses = f.addPeers(3, wiredClass)
-		for _, w := range f.newWitnesses {
-			w.config.Bootstrap = listAddresses(f.newWitnesses)
-			f.enrollAnew(w)
-		}
+		f.enrollUnrelatedWitnesses()
 		restoreImage, others := f.takeDiskImage(f.station), f.peers[:len(f.peers)-3]
 		command := f.signPlantOrder("dose", 0, record.Header{OneShot: true})
 		head := f.signPlantOrder("old head", 0, record.Header{

@@ -75,31 +75,19 @@ type Request struct {
 	Nonce       uint64
 	Floor, Seen int64
 	Token       *Token
+	Handovers   *Handovers
 }
 
 // Append appends the encoding of r.
 func (r *Request) Append(encoded []byte) []byte {
-	return appendOptionalToken(appendValues(encoded, r.Floor, r.Seen), r.Token)
+	return appendOptional(appendValues(encoded, r.Floor, r.Seen), r.Token, r.Handovers)
 }
 
 // ReadRequest is the inverse of Request.Append. The result aliases the input of reader.
 func ReadRequest(reader *wire.Reader) Request {
-	return Request{Floor: readValue(reader), Seen: readValue(reader), Token: readOptionalToken(reader)}
-}
-
-func appendOptionalToken(encoded []byte, token *Token) []byte {
-	if encoded = append(encoded, wire.EncodeFlags(token != nil)); token != nil {
-		return token.appendTo(encoded)
-	}
-	return encoded
-}
-
-func readOptionalToken(reader *wire.Reader) *Token {
-	hasToken := false
-	if reader.Flags(&hasToken); hasToken {
-		return new(readToken(reader))
-	}
-	return nil
+	r := Request{Floor: readValue(reader), Seen: readValue(reader)}
+	r.Token, r.Handovers = readOptional(reader)
+	return r
 }
 
 // Status is the result of a Request. A receiver treats a value that it does not know like StatusUnavailable.
@@ -124,25 +112,30 @@ func (s Status) IsRefusal() bool { return s != StatusRead && s != StatusStored }
 
 // Answer is the reply to a Request.
 type Answer struct {
-	Status Status
-	Later  *Token
+	Status    Status
+	Later     *Token
+	Handovers *Handovers
 }
 
 // Append appends the encoding of a.
 func (a *Answer) Append(encoded []byte) []byte {
-	return appendOptionalToken(append(encoded, byte(a.Status)), a.Later)
+	return appendOptional(append(encoded, byte(a.Status)), a.Later, a.Handovers)
 }
 
 // ReadAnswer is the inverse of Answer.Append. The result aliases the input of reader.
 func ReadAnswer(reader *wire.Reader) Answer {
-	return Answer{Status: Status(reader.Byte()), Later: readOptionalToken(reader)}
+	a := Answer{Status: Status(reader.Byte())}
+	a.Later, a.Handovers = readOptional(reader)
+	return a
 }
 
 // Page is a part of a witness's table, or the request for it.
 type Page struct {
 	IsRequest, IsLast bool
 	// IsHandover marks a page that nobody has requested, and the request that acknowledges it with its IsLast.
+	// OrderID is that of the list to which the sender of such a page moves.
 	IsHandover bool
+	OrderID    record.OrderID
 	// FirstSerial is the lowest serial number that the page covers, and NextSerial that of the next page.
 	FirstSerial, NextSerial uint32
 	// SizeLimit is set in a request, and Tokens in its answer.
@@ -156,7 +149,9 @@ func (p Page) Encode() []byte {
 	if p.IsRequest {
 		return binary.AppendUvarint(encoded, uint64(p.SizeLimit))
 	}
-	encoded = binary.BigEndian.AppendUint32(encoded, p.NextSerial)
+	if encoded = binary.BigEndian.AppendUint32(encoded, p.NextSerial); p.IsHandover {
+		encoded = append(encoded, p.OrderID[:]...)
+	}
 	for _, token := range p.Tokens {
 		encoded = token.appendTo(encoded)
 	}
@@ -173,6 +168,9 @@ func DecodePage(body []byte) (p Page, err error) {
 	}
 	if p.NextSerial = reader.Uint32(); !p.IsLast && p.NextSerial <= p.FirstSerial {
 		reader.Fail()
+	}
+	if p.IsHandover {
+		copy(p.OrderID[:], reader.Bytes(len(p.OrderID)))
 	}
 	for reader.Len() > 0 {
 		p.Tokens = append(p.Tokens, readToken(reader))

@@ -96,7 +96,9 @@ type Registrar struct {
 	// visitAt is the time from which the round is worth a datagram, and dueAt that of the next round, or wire.Never.
 	visitAt, dueAt time.Duration
 	roundBudget    wire.Budget
-	candidates     candidates
+	move           Move
+	// handedOver has the serial numbers in Move.Witnesses whose handover an answer of this round has stated.
+	handedOver map[uint32]bool
 }
 
 // NewRegistrar returns a Registrar that has begun the round of a start.
@@ -131,7 +133,7 @@ func (r *Registrar) beginRound(now, visitAt time.Duration) {
 	}
 	r.baseValue, r.latestValue = r.token.Value, max(r.latestValue, r.token.Value)
 	r.phase, r.nonce, r.statuses, r.writeAt = phaseReading, r.config.Random.Uint64(), nil, now
-	r.candidates.hasMajority = false
+	r.move.HasMajority, r.handedOver = false, map[uint32]bool{}
 	r.isStart, r.isStored, r.visitAt, r.dueAt, r.seenValues = false, false, visitAt, wire.Never, map[[32]byte]int64{}
 }
 
@@ -148,20 +150,20 @@ func (r *Registrar) Advance(now time.Duration, majority int, minValue int64) (de
 	if r.phase == phaseStoring && r.countStatus(StatusStored) >= majority {
 		r.isStored, r.isConfirmed = true, true
 	}
-	if r.isStored && now >= r.dueAt && !r.candidates.isStoring {
+	if r.isStored && now >= r.dueAt && !r.move.IsStoring {
 		slot := time.Duration(r.config.Certificate.Serial%slotCount) * slotTime
 		r.beginRound(now, r.roundBudget.ReadyAt(now, 1)+slot)
 	}
-	if r.phase == phaseReading && (r.CountAnswers() >= majority || r.candidates.hasMajority) {
+	if r.phase == phaseReading && (r.CountAnswers() >= majority || r.move.HasMajority) {
 		if now < r.writeAt {
 			return r.writeAt
 		}
-		if r.lacksRecord() {
+		if r.CountAnswers() < majority && r.NeedsFence(majority) {
 			r.config.OnLaterToken(now, maxValue, true)
 		}
 		r.writeToken(min(max(minValue, r.latestValue+1), maxValue))
 	}
-	if r.isStored && !r.candidates.isStoring {
+	if r.isStored && !r.move.IsStoring {
 		return r.dueAt
 	} else if !r.isStored && now < r.visitAt {
 		return r.visitAt
@@ -220,9 +222,7 @@ func (r *Registrar) BuildRequest(witness [32]byte) (request Request, isNeeded bo
 	status, isRead := r.statuses[witness]
 	request = Request{Nonce: r.nonce, Floor: slices.Min(r.knownValues), Seen: r.baseValue}
 	if !isRead {
-		if r.isCandidate(witness) && !r.isConfirmed { // It then states even this disk's own token, for lacksRecord.
-			request.Floor, request.Seen = max(0, request.Floor-1), 0
-		}
+		request.Handovers = r.buildHandoverQuestion()
 		return request, true
 	} else if seen, isStated := r.seenValues[witness]; isStated {
 		request.Seen = seen
@@ -247,6 +247,7 @@ func (r *Registrar) HandleAnswer(now time.Duration, witness [32]byte, asked *Req
 		}
 		r.seenValues[witness] = answer.Later.Value
 	}
+	r.addHandovers(answer.Handovers)
 	if r.statuses == nil {
 		r.statuses = map[[32]byte]Status{}
 	}

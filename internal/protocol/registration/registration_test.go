@@ -312,12 +312,12 @@ func TestWitnessCanNeitherReplayNorInventAToken(t *testing.T) {
 		"another serial": {foreign, s.nonce, wire.ErrMisbehavior},
 		"another nonce":  {Token{Value: 1000}, s.nonce + 1, nil},
 	} {
-		isCurrent, err := s.HandleAnswer(n.now, [32]byte{2}, &Request{Nonce: test.nonce}, &Answer{StatusRead, &test.token})
+		isCurrent, err := s.HandleAnswer(n.now, [32]byte{2}, &Request{Nonce: test.nonce}, &Answer{Status: StatusRead, Later: &test.token})
 		if isCurrent || !errors.Is(err, test.expectedErr) {
 			t.Errorf("%s: isCurrent %v and error %v, expected false and %v", name, isCurrent, err, test.expectedErr)
 		}
 	}
-	if _, err := s.HandleAnswer(n.now, [32]byte{2}, &Request{Nonce: s.nonce}, &Answer{StatusRead, &replayed}); err != nil {
+	if _, err := s.HandleAnswer(n.now, [32]byte{2}, &Request{Nonce: s.nonce}, &Answer{Status: StatusRead, Later: &replayed}); err != nil {
 		t.Fatal(err)
 	}
 	n.register(s, 0, 1)
@@ -432,8 +432,14 @@ func TestPagesCopyOnlyLaterAndSignedTokens(t *testing.T) {
 func FuzzMessages(f *testing.F) {
 	token := Token{Value: 7, Signature: bytes.Repeat([]byte{1}, ed25519.SignatureSize), Certificate: []byte("certificate")}
 	f.Add(Page{NextSerial: 2, Tokens: []Token{token, token}}.Encode())
+	f.Add(Page{IsHandover: true, IsLast: true, OrderID: record.OrderID{1}, Tokens: []Token{token}}.Encode())
+	f.Add((&Request{Token: &token, Handovers: &Handovers{record.OrderID{1}, []uint32{4, 5}}}).Append(nil))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		checkRoundTrip(t, body, DecodePage)
+		reader := wire.NewReader(body)
+		if request := ReadRequest(reader); reader.Finish() == nil && !reflect.DeepEqual(ReadRequest(wire.NewReader(request.Append(nil))), request) {
+			t.Fatalf("request %+v changes in a round trip", request)
+		}
 		NewTable(0, Authority{}, map[string][]byte{TableKeyPrefix + "1": body}, nil)
 	})
 }

@@ -43,6 +43,9 @@ type Table struct {
 	unchecked  []*entry
 	checkAt    time.Duration
 	checkCount int
+	// handovers is indexed by the serial number of the witness that has handed over its table.
+	handovers        map[uint32]record.OrderID
+	unsavedHandovers []wire.JournalWrite
 }
 
 type entry struct {
@@ -62,7 +65,7 @@ type entry struct {
 
 // NewTable loads the tokens of journal. It ignores unreadable ones.
 func NewTable(now time.Duration, authority Authority, journal map[string][]byte, writeJournal wire.JournalWriter) *Table {
-	t := &Table{authority: authority, writeJournal: writeJournal, batchAt: wire.Past, checkAt: wire.Never}
+	t := &Table{authority: authority, writeJournal: writeJournal, batchAt: wire.Past, checkAt: wire.Never, handovers: loadHandovers(journal)}
 	for key, value := range journal {
 		serialText, isToken := strings.CutPrefix(key, TableKeyPrefix)
 		if !isToken {
@@ -139,7 +142,7 @@ func (t *Table) markUnsaved(e *entry) {
 // after the sync. isBusy defers the check of a signature. Its error is proof of misbehavior.
 func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, request *Request, isBusy bool, reply func(Answer)) error {
 	e := t.findEntry(sender.Serial)
-	replyStatus := func(status Status) { reply(Answer{Status: status}) }
+	replyStatus := func(status Status) { reply(Answer{Status: status, Handovers: t.findHandovers(request.Handovers)}) }
 	isStore, isSameSender := request.Token != nil, bytes.Equal(e.token.Certificate, sender.Encode())
 	if !isSameSender { // An unchecked token may decide only the answers to its own sender.
 		t.checkToken(e)
@@ -167,7 +170,7 @@ func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, req
 		if isSameSender {
 			later.Certificate = nil
 		}
-		reply(Answer{Status: StatusRead, Later: &later})
+		reply(Answer{Status: StatusRead, Later: &later, Handovers: t.findHandovers(request.Handovers)})
 	case !e.budget.Take(now, 1): // The replay of an earlier request has ended above, so it takes nothing from the budget.
 		replyStatus(StatusUnavailable)
 	case !isDeferred && !t.isSignedBy(sender, *request.Token):
@@ -201,7 +204,7 @@ func (t *Table) isExcluded(token Token) bool {
 func (t *Table) NextDeadline() time.Duration { return min(t.getBatchTime(), t.checkAt) }
 
 func (t *Table) getBatchTime() time.Duration {
-	if t.isWriting || len(t.unsaved) == 0 {
+	if t.isWriting || len(t.unsaved)+len(t.unsavedHandovers) == 0 {
 		return wire.Never
 	}
 	return t.batchAt
@@ -217,7 +220,8 @@ func (t *Table) WriteBatch(now time.Duration) {
 		e.isUnsaved = false
 		writes[index] = wire.JournalWrite{Key: TableKeyPrefix + strconv.FormatUint(uint64(e.serial), 10), Value: t.encodeEntry(e)}
 	}
-	t.unsaved, t.isWriting, t.batchAt = nil, true, now+minBatchInterval
+	writes = append(writes, t.unsavedHandovers...)
+	t.unsaved, t.unsavedHandovers, t.isWriting, t.batchAt = nil, nil, true, now+minBatchInterval
 	t.writeJournal(func(now time.Duration, err error) { t.finishBatch(now, batch, err) }, writes...)
 }
 

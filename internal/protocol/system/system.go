@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"slices"
 	"time"
@@ -51,6 +52,8 @@ type Config struct {
 	ReadOrder         func(now time.Duration, id record.OrderID, callback orderset.ReadCallback)
 	FetchBody         func(record.OrderID)
 	VerifyCertificate func(*record.Certificate) error
+	// IterateLists yields the stored orders of record.WitnessesSubject for this device by descending rank, even superseded ones.
+	IterateLists iter.Seq[decision.Order]
 	// CheckList refuses a list that does not suit this device.
 	CheckList func(WitnessList) error
 	// DescribeListWait returns what the second result of GetWitnessLists waits for, or "" if it may replace the first.
@@ -71,6 +74,7 @@ type Service struct {
 	currentList, nextList WitnessList
 	deadline              time.Duration
 	isHoldingOrders       bool
+	fallback              fallback
 }
 
 // subject is the state of one subject of system orders.
@@ -88,6 +92,7 @@ type dueOrder struct {
 	rank                record.Rank
 	since               time.Duration
 	isReading, isLoaded bool
+	isSuperseded        bool
 	header              *record.Header
 	payload             []byte
 	// err says why the device does not apply it.
@@ -165,8 +170,14 @@ func (s *Service) advanceSubject(now time.Duration, sub *subject) {
 	if decided.HandoutIndex != decision.NoHandout {
 		rank = orders[decided.HandoutIndex].Rank
 	}
-	if rank != sub.due.rank {
-		if sub.due = (dueOrder{rank: rank, since: now}); sub == &s.witnesses && s.nextList != nil {
+	isSuperseded := false
+	if sub == &s.witnesses && len(orders) > 0 {
+		if lowerRank, isSelected := s.selectFallback(now, orders[len(orders)-1].Rank); isSelected {
+			rank, isSuperseded = lowerRank, true
+		}
+	}
+	if rank != sub.due.rank || isSuperseded != sub.due.isSuperseded {
+		if sub.due = (dueOrder{rank: rank, since: now, isSuperseded: isSuperseded}); sub == &s.witnesses && s.nextList != nil {
 			s.nextList = nil
 			s.config.OnListsChanged(now, false)
 		}
@@ -274,7 +285,7 @@ func (s *Service) HandleSaved(now time.Duration, name string, err error) {
 		sub.due = dueOrder{}
 		s.config.Logger.Info("system order applied", "order_id", order.rank.ID.String(), "subject", sub.name)
 		if sub == &s.witnesses {
-			s.currentList, s.nextList = s.nextList, nil
+			s.currentList, s.nextList, s.fallback = s.nextList, nil, fallback{}
 			s.config.OnListsChanged(now, true)
 		} else if certificate, err := record.DecodeCertificate(order.payload); err == nil && !s.usesOrderedCertificate() {
 			s.config.OnCertificate(now, certificate)
@@ -306,6 +317,8 @@ func (s *Service) GetReceipt(now time.Duration, order *actuator.Order) (state su
 		return survey.StateHeld, status.String()
 	case status != decision.StatusPending:
 		return survey.StateSkipped, status.String()
+	case sub.due.isSuperseded:
+		return survey.StateHeld, "has no witnesses, and tries an earlier list"
 	case order.Rank != sub.due.rank:
 		return survey.StateHeld, reasonAwaitsDisk
 	}

@@ -28,13 +28,18 @@ type handover struct {
 	hasHeads     bool
 }
 
+func (s *Service) isHandoverDone(c *candidate) bool {
+	return c.handover.hasTokens && c.handover.hasHeads || !s.config.Heads.NeedsFleetHeads() || !s.CanServe()
+}
+
 // advanceHandover requires a link to c, and reports whether c may get this peer's own token. The sync of that token then
 // covers all others.
 func (s *Service) advanceHandover(now time.Duration, c *candidate) (isDone bool) {
 	h := &c.handover
-	if h.hasTokens && h.hasHeads || !s.config.Heads.NeedsFleetHeads() || !s.CanServe() || s.contacts.findByLink(c.link) != nil {
+	if s.isHandoverDone(c) {
 		return true
 	}
+	h.hasHeads = h.hasHeads || s.contacts.findByLink(c.link) != nil // A present witness compares them routinely.
 	if !h.hasHeads && h.comparedLink != c.link {
 		h.comparedLink = c.link
 		s.config.Heads.Compare(now, c.link, s.config.Heads.GetRoutineScope(now, true))
@@ -43,7 +48,7 @@ func (s *Service) advanceHandover(now time.Duration, c *candidate) (isDone bool)
 	if h.hasHeads = h.hasHeads || isCompared && !s.config.Heads.IsBusy(now, c.link); !h.hasTokens && now >= h.retryAt {
 		sizeLimit := min(s.config.Endpoint.GetAccessEstimate().Uplink.ComputeBytesIn(pageTime), registration.MaxPageSize)
 		page := s.server.tokens.BuildPage(registration.Page{FirstSerial: h.nextSerial, SizeLimit: sizeLimit})
-		page.IsHandover, h.retryAt = true, now+pageTimeout+2*c.link.GetEstimate().Timeout
+		page.IsHandover, page.OrderID, h.retryAt = true, s.move.orderID, now+pageTimeout+2*c.link.GetEstimate().Timeout
 		c.link.Send(link.Message{Kind: registration.KindPage, Priority: link.PriorityCatchUp, Body: page.Encode()})
 	}
 	s.wakeAt(now + handoverPollInterval)
@@ -62,7 +67,9 @@ func (s *Service) handleHandoverPage(now time.Duration, l *link.Link, page regis
 	}
 	budget := &s.server.handoverBudget
 	if budget.SetLimits(now, wire.NewBudget(handoverRate, handoverBurst)); s.IsNamed() && budget.Take(now, float64(size)) {
-		s.server.tokens.MergePage(page)
+		if s.server.tokens.MergePage(page); page.IsLast {
+			s.server.tokens.RecordHandover(l.Certificate().Serial, page.OrderID)
+		}
 		acknowledgement := registration.Page{IsRequest: true, IsHandover: true, IsLast: page.IsLast, FirstSerial: page.NextSerial}
 		s.send(l, link.Message{Kind: registration.KindPage, Body: acknowledgement.Encode()})
 	}

@@ -22,6 +22,8 @@ const (
 	// A confirmed device visits the candidates in the slot of its serial number, so each gets at most 200 handshakes a second.
 	moveSlotTime  = 5 * time.Millisecond
 	moveSlotCount = 60_000
+	// A command shortens the slots to those of any registration, since a handover may already have passed this device's token.
+	commandSlotTime = time.Millisecond
 	// maxMoveRetryDelay limits the backoff of the visits to a candidate, and so the idle cost of a wrong list.
 	maxMoveRetryDelay = 10 * time.Minute
 	// A link to a candidate stays open for a question that is due within candidateLinkRetention.
@@ -39,6 +41,9 @@ type Candidate struct {
 // move is the registration at the next list. It uses links, since the handshake proves each candidate's key and address
 // without a change of the directory, and compares the chains.
 type move struct {
+	orderID record.OrderID
+	// A superseded list is taken only once isHandedOver: a majority of the present witnesses has moved to it.
+	isSuperseded, isHandedOver bool
 	// candidates omits this peer.
 	candidates []*candidate
 	// The candidates are asked from askAt on. Until oldListDeadline, the present witnesses may still reveal a later token,
@@ -66,15 +71,16 @@ type candidate struct {
 
 // SetCandidates begins the registration at the next list, or only updates its addresses. An empty list ends it.
 // The overlay must have their addresses among its bootstrap peers.
-func (s *Service) SetCandidates(now time.Duration, list []Candidate) {
+func (s *Service) SetCandidates(now time.Duration, list []Candidate, orderID record.OrderID, isSuperseded bool) {
 	s.wakeAt(now)
 	if len(list) == 0 {
 		s.move = nil
-		s.start.registrar.SetCandidates(nil, false, false)
+		s.start.registrar.SetMove(registration.Move{})
 		return
 	} else if s.move == nil {
 		s.beginMove(now)
 	}
+	s.move.orderID, s.move.isSuperseded = orderID, isSuperseded
 	for _, update := range list {
 		index := slices.IndexFunc(s.move.candidates, func(c *candidate) bool { return c.Fingerprint == update.Fingerprint })
 		switch {
@@ -97,7 +103,19 @@ func (s *Service) beginMove(now time.Duration) {
 		s.move.askAt += time.Duration(s.config.Certificate.Serial%moveSlotCount) * moveSlotTime
 		s.move.oldListDeadline = s.move.askAt + fence.MaxWaitTime
 	}
-	st.registrar.Renew(now, s.move.askAt)
+	if st.registrar.Renew(now, s.move.askAt); st.commandAt >= now-fence.MaxWaitTime {
+		s.hastenMove(now)
+	}
+}
+
+// hastenMove lets the candidates learn of a command as soon as the present witnesses would.
+func (s *Service) hastenMove(now time.Duration) {
+	askAt := now + time.Duration(s.config.Certificate.Serial%moveSlotCount)*commandSlotTime
+	if m := s.move; m != nil && askAt < m.askAt {
+		m.askAt, m.oldListDeadline = askAt, askAt+fence.MaxWaitTime
+		s.start.registrar.Renew(now, askAt)
+		s.wakeAt(askAt)
+	}
 }
 
 // omitCandidates removes from the overlay's bootstrap peers the addresses that only the next list has.
@@ -110,18 +128,23 @@ func (s *Service) omitCandidates(configured []overlay.Contact) []overlay.Contact
 }
 
 // advanceMove must precede registration.Registrar.Advance.
-func (s *Service) advanceMove(now time.Duration, distinct []*contact) {
+func (s *Service) advanceMove(now time.Duration, oldMajority int, distinct []*contact) {
 	m, registrar := s.move, s.start.registrar
 	if m == nil {
 		return
 	}
 	m.isOldListAwaited = now >= m.askAt && now < m.oldListDeadline && !registrar.IsStored()
 	configured, _ := s.config.Overlay.ListContacts()
-	var keys []linkKey
+	next := registration.Move{OrderID: m.orderID, IsSuperseded: m.isSuperseded, Witnesses: map[uint32]linkKey{}}
+	for _, w := range distinct {
+		if certificate := cmp.Or(w.certificate, s.FindWitness(w.Address)); certificate != nil {
+			next.Witnesses[certificate.Serial] = certificate.LinkKey
+		}
+	}
 	readCount, isStoring := 0, false
 	for _, c := range m.candidates {
 		if s.findCandidateLink(c, configured); !slices.ContainsFunc(distinct, func(w *contact) bool { return w.key == c.key }) {
-			keys = append(keys, c.key)
+			next.Candidates = append(next.Candidates, c.key)
 		}
 		if registrar.HasRead(c.key) {
 			readCount++
@@ -130,8 +153,19 @@ func (s *Service) advanceMove(now time.Duration, distinct []*contact) {
 		isStoring = isStoring || c.link != nil && isDue && !registrar.HasStored(c.key)
 	}
 	majority := fence.CountMajority(len(m.candidates))
-	registrar.SetCandidates(keys, readCount >= majority, !m.isComplete && (isStoring || s.countStoringCandidates() >= majority))
+	handoverCount, _ := registrar.CountHandovers()
+	m.isHandedOver = m.isHandedOver || handoverCount >= oldMajority
+	// A fence skips commands, so the present witnesses get one more wait first.
+	fenceAt := m.askAt + fence.MaxWaitTime
+	if next.HasMajority = readCount >= majority && m.isEligible(); next.HasMajority && now < fenceAt && registrar.NeedsFence(oldMajority) {
+		next.HasMajority = false
+		s.wakeAt(fenceAt)
+	}
+	next.IsStoring = !m.isComplete && (isStoring || s.countStoringCandidates() >= majority)
+	registrar.SetMove(next)
 }
+
+func (m *move) isEligible() bool { return !m.isSuperseded || m.isHandedOver }
 
 // findCandidateLink accepts only a link to the listed device that has answered at one of its listed addresses.
 func (s *Service) findCandidateLink(c *candidate, configured []overlay.Contact) {
@@ -148,6 +182,9 @@ func (s *Service) findCandidateLink(c *candidate, configured []overlay.Contact) 
 			if c.link, c.key = l, l.Certificate().LinkKey; l != previous {
 				c.request, c.attempts.delay = request{}, min(c.attempts.delay, candidateLinkRetention)
 				c.attempts.failedAt -= 2 * c.attempts.delay // The question follows the visit at once.
+				if !c.handover.hasTokens {                  // A restart of the candidate may have lost the earlier pages.
+					c.handover.nextSerial = 0
+				}
 			}
 			return
 		}
@@ -164,23 +201,28 @@ func (s *Service) askCandidates(now time.Duration) {
 		return
 	}
 	for _, c := range m.candidates {
-		if !registrar.HasStored(c.key) {
+		if !s.hasStored(c) {
 			s.askCandidate(now, c)
 		}
 	}
 	// A list of this peer alone leaves it no witness to copy from.
 	hasMajority := s.countStoringCandidates() >= fence.CountMajority(len(m.candidates)) || len(m.candidates) == 0 && s.CanServe()
-	if m.isComplete = hasMajority && (registrar.IsStored() || now >= m.oldListDeadline); m.isComplete {
+	if m.isComplete = hasMajority && m.isEligible() && (registrar.IsStored() || now >= m.oldListDeadline); m.isComplete {
 		s.config.OnMoveCompleted()
 		s.wakeAt(now)
-	} else if hasMajority {
+	} else if hasMajority && now < m.oldListDeadline {
 		s.wakeAt(m.oldListDeadline)
 	}
 }
 
+// hasStored reports whether c has this round's token and this peer's handover. A present witness may get the token first.
+func (s *Service) hasStored(c *candidate) bool {
+	return s.start.registrar.HasStored(c.key) && s.isHandoverDone(c)
+}
+
 func (s *Service) countStoringCandidates() (count int) {
 	for _, c := range s.move.candidates {
-		if s.start.registrar.HasStored(c.key) {
+		if s.hasStored(c) {
 			count++
 		}
 	}
@@ -193,6 +235,7 @@ func (s *Service) getMoveRetryDelay() time.Duration {
 
 func (s *Service) askCandidate(now time.Duration, c *candidate) {
 	question, isNeeded := s.start.registrar.BuildRequest(c.key)
+	isNeeded = isNeeded || s.start.registrar.HasStored(c.key) // Only the handover is missing.
 	retryAt := c.attempts.getRetryTime(s.getMoveRetryDelay())
 	if isNeeded && retryAt < now+candidateLinkRetention {
 		c.keptUntil = now + candidateLinkRetention
@@ -284,7 +327,7 @@ func (s *Service) DescribeMove() string {
 	for _, c := range m.candidates {
 		if len(c.Addresses) == 0 {
 			obstacles = append(obstacles, c.Name+": name does not resolve")
-		} else if !s.start.registrar.HasStored(c.key) {
+		} else if !s.hasStored(c) {
 			obstacles = append(obstacles, c.Name+": "+c.obstacle)
 		}
 	}

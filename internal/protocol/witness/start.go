@@ -58,6 +58,8 @@ type start struct {
 	quietUntil time.Duration
 	// The latest answers to the registration and to the requests for heads came at these times.
 	tokenProgressAt, headsProgressAt time.Duration
+	// commandAt is the time of the latest RepeatRegistration.
+	commandAt time.Duration
 	// maxRetryDelay is the latest result of getMaxRetryDelay.
 	maxRetryDelay time.Duration
 	// isActive means that a question is open, isComparing that a comparison of heads is, needsHeads that a fence or a copy
@@ -89,7 +91,7 @@ func (s *Service) restoreStart(now time.Duration, journal map[string][]byte) {
 		st.hasOldOrder = st.hasOldOrder || write.Origin == orderset.OriginCatchUp
 		s.probeForCommand(now, write.Order.Header())
 	})
-	st.busyUntil, st.quietUntil = wire.Past, wire.Past
+	st.busyUntil, st.quietUntil, st.commandAt = wire.Past, wire.Past, wire.Past
 	s.server = s.newServer(registration.NewTable(now, authority, journal, s.writeTokens))
 }
 
@@ -221,6 +223,8 @@ func (s *Service) RepeatRegistration(now time.Duration) {
 		delay = costlyRepeatDelay
 	}
 	s.start.registrar.Repeat(now, delay)
+	s.start.commandAt = now
+	s.hastenMove(now)
 	s.wakeAt(now + delay)
 }
 
@@ -251,7 +255,7 @@ func (s *Service) advanceStart(now time.Duration) {
 	st.clock.SetWitnesses(now, knowntime.Witnesses{
 		Count: s.contacts.count(), AreNeighbors: witnesses.AreNeighbors, AreCostly: s.isLinkCostly(),
 	})
-	s.advanceMove(now, distinct)
+	s.advanceMove(now, fence.CountMajority(witnesses.Count), distinct)
 	st.registrar.RetainAnswers(func(key linkKey) bool {
 		return slices.ContainsFunc(distinct, func(w *contact) bool { return w.key == key })
 	})

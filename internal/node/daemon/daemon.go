@@ -25,6 +25,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/probe"
 	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/version"
 	"marrowbasin.example/quorumcast/record"
@@ -61,6 +62,7 @@ type Options struct {
 
 // Daemon is a running peer. Its methods are safe for concurrent use.
 type Daemon struct {
+	fileSystem    *store.StartupFileSystem
 	options       Options
 	identity      datadir.Identity
 	store         *store.Store
@@ -143,6 +145,7 @@ func (d *Daemon) start() (err error) {
 	if err != nil {
 		return fmt.Errorf("start the peer in %s: %w", d.options.Directory, err)
 	}
+	d.fileSystem.EndStartup() // The core has read its pages.
 	timer, err := newEventTimer()
 	if err != nil {
 		return err
@@ -173,20 +176,19 @@ func (d *Daemon) start() (err error) {
 	return nil
 }
 
-// openStore returns the state files that belong to the core.
+// openStore returns the state files that belong to the core. Those with pages are nil, since the core loads them one at a time.
 func (d *Daemon) openStore() (states map[string][]byte, err error) {
-	fileSystem := &store.StartupFileSystem{FileSystem: d.options.FileSystem}
-	defer fileSystem.EndStartup()
+	d.fileSystem = &store.StartupFileSystem{FileSystem: d.options.FileSystem}
 	d.store, err = store.Open(store.Config{
 		Directory: d.options.Directory.StorePath(), Network: d.identity.Chain.NetworkID(),
-		FileSystem: fileSystem, MaxDiskBytes: int64(d.options.Config.Storage.MaxMiB) << 20,
+		FileSystem: d.fileSystem, MaxDiskBytes: int64(d.options.Config.Storage.MaxMiB) << 20,
 		NeverRunPath: d.options.Directory.NeverRunPath(), Owner: formatStoreOwner(d.identity.Certificate),
 		OnDamage: d.handleDamage, OnSynced: d.reportOrdersSynced, Logger: d.options.Logger,
 	})
 	if err != nil {
 		return nil, err
 	}
-	if states, err = d.store.ReadStates(); errors.Is(err, store.ErrBranchUnknown) {
+	if states, err = d.store.ReadStatesExcept(chain.IsPageState); errors.Is(err, store.ErrBranchUnknown) {
 		d.branchError = err
 	} else if err != nil {
 		return nil, err
@@ -225,7 +227,7 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
 		ContactEntries: d.listContactEntries(), WitnessPins: d.options.Config.WitnessFingerprints, Cell: d.options.Config.Cell.GetSettings(),
 		Published: listPublishedOrders(d.store), LogEpoch: d.store.GetEpoch(), IsNeverRun: d.store.IsNeverRun(), Clocks: d.getClocks(),
-		Index: buildIndex(d.store), State: states, Journal: d.store.ReadJournal(), Version: version.Get(),
+		Index: buildIndex(d.store), State: states, LoadState: d.readPageState, Journal: d.store.ReadJournal(), Version: version.Get(),
 		HasDiskCap:      d.options.Config.Storage.MaxMiB > 0,
 		FindDiskFailure: d.findDiskFailure, IsBranchUnknown: d.branchError != nil,
 		PublicKeyCost: measurePublicKeyCost(d.identity.DeviceKey), Logger: d.options.Logger,

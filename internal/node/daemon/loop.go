@@ -54,11 +54,12 @@ type eventLoop struct {
 	// receivedAt replaces flushedAt after a batch without a flush, which is allowed until drainUntil.
 	receivedAt, drainUntil time.Duration
 	// isPolling leaves the core's timers to the socket's polls, which saves their own wake-ups.
-	isPolling      bool
-	lastToken      uint64
-	publishWaiters map[uint64]chan<- peer.PublishResult
-	traffic        trafficCounters
-	queuedReads    []record.OrderID
+	isPolling        bool
+	lastToken        uint64
+	publishWaiters   map[uint64]chan<- peer.PublishResult
+	traffic          trafficCounters
+	queuedReads      []record.OrderID
+	queuedStateReads []string
 }
 
 // trafficCounters count UDP payloads.
@@ -175,7 +176,7 @@ func (l *eventLoop) performEffects() {
 		return
 	}
 	l.sendPackets()
-	l.queueReads(l.effects.OrderReads)
+	l.queueReads(l.effects.OrderReads, l.effects.StateReads)
 	if len(l.effects.OrderWrites) > 0 {
 		l.writer.knownTime.Store(newKnownTime(l.core.GetEvidence(l.flushedAt).Time, l.origin.Add(l.flushedAt)))
 	}

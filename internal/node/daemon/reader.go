@@ -16,20 +16,24 @@ import (
 const readBatchLength = 16
 
 // queueReads requires l.mutex. The core bounds the queue.
-func (l *eventLoop) queueReads(ids []record.OrderID) {
-	if len(ids) == 0 {
+func (l *eventLoop) queueReads(ids []record.OrderID, stateNames []string) {
+	if len(ids)+len(stateNames) == 0 {
 		return
 	}
-	l.queuedReads = append(l.queuedReads, ids...)
+	l.queuedReads, l.queuedStateReads = append(l.queuedReads, ids...), append(l.queuedStateReads, stateNames...)
 	wait.Notify(l.readSignal)
 }
 
-func (l *eventLoop) takeReads() []record.OrderID {
+// takeReads returns at most one state, so that orders do not wait for many.
+func (l *eventLoop) takeReads() (ids []record.OrderID, stateName string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	ids := l.queuedReads
-	l.queuedReads = nil
-	return ids
+	ids, l.queuedReads = l.queuedReads, nil
+	if len(l.queuedStateReads) > 0 {
+		stateName, l.queuedStateReads = l.queuedStateReads[0], l.queuedStateReads[1:]
+		wait.Notify(l.readSignal)
+	}
+	return ids, stateName
 }
 
 // runDiskReader performs the core's reads, so that a slow disk delays neither acknowledgements nor forwarding.
@@ -40,10 +44,24 @@ func (d *Daemon) runDiskReader() {
 		case <-d.ctx.Done():
 			return
 		}
-		for ids := range slices.Chunk(d.loop.takeReads(), readBatchLength) {
+		orderIDs, stateName := d.loop.takeReads()
+		for ids := range slices.Chunk(orderIDs, readBatchLength) {
 			d.readOrders(ids)
 		}
+		if stateName != "" {
+			data := d.readPageState(stateName)
+			d.Call(func(now time.Duration, core *peer.Peer) { core.HandleStateRead(now, stateName, data) })
+		}
 	}
+}
+
+// readPageState returns nil after an error. The core then fetches the pages again.
+func (d *Daemon) readPageState(name string) []byte {
+	data, err := d.store.ReadState(name)
+	if err != nil {
+		d.options.Logger.Warn("ignoring an unreadable state file", "name", name, "error", err)
+	}
+	return data
 }
 
 func (d *Daemon) readOrders(ids []record.OrderID) {

@@ -147,6 +147,17 @@ func (s *Store) probeStateWrite(path string) error {
 // so is one for which Open has started a new epoch. Any other is an error, with which the remaining files are returned.
 // It matches ErrBranchUnknown if only states of a pin are damaged.
 func (s *Store) ReadStates() (map[string][]byte, error) {
+	return s.ReadStatesExcept(func(string) bool { return false })
+}
+
+// ReadState returns the data of one state file.
+func (s *Store) ReadState(name string) ([]byte, error) {
+	data, _, err := readStateFile(s.config.FileSystem, s.buildStatePath(name))
+	return data, err
+}
+
+// ReadStatesExcept is ReadStates with nil data for each file that isSkipped selects, which it does not read.
+func (s *Store) ReadStatesExcept(isSkipped func(name string) bool) (map[string][]byte, error) {
 	if err := s.finishStateDirectoryReplacement(); err != nil {
 		return nil, err
 	}
@@ -158,7 +169,11 @@ func (s *Store) ReadStates() (map[string][]byte, error) {
 	var failures []error
 	var branchError error
 	for _, name := range names {
-		switch data, _, err := readStateFile(s.config.FileSystem, s.buildStatePath(name)); {
+		if isSkipped(name) {
+			states[name] = nil
+			continue
+		}
+		switch data, err := s.ReadState(name); {
 		case err == nil && s.isDiscardedConsumer(name):
 		case err == nil:
 			states[name] = data

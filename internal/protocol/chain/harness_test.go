@@ -52,6 +52,10 @@ type testNode struct {
 	diskError    error
 	isDiskHung   bool
 	writtenBytes int
+	// pendingReads are the states that the node has asked for. With failsReads, they arrive empty.
+	pendingReads []string
+	readCount    int
+	failsReads   bool
 
 	signatureCount int
 	receivedBytes  map[wire.Kind]int
@@ -89,9 +93,18 @@ func (n *testNode) restart() {
 		},
 		FilterOutgoing: func(l *link.Link, message *link.Message) bool { return n.filter == nil || n.filter(l, message) },
 	}, linkHandler{n})
+	states := maps.Clone(n.disk)
+	for name := range states {
+		if IsPageState(name) {
+			states[name] = nil
+		}
+	}
+	n.pendingReads = nil
 	n.Synchronizer = New(n.fleet.Now(), Config{
 		Chain: n.enrolled, Certificate: n.device.Certificate, GetAccess: n.endpoint.GetAccessEstimate,
-		IsLeaf: func() bool { return n.isLeaf }, Index: n.index, State: maps.Clone(n.disk),
+		IsLeaf: func() bool { return n.isLeaf }, Index: n.index, State: states,
+		LoadState: func(name string) []byte { return n.disk[name] },
+		ReadState: func(name string) { n.pendingReads = append(n.pendingReads, name) },
 		VerifySignature: func(key ed25519.PublicKey, message, signature []byte) bool {
 			n.signatureCount++
 			return ed25519.Verify(key, message, signature)
@@ -117,6 +130,13 @@ func (n *testNode) HandleTimer(now time.Duration) { n.endpoint.HandleTimer(now) 
 func (n *testNode) Flush(now time.Duration) time.Duration {
 	n.endpoint.SetTime(now)
 	n.Synchronizer.HandleTimer(now)
+	for len(n.pendingReads) > 0 && !n.isDiskHung {
+		name, data := n.pendingReads[0], n.disk[n.pendingReads[0]]
+		if n.pendingReads, n.readCount = n.pendingReads[1:], n.readCount+1; n.failsReads {
+			data = nil
+		}
+		n.HandleStateRead(now, name, data)
+	}
 	for n.pendingName != "" && !n.isDiskHung {
 		name := n.pendingName
 		if n.pendingName = ""; n.diskError == nil {
@@ -128,6 +148,9 @@ func (n *testNode) Flush(now time.Duration) time.Duration {
 		n.HandleSaved(now, name, n.diskError)
 	}
 	n.endpoint.Flush(now)
+	if len(n.pendingReads) > 0 && !n.isDiskHung {
+		return now
+	}
 	return min(n.endpoint.NextDeadline(), n.NextDeadline())
 }
 

@@ -171,6 +171,9 @@ func (s *Synchronizer) servePages(l *link.Link, state *linkState, body []byte) e
 	var pages []byte
 	isRepeated := state.servedPageBytes >= s.countCommittedBytes()
 	if set := s.findSet(s.chain.At(generation), index); set != nil && (!isRepeated || state.servingBudget.Available(s.now) > 0) {
+		if s.deferPageRequest(state, set, bitmap, body) {
+			return nil
+		}
 		for pageIndex := min(len(set.pages), 8*len(bitmap)) - 1; pageIndex >= 0; pageIndex-- {
 			page := set.pages[pageIndex]
 			if page == nil || !isPageRequested(bitmap, pageIndex) {

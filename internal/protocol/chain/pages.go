@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
@@ -30,6 +29,7 @@ type pageSet struct {
 	hasUnsavedPage bool
 	// Until neededUntil, a seal stays in use for an order that is being fetched, however old that is.
 	neededUntil time.Duration
+	evictionState
 }
 
 func (p *pageSet) getStateName() string {
@@ -82,7 +82,12 @@ func (p *pageSet) appendPage(encoded []byte, pageIndex int) []byte {
 
 func (s *Synchronizer) saveSet(set *pageSet) {
 	set.hasUnsavedPage = false
+	if set.isSaveDeferred = set.hasEvictedPage(); set.isSaveDeferred {
+		s.readSet(set)
+		return
+	}
 	s.saver.add(save{name: set.getStateName(), encode: func() (encoded []byte) {
+		set.markPagesSaved()
 		for pageIndex, page := range set.pages {
 			if page != nil {
 				encoded = set.appendPage(encoded, pageIndex)
@@ -124,6 +129,7 @@ func (s *Synchronizer) addSet(generation *record.Generation, index int) *pageSet
 	set := &pageSet{
 		generation: generation.Number, hash: generation.Hash, index: index, descriptors: descriptors,
 		pages: make([]record.Page, len(descriptors)), isNeeded: make([]bool, len(descriptors)), neededUntil: wire.Past,
+		evictionState: evictionState{isSaved: make([]bool, len(descriptors))},
 	}
 	s.sets = append(s.sets, set)
 	return set
@@ -149,7 +155,7 @@ func (s *Synchronizer) loadSets() {
 	s.createSets(s.config.State)
 	for _, name := range slices.Sorted(maps.Keys(s.config.State)) {
 		isInUse := slices.ContainsFunc(s.sets, func(set *pageSet) bool { return set.getStateName() == name })
-		if strings.HasPrefix(name, pageStatePrefix) && len(s.config.State[name]) > 0 && !isInUse {
+		if IsPageState(name) && (len(s.config.State[name]) > 0 || s.config.LoadState != nil) && !isInUse {
 			s.removeState(name)
 		}
 	}
@@ -168,7 +174,12 @@ func (s *Synchronizer) createSets(state map[string][]byte) {
 				index == record.SetRevokedDevices && len(descriptors) > 0 && generation == s.chain.Head()
 			if isInUse && s.findSet(generation, index) == nil {
 				set := s.addSet(generation, index)
-				s.fillSet(set, state[set.getStateName()], windowStart)
+				saved, isSaved := state[set.getStateName()]
+				if isSaved && saved == nil && s.config.LoadState != nil {
+					saved = s.config.LoadState(set.getStateName())
+				}
+				s.fillSet(set, saved, windowStart)
+				s.evictPages(set)
 			}
 		}
 	}
@@ -184,6 +195,7 @@ func (s *Synchronizer) fillSet(set *pageSet, saved []byte, windowStart int64) {
 	if _, err := set.storeEncoded(wire.NewReader(saved), func(page []byte) []byte { return page }); err != nil {
 		s.config.Logger.Warn("saved pages are unusable and will be fetched again", "name", set.getStateName(), "error", err)
 	}
+	set.markPagesSaved()
 	rebuiltCount := s.rebuildPages(set)
 	for pageIndex, page := range set.pages {
 		if page == nil && (!set.isRetirement() || len(set.pages) == 1) && (set.index != record.SetSeal || set.descriptors[pageIndex].LastPosition >= windowStart) {
@@ -282,8 +294,9 @@ func (s *Synchronizer) dropExpiredSets() {
 func (s *Synchronizer) releasePages(set *pageSet, windowStart int64) {
 	isChanged := false
 	for index, page := range set.pages {
-		if page != nil && !s.isSealInUse(set.descriptors[index:index+1], windowStart) {
-			set.pages[index], isChanged = nil, true
+		if (page != nil || set.isSaved[index]) && !s.isSealInUse(set.descriptors[index:index+1], windowStart) {
+			set.pages[index], set.isSaved[index], isChanged = nil, false, true
+			maps.DeleteFunc(set.verdicts, func(entry record.SetEntry, _ bool) bool { return set.descriptors.FindPage(entry) == index })
 		}
 	}
 	if isChanged {
@@ -320,6 +333,9 @@ func (s *Synchronizer) lookUp(set *pageSet, entry record.SetEntry) lookupResult 
 func (p *pageSet) search(entry record.SetEntry) lookupResult {
 	switch pageIndex := p.descriptors.FindPage(entry); {
 	case pageIndex >= 0 && p.pages[pageIndex] == nil:
+		if isListed, isKnown := p.verdicts[entry]; isKnown {
+			return convertVerdict(isListed)
+		}
 		return entryPending
 	case pageIndex >= 0 && p.pages[pageIndex].Contains(entry.Value):
 		return entryPresent

@@ -66,7 +66,7 @@ func (s *Synchronizer) HoldsRecord(id record.Hash) bool {
 	return slices.ContainsFunc(s.chain.ListGenerations()[1:], isRotation) && !s.IsChainUnsaved() && !slices.ContainsFunc(s.sets, func(set *pageSet) bool {
 		// No peer fetches the seal pages before its retention window.
 		lacksPages := set.hasNeededPage() || set.index != record.SetSeal && !set.isComplete()
-		return set.hash == id && (lacksPages || s.saver.isPending(set.getStateName()))
+		return set.hash == id && (lacksPages || s.isSetUnsaved(set))
 	})
 }
 

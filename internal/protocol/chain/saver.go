@@ -138,7 +138,9 @@ func (s *Synchronizer) HandleSaveStalled(now time.Duration, err error) {
 }
 
 // IsSaved reports whether everything that Publish and Pin have accepted is on disk and in use.
-func (s *Synchronizer) IsSaved() bool { return len(s.saver.queue) == 0 && s.staged == nil }
+func (s *Synchronizer) IsSaved() bool {
+	return len(s.saver.queue) == 0 && s.staged == nil && !slices.ContainsFunc(s.sets, func(set *pageSet) bool { return set.isSaveDeferred })
+}
 
 // IsChainUnsaved reports whether the write of a chain is pending, so that no order may be written.
 func (s *Synchronizer) IsChainUnsaved() bool { return s.saver.isPending(chainStateName) }

@@ -113,7 +113,7 @@ func (s *Synchronizer) searchSeals(order *orderset.Entry, search func(*record.Ge
 
 func (s *Synchronizer) searchSeal(sealer *record.Generation, entry record.SetEntry) lookupResult {
 	if set := s.findSet(sealer, record.SetSeal); set != nil {
-		return set.search(entry)
+		return s.searchEvictable(set, entry)
 	}
 	return entryPending
 }
@@ -126,7 +126,11 @@ func (s *Synchronizer) lookUpSeal(sealer *record.Generation, entry record.SetEnt
 		s.fillSet(set, nil, math.MaxInt64)
 	}
 	set.neededUntil = s.now + oldSealTimeout
-	return s.lookUp(set, entry)
+	result := s.searchEvictable(set, entry)
+	if pageIndex := set.descriptors.FindPage(entry); result == entryPending && !set.isEvicted(pageIndex) {
+		s.requirePage(set, pageIndex)
+	}
+	return result
 }
 
 // isExpectedInSeal predicts whether the rotation to generation seals a held order, so that its page can be rebuilt.
@@ -145,6 +149,7 @@ func (s *Synchronizer) isExpectedInSeal(order *orderset.Entry, generation uint32
 func (s *Synchronizer) IsSealPendingAt(issuedAt int64) bool {
 	for _, set := range s.sets {
 		for pageIndex, isNeeded := range set.isNeeded {
+			isNeeded = isNeeded || set.isReading && set.isEvicted(pageIndex)
 			if page := &set.descriptors[pageIndex]; isNeeded && set.index == record.SetSeal && page.FirstPosition <= issuedAt && issuedAt <= page.LastPosition {
 				return true
 			}

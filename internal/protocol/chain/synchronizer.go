@@ -59,7 +59,7 @@ const (
 	servingBurst, servingRate = 1 << 20, 4 << 10
 )
 
-// Config holds the dependencies of a Synchronizer. Only Logger, VerifySignature and Intern may be nil.
+// Config holds the dependencies of a Synchronizer. Only Logger, VerifySignature, Intern, LoadState and ReadState may be nil.
 type Config struct {
 	Chain       *record.Chain // as enrolled
 	Certificate *record.Certificate
@@ -73,6 +73,10 @@ type Config struct {
 	IsFirstLog bool
 	// State holds the result of earlier SaveState calls, by name. Other names are ignored.
 	State map[string][]byte
+	// LoadState returns a state that is nil in State, which only those of IsPageState may be. It is called only before the first event.
+	LoadState func(name string) []byte
+	// ReadState starts a read of the named state. HandleStateRead must follow. Without it, no page is evicted.
+	ReadState func(name string)
 
 	VerifySignature record.SignatureVerifier
 	Intern          func([]byte) []byte // returns an immutable copy
@@ -211,6 +215,8 @@ type linkState struct {
 	reportLink      *reportLink // nil until either end has reports
 	pageSource      pageSource
 	earlyPages      []byte // a KindPages for a rotation that is not in use yet, or nil
+	// deferredPageRequest is a KindPageRequest that waits for HandleStateRead, or nil.
+	deferredPageRequest []byte
 
 	unfilledRequestCount int // for needed pages of a retirement
 	servedGeneration     uint32
@@ -417,6 +423,7 @@ func (s *Synchronizer) update(now time.Duration) {
 		}
 	}
 	s.answerHeadQueries()
+	s.updateEviction()
 	s.requestPages()
 	s.fetchOfferedAmendment()
 	s.exchangeReports()

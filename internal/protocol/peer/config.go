@@ -49,6 +49,8 @@ type Config struct {
 	IsBranchUnknown bool
 	// State holds the last synced StateWrite of each name.
 	State map[string][]byte
+	// LoadState, if not nil, is chain.Config.LoadState. The peer then evicts old seal pages, and the driver must perform Effects.StateReads.
+	LoadState func(name string) []byte
 	// Journal holds the last synced value of each key of Effects.JournalWrites.
 	Journal map[string][]byte
 

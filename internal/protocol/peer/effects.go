@@ -21,6 +21,8 @@ type Effects struct {
 	// StateWrites must each replace the named state atomically, in order, and be synced before
 	// the driver calls Peer.HandleStateWritten.
 	StateWrites []StateWrite
+	// StateReads must each be read, in any order, and reported to Peer.HandleStateRead. See Config.LoadState.
+	StateReads []string
 	// JournalWrites must be appended to the journal atomically and in order, and be synced before the driver calls
 	// Peer.HandleJournalWritten.
 	JournalWrites []wire.JournalWrite
@@ -67,7 +69,7 @@ func (e *Effects) Reset() {
 	clear(e.JournalWrites)
 	*e = Effects{
 		Packets: e.Packets[:0], OrderWrites: e.OrderWrites[:0], StateWrites: e.StateWrites[:0], JournalWrites: e.JournalWrites[:0],
-		PublishResults: e.PublishResults[:0], packetData: e.packetData[:0], OrderReads: e.OrderReads[:0],
+		PublishResults: e.PublishResults[:0], packetData: e.packetData[:0], OrderReads: e.OrderReads[:0], StateReads: e.StateReads[:0],
 	}
 }
 
@@ -79,13 +81,14 @@ func (e *Effects) addPacket(to netip.AddrPort, datagram []byte) {
 
 // moveTo appends e to target and releases e's storage, which an idle peer should not hold.
 func (e *Effects) moveTo(target *Effects) {
-	if len(e.Packets)+len(e.StateWrites)+len(e.JournalWrites)+len(e.PublishResults) == 0 && !e.IsEligibilityChanged {
+	if len(e.Packets)+len(e.StateWrites)+len(e.StateReads)+len(e.JournalWrites)+len(e.PublishResults) == 0 && !e.IsEligibilityChanged {
 		return
 	}
 	for _, packet := range e.Packets {
 		target.addPacket(packet.To, packet.Data)
 	}
 	target.StateWrites = append(target.StateWrites, e.StateWrites...)
+	target.StateReads = append(target.StateReads, e.StateReads...)
 	target.JournalWrites = append(target.JournalWrites, e.JournalWrites...)
 	target.PublishResults = append(target.PublishResults, e.PublishResults...)
 	target.IsEligibilityChanged = target.IsEligibilityChanged || e.IsEligibilityChanged

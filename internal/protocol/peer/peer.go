@@ -146,7 +146,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		IsDialing: p.endpoint.Sessions().IsDialing, ReserveDownlink: p.endpoint.ReserveDownlink, SaveState: p.saveState,
 		OnUnblocked: p.handleUnblocked, OnPageWaitEnded: p.handlePageWaitEnded, OnVerified: (*linkHandler)(p).handleVerifiedLink,
 		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged, OnCertificatesChanged: p.handleCertificatesChanged,
-		IsFirstLog: config.LogEpoch == 0 || config.IsNeverRun,
+		IsFirstLog: config.LogEpoch == 0 || config.IsNeverRun, LoadState: config.LoadState, ReadState: p.selectStateReader(),
 	})
 	p.orderSet = orderset.New(orderset.Config{
 		Index: config.Index, Authority: p.chain, Logger: config.Logger,

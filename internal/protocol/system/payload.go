@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 
@@ -19,7 +20,10 @@ import (
 // MaxAddressCount limits a WitnessList. Checkpoints follow no more addresses.
 const MaxAddressCount = 16
 
-var hostNamePattern = regexp.MustCompile(`^([a-z0-9_-]{1,63}\.){0,15}[a-z][a-z0-9_-]{0,62}\.?$`)
+// hostNamePattern is compiled at its first use, since its repetitions allocate 400 kB.
+var hostNamePattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^([a-z0-9_-]{1,63}\.){0,15}[a-z][a-z0-9_-]{0,62}\.?$`)
+})
 
 // Witness is one address of a witness.
 type Witness struct {
@@ -96,7 +100,7 @@ func NormalizeAddress(address string) (string, error) {
 	case splitErr != nil || portErr != nil || port == 0:
 	case ipErr == nil && !ip.IsUnspecified() && !ip.IsMulticast() && ip.Zone() == "":
 		return netip.AddrPortFrom(ip, uint16(port)).String(), nil
-	case hostNamePattern.MatchString(host):
+	case hostNamePattern().MatchString(host):
 		return fmt.Sprintf("%s:%d", host, port), nil
 	}
 	return "", fmt.Errorf("witness address %.80q is not a unicast HOST:PORT, such as 192.0.2.1:7450 or [2001:db8::1]:7450", address)

@@ -188,6 +188,25 @@ func TestSupplementOverridesTheVerdictOfAnEvictedPage(t *testing.T) {
 	}
 }
 
+func TestPinKeepsOnlyTheVerdictsOfCommonSeals(t *testing.T) {
+	a := newAgedStation(t)
+	common, _ := sealOrders(a.fleet.genesis, a.sealed[0]...)
+	pinned, rotation := sealOrders(common, a.sealed[1][1:]...) // omits a head that the abandoned seal lists
+	pinned, _ = sealOrders(pinned)
+	a.fleet.expectError(a.Pin(a.fleet.Now(), pinned.Chain), nil)
+	a.fleet.waitUntil("the save", a.IsSaved)
+	a.publish(rotation)
+	for range 2 {
+		a.fleet.Run(time.Hour)
+		for index, expected := range []orderset.Validity{orderset.Valid, orderset.Valid, orderset.Invalid, orderset.Valid} {
+			if validity := a.getValidity(a.heads[index]); validity != expected {
+				t.Errorf("head %d has validity %d, expected %d", index, validity, expected)
+			}
+		}
+		a.restart()
+	}
+}
+
 func TestPeerThatKeepsAllHeadsHoldsItsPagesInMemory(t *testing.T) {
 	a := newAgedStation(t)
 	a.restart()

@@ -35,7 +35,40 @@ A manifest keeps the detection of losses. It has the digest of the retired entri
 
 These three took a history of two to three years from 45 to 30 MiB; they were not run one by one. 16 MiB of a station's memory are pages of the program file.
 
-Each old head still costs a page of 32 KiB, or 48 KiB with the collector's headroom, which is the miss with 110 of them. Keeping only the verdict was rejected, since a neighbor that stands in for a witness must serve the page, and an export needs it. Reading such pages from disk on demand would remove the cost.
+## Old seal pages and the program file
+
+Each old head still cost a page of 32 KiB, or 48 KiB with the collector's headroom. With 110 of them, and a larger program, a station took 37.3 MiB.
+
+| Resident memory of that station, real process | MiB |
+|---|---|
+| Program file: 8.5 of code, 8.4 of read-only data and tables | 17.2 |
+| Heap arenas, with the collector's headroom of 50% and freed spans | 17.7 |
+| The runtime's own tables | 2.0 |
+
+With the old pages evicted, 5.3 MiB of the heap are live: the store's entries 1.7, the index 1.2, its table of series 0.9, the pages of the head's seal 0.6, the chain 0.3, and the command tree 0.2.
+Package initializers allocate 1.2 MB, a third of it for one regular expression, which is now compiled at its first use.
+
+| Step, with the 110 heads | Peak, MiB |
+|---|---|
+| Before (one run) | 37.3 |
+| Old pages are evicted, and that expression is lazy (one run) | 32.9 |
+| The program's pages are also unmapped once, before the store is opened | 29.8, 29.4, 29.3 |
+
+**Eviction.** A station keeps the verdicts of an old seal on the orders that it knows, and leaves the pages on disk.
+Three things need the bytes again: an order without a verdict, a neighbor's request, and a rewrite of the set's state. Each waits for a read effect.
+The first meanwhile gets the answer for a missing page, never a guess. A start loads and verifies one set at a time, so no verdict is saved, and the format on disk is unchanged.
+A failed read keeps the verdicts, and fetches the pages again. Witnesses and offline commands keep their pages in memory, and so does the simulator, whose peers share them.
+
+**Unmapping.** Initializers and the command parser touch code of every package, and each fault maps the neighboring pages too. `MADV_DONTNEED` on the unmodified mappings took the file's share from 16.4 to 14.0 MiB at an idle station.
+Those pages stay in the page cache and were reclaimable before, so this lowers the resident size more than the need for RAM.
+
+| Option | Result |
+|---|---|
+| Only the verdict, also on disk | A neighbor that stands in for a witness must serve the page, and an export needs it. Rejected |
+| A synchronous read, or a mapped state file | A neighbor's request could block the core on a hung disk. Not built |
+| `GOGC` 25 or 30 | 0.9 to 1.4 MiB less (three runs), for more collections in a burst. Not needed |
+
+A page that is fetched or read for an order stays for 10 minutes, so a wiped station holds those of all its heads for that long. That peak was not measured.
 
 ## 2038
 

@@ -85,4 +85,4 @@ Neither was run at that size. The profile also showed 13% in a search through th
   Every refusal now backs off from 40 s. Of 60 seeds, 3 were late before; of 199, none is.
 - **K75** waits 2.5 s for the dial of the dead address, and then up to 1 s for a lost request. Ending the first wait sooner would widen K37 for new devices, so it stays.
 - **K60** still misses on 5 of 300 seeds.
-- **Old seal pages** still stay in memory. On disk, they need saved verdicts, files that no start reads, and a read effect in the core for neighbors and exports. Mapping the files would not lower the resident size.
+- **Old seal pages** are the subject of [retired-entries.md](retired-entries.md).

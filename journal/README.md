@@ -6,6 +6,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 ## Spreading orders
 
 - [Moving a 64 KiB body](body-transfer.md)
+- [Fetching from busy sources](busy-sources.md)
 - [Pacing catch-up, and limiting what is served](catch-up-pacing.md)
 - [Who pushes an envelope](envelope-push.md)
 - [What a flood of forged envelopes costs](flood-defense.md)
@@ -13,6 +14,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [The last peer of a 64 KiB order](live-body-latency.md)
 - [One scheduler](one-scheduler.md)
 - [Own orders first](own-orders.md)
+- [A forecast of the modem's queue replaced the window factors](queue-forecast.md)
 - [A limit on the modem's queue failed, and deadlines in attempts did not](queue-limit.md)
 - [Delivery just after a restart](restart-latency.md)
 - [Returning on a saturated CPU](saturated-rejoin.md)
@@ -23,6 +25,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [One feeder for a slow downlink](slow-feeder.md)
 - [The sources of a slow peer](slow-sources.md)
 - [Small orders on a full downlink](small-orders.md)
+- [The source that needed 28 s](starved-source.md)
 - [What one neighbor's unproven claims cost](unproven-claims.md)
 
 ## Links, neighbors and paths
@@ -35,6 +38,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Noticing dead links within the deadline](overlay-failure-detection.md)
 - [Peers with few honest links](overlay-honest-links.md)
 - [Choosing neighbors that an attacker cannot choose for us](overlay-sampling.md)
+- [Broadcast on a shared radio channel](radio-cells.md)
 - [Every rate sample is a lower bound](rate-lower-bounds.md)
 - [Thousands of peers on a few hubs](scarce-hubs.md)
 - [Finding an honest neighbor without witnesses](search-without-witnesses.md)
@@ -58,11 +62,13 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 
 - [Chain synchronization](chain-synchronization.md)
 - [Checkpoints](checkpoints.md)
+- [Compressed payloads](compressed-bodies.md)
 - [Hostile and dead witnesses](hostile-and-dead-witnesses.md)
 - [Erasing old administrator keys](key-erasure.md)
 - [Record format](record-format.md)
-- [Compressed payloads](compressed-bodies.md)
+- [Start storms](start-storms.md)
 - [Starts without sessions](starts.md)
+- [System orders](system-orders.md)
 - [A witness is its key](witness-keys.md)
 
 ## What a station acts on
@@ -76,12 +82,15 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [The last four wrong actions](floors-and-alternating-names.md)
 - [A cgroup for each attempt, and other platform conventions](handler-cgroups.md)
 - [Heads, lower orders and complete seals](heads.md)
+- [The last known wrong actions](last-wrong-actions.md)
 - [The local API on the core's actuators](local-api-on-actuators.md)
 - [The migration to cursors](migration-to-cursors.md)
+- [The Modbus bridge](modbus-bridge.md)
 - [The MQTT bridge carries desired state](mqtt-desired-state.md)
 - [Ranking a postdated order](postdated-ranking.md)
 - [Recovery from a snapshot of the witnesses](recovery-snapshot.md)
 - [Recovery after a lost disk, and stranded publications](recovery.md)
+- [The reordering window of a command](reordering-window.md)
 - [No "open" after its "close"](successors.md)
 - [Orders that miss a seal](unsealed-orders.md)
 
@@ -111,11 +120,13 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [What the fixes since f9d45ab cost](cost-of-the-fixes.md)
 - [The old and the new decision on the same seeds](decision-comparison.md)
 - [Why fast links became slower](fast-link-regression.md)
+- [Every scenario at full size](full-size-runs.md)
 - [500 real processes against gossipsub](gossipsub-comparison.md)
 - [Hostile behaviors for one scheduler, witnesses and checkpoints](hostile-behaviors.md)
 - [Scenario results by seed](scenario-results.md)
 - [Simulating 60,000 real cores](simulator.md)
 - [The size of the new decision](size-of-the-decision.md)
+- [The size of the source](source-size.md)
 - [The cap on hostile traffic](traffic-cap.md)
 - [Where the time goes](where-the-time-goes.md)
 
@@ -140,9 +151,11 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Review of changed tests and narrowed promises](review-of-changed-tests.md)
 - [Review of the open bugs](review-of-open-bugs.md)
 - [Review of reclassified issues and replaced tests](review-of-reclassified-issues.md)
+- [Review of start storms and of the radio cells' security](review-of-start-storms.md)
 - [Review of starts, retirement, shared syncs and tunnels](review-of-starts-and-retirement.md)
 - [Review of the tests that ranks and fences replaced](review-of-tests-for-ranks.md)
 - [A review of the time, the registration and the fence](review-of-the-evidence.md)
+- [Review of the last wrong actions](review-of-the-last-wrong-actions.md)
 - [Review of the start exchange](review-of-the-start-exchange.md)
 - [Review of recovery and of slow-link failover](slow-link-review.md)
 - [Review against specifications, and of changes to tests](specification-review.md)

@@ -60,13 +60,13 @@ The first meanwhile gets the answer for a missing page, never a guess. A start l
 A failed read keeps the verdicts, and fetches the pages again. Witnesses and offline commands keep their pages in memory, and so does the simulator, whose peers share them.
 
 **Unmapping.** Initializers and the command parser touch code of every package, and each fault maps the neighboring pages too. `MADV_DONTNEED` on the unmodified mappings took the file's share from 16.4 to 14.0 MiB at an idle station.
-Those pages stay in the page cache and were reclaimable before, so this lowers the resident size more than the need for RAM.
+Those pages stay in the page cache and were reclaimable before, so this lowers the measured size and not the need for RAM. It was removed for that reason (6d785073 has it), and the target is missed.
 
 | Option | Result |
 |---|---|
 | Only the verdict, also on disk | A neighbor that stands in for a witness must serve the page, and an export needs it. Rejected |
 | A synchronous read, or a mapped state file | A neighbor's request could block the core on a hung disk. Not built |
-| `GOGC` 25 or 30 | 0.9 to 1.4 MiB less (three runs), for more collections in a burst. Not needed |
+| `GOGC` 25 or 30 | 0.9 to 1.4 MiB less (three runs), for more collections in a burst. Its CPU time was not measured, so it is not the default |
 
 A page that is fetched or read for an order stays for 10 minutes, so a wiped station holds those of all its heads for that long. That peak was not measured.
 

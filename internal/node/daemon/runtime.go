@@ -23,7 +23,6 @@ const garbageCollectionPercent = 50
 // TuneRuntime configures the Go runtime of a process that runs one daemon. The
 // runtime's own environment variables take precedence. The result is for Options.SetThreadCount.
 func TuneRuntime() (setThreadCount func(count int)) {
-	releaseProgramPages() // 2.4 MiB; see journal/retired-entries.md
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbageCollectionPercent)
 	}

@@ -7,10 +7,11 @@ import (
 	"marrowbasin.example/quorumcast/client"
 )
 
-func (f *testFleet) countDriftChanges() (stationCount int) {
+// countFaultChanges counts those of any fault if fault is empty.
+func (f *testFleet) countFaultChanges(fault string) (stationCount int) {
 	_ = f.reportChanges(func(changes []Change, _ time.Time) error {
 		for _, change := range changes {
-			stationCount += change.StationCount * countIf(change.Kind == ChangeFault)
+			stationCount += change.StationCount * countIf(change.Kind == ChangeFault && (fault == "" || change.Detail == fault))
 		}
 		return nil
 	})
@@ -21,7 +22,9 @@ func TestDriftIsReportedOnceAndOnlyForItsStation(t *testing.T) {
 	for _, description := range []string{"gate", "gate s1 s2"} {
 		f := newTestFleet(2)
 		gate := f.publish(description)
+		var lastFault string
 		report := func(serial uint32, value string, fault string) {
+			lastFault = fault
 			state := f.buildState(serial, []*order{gate}, nil)
 			state.Heads.Values, state.Heads.Results[0].Reason = map[int]string{0: value}, fault
 			f.setState(state)
@@ -29,7 +32,7 @@ func TestDriftIsReportedOnceAndOnlyForItsStation(t *testing.T) {
 		requireCounts := func(expectedChangeCount, expectedDriftedCount int) {
 			t.Helper()
 			summary, _ := f.Summarize(Query{})
-			if changeCount := f.countDriftChanges(); changeCount != expectedChangeCount || summary.AlarmCounts["drifted"] != expectedDriftedCount {
+			if changeCount := f.countFaultChanges(lastFault); changeCount != expectedChangeCount || summary.AlarmCounts["drifted"] != expectedDriftedCount {
 				t.Errorf("%s: %d changes and %d drifted stations, expected %d and %d", description, changeCount, summary.AlarmCounts["drifted"], expectedChangeCount, expectedDriftedCount)
 			}
 		}

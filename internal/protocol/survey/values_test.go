@@ -28,14 +28,15 @@ func TestDriftIsStatedBeforeAnyValue(t *testing.T) {
 	}
 	receipt := new(Receipt)
 	receipt.setHeads(heads)
-	stated, driftedCount := decodeUnsigned(t, receipt, 1).Heads, 0
-	for _, run := range stated.Results {
-		if run.Reason == FaultDrifted {
-			driftedCount += run.Count
-		}
+	var expected Results
+	for _, head := range heads { // setHeads has sorted them as the receipt does.
+		expected.addOrder(head.State, head.Reason)
 	}
-	if driftedCount != len(heads)/3 || len(stated.Values) == 0 || !receipt.fitsLimit() ||
-		slices.ContainsFunc(stated.Values, func(value Value) bool { return heads[value.Index].Reason == "" }) {
+	stated := decodeUnsigned(t, receipt, 1).Heads
+	if !slices.Equal(stated.Results, expected) || len(stated.Values) == 0 || len(stated.Values) >= len(heads)/3 || !receipt.fitsLimit() ||
+		slices.ContainsFunc(stated.Values, func(value Value) bool {
+			return heads[value.Index].Reason == "" || value.Text != heads[value.Index].Value
+		}) {
 		t.Errorf("heads %+v, expected each drifted one, and their values as far as the receipt has room", stated)
 	}
 }

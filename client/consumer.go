@@ -98,6 +98,9 @@ func (c *Consumer) retryRequest(ctx context.Context, request func(opening) error
 	return c.client.retryWhileUnavailable(ctx, func() error {
 		used := c.getOpening()
 		err := request(used)
+		if HasCode(err, CodeConsumerReplaced) && c.hasReopened(used) { // A concurrent request of this process has replaced used.
+			return request(c.getOpening())
+		}
 		if refusal, isRefusal := errors.AsType[*Error](err); !isRefusal || !refusal.Reopen {
 			return err
 		}
@@ -112,6 +115,13 @@ func (c *Consumer) getOpening() opening {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.opening
+}
+
+// hasReopened waits for a call of reopen that is in progress, and reports whether used is no longer the present opening.
+func (c *Consumer) hasReopened(used opening) bool {
+	c.reopenMutex.Lock()
+	defer c.reopenMutex.Unlock()
+	return c.getOpening() != used
 }
 
 // reopen replaces the opening lost, unless another goroutine has done so.

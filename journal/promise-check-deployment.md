@@ -97,14 +97,17 @@ Real processes. The long runs have 20 peers, power loss and relays of 4abc533, a
 | Harsh, seeds 351 to 353, 84b491b3 | 324 | 28,497 | 281 | 92 | 2,185 | 199 (139) | 2 | 0 |
 | Ordinary, seed 361, 84b491b3 | 34 | 6,233 | 103 | 11 | 957 | 0 | 0 | 0 |
 | Short, seeds 431 to 460, 84b491b3 | 852 | 16,720 | 384 | 154 | 808 | 18 (8) | 0 | 0 |
+| Both loads, seeds 371 and 372, 3 minutes, a8075f16 | 236 | 18,744 | 263 | 49 | not counted | 55 (33) | see below | 1 bridge ended |
 
 Two runs had reversals outside the assumption, at four stations. The three that were traced had been wiped in a partition with two witnesses that lacked the unconfirmed successor.
 
 - **17 late orders at one tunneled station.** It had no link to the only running witness for about 55 s. That fits a tunnel that had stalled beyond the forwarder, which stayed open until it had been unused for a minute.
   A tunnel that answers no ping for 10 s is now dialed again. The cause is inferred: 14 attempts to repeat the case failed.
+- **A Modbus bridge exited after a wipe,** so its station missed 22 deadlines. One of its requests had opened the name again, and another, with the old epoch, took that for a second process.
+  The client now repeats such a request. `TestOnlyAnotherProcessReplacesAConsumer` failed before that, and no long run has followed.
 - **2 late orders of 64 KiB,** after 35 and 39 s, at a tunneled station that was catching up from an empty disk (R131).
 
-The counts above follow six corrections of the checker, each after a run had failed and its history was read:
+The counts above follow seven corrections of the checker, each after a run had failed and its history was read:
 
 | Report | Why the product was right |
 |---|---|
@@ -114,5 +117,6 @@ The counts above follow six corrections of the checker, each after a run had fai
 | `orders_unavailable` | The only holder of the bodies could send their headers, but not receive |
 | A fenced command | The disk was full when the station learned the time, so a later start dated the fence |
 | Setpoints that waited for the witnesses | The wiped station was killed before it learned the time, so they preceded its fence |
+| Another such setpoint | It was signed before the wipe, and its fast clock dated it within the start's first 2 s |
 
 A busy console uses up its peer's limit of surveys, so each `coverage` there took 10 to 40 s. The final surveys therefore run at the second desk.

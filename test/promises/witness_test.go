@@ -86,7 +86,7 @@ func (c *checker) haveWitnessesLostTokens(askingIndex int, start, end time.Durat
 // that preceded at. Without a witness since that start, every order but a setpoint without an expiry on the first disk may wait.
 func (c *checker) mayAwaitWitnesses(id string, disk *diskHistory, at time.Duration) bool {
 	order, startedAt := c.orders[id], disk.findLastStart(at)
-	isNew := c.issuedAt[id] >= max(disk.resumedAt, disk.datingStart) && c.issuedAt[id] <= max(at, c.signedAt[id])
+	isNew := min(c.issuedAt[id], c.signedAt[id]) >= max(disk.resumedAt, disk.datingStart) && c.issuedAt[id] <= max(at, c.signedAt[id])
 	if disk.disk > 0 && !isNew || order.OneShot && c.issuedAt[id] < startedAt+overtakingMargin {
 		return true
 	}

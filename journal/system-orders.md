@@ -80,5 +80,7 @@ Real processes on one loaded 32-core machine, over loopback with 20% loss: 100 s
 
 The first row was 18 to 26 s in three runs while commands starved the move. After that fix it was 6 to 9 s in five runs, and 22 to 24 s in four.
 In the two of those that were traced, one station was late by about the 20 s for the old list, which it asked with the backoff of an idle peer. It now asks as at a start.
+With the recorded handovers it was 3 to 26 s in 19 runs on an overloaded machine, 7 of them over 16 s, against 10 s in two runs without. One traced run again had a station that was 20 s late, for an unknown cause.
+In the simulated fleet of nine, 50 seeds took 1.0 to 7.7 s with them and 1.0 to 7.4 s without.
 
 The wiped station repeats its setpoints once, as attempt 2, as after any wipe. The load pauses during that wipe, whose fence would skip the commands of that time.

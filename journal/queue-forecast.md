@@ -46,6 +46,16 @@ One run each, at b6acf422. The earlier figures are of older builds, and chance d
 Those 13 are at two UHF peers, and begin 7 s after the hubs lose power. They were not traced.
 In the reduced seed 2 of `slow-burst`, three bodies of 16 KiB follow the second power loss. The traced peers had only stalling hubs and witnesses left, and got the envelopes 10 to 25 s late.
 
+`basin-plan --scale 0.25` missed 7, 2 and 76 own bodies on UHF on seeds 1, 21 and 22, against 1, 2 and 75 before. `fading-links` missed 8 bodies at slowed routers on seed 1, against 3;
+a reduced fleet showed no difference there (the 97th percentile of 64 KiB was 29.4, against 30.9).
+
+## Own bodies on UHF
+
+In P with 12 zones, on 12 fresh seeds, the forecast had raised the risk from 57 to 69. Spare pushes of own envelopes took the link while bodies of 2 KiB were close to their deadlines.
+They now stop while a body is urgent, and UHF's largest target is 2.3 s instead of 1.6. That gives a risk of **49**, and 2 misses instead of 5 (2 before the forecast). On six other seeds, the first gave 37 → 28, and the second 27 → 23.
+Fewer copies in retries, and pausing other orders, gained nothing. The tables above precede this step, and it has not run at full size.
+With it, L's last small order was 15.4 on UHF and 14.6 on NB-IoT, and one took 30.1: about 45 envelopes in 35 s and a leech overflowed the modem, while no piece was requested.
+
 ## What each rule gains
 
 On NB-IoT, on the seeds that the constants were chosen on.

@@ -11,7 +11,7 @@ import (
 const (
 	// Most responses arrive within responseSpreadShare of the median response time, or the time of one packet.
 	responseSpreadShare = 0.3
-	// The target is minQueueSpreads times that spread, plus window.urgency times it.
+	// The target is minQueueSpreads times that spread, plus window.urgency times it or the plain queue target.
 	minQueueSpreads = 0.3
 	maxUrgency      = 2.2
 	// A body is expected to take bodyTimeFactor times its transmit time. Below a slack of slackReserve, the urgency grows
@@ -19,6 +19,8 @@ const (
 	bodyTimeFactor   = 1.5
 	slackReserve     = 24 * time.Second
 	zeroSlackUrgency = 2.4
+	// Above savingUrgency, envelopes get fewer copies.
+	savingUrgency = 0.5
 	// A burst ends burstGap after its last order but one.
 	burstGap = liveDeadline * 2 / 5
 )
@@ -68,7 +70,7 @@ func (p *pass) forecastCreditBytes() int {
 		urgency = 0
 	}
 	target := scaleDuration(spread, minQueueSpreads*float64(p.queueLimit)/float64(p.getQueueTarget())) +
-		scaleDuration(max(spread, p.getQueueTarget()*2/3), urgency)
+		scaleDuration(max(spread, p.getQueueTarget()), urgency)
 	return downlink.ComputeBytesIn(arrivesAt+target-availableAt) - int(byteCount)
 }
 

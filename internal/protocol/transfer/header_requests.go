@@ -150,7 +150,7 @@ func (p *pass) computeHeaderMissTarget(it *item, copyTime time.Duration) float64
 	}
 	hasFailed := it.failureCount > 0 || len(it.requests) > it.countDueRequests()
 	if !hasFailed {
-		deadline += scaleDuration(urgentDeadlineExtension, min(max(p.window.urgency-0.5, 0), 1))
+		deadline += scaleDuration(urgentDeadlineExtension, min(max(p.window.urgency-savingUrgency, 0), 1))
 	}
 	target := link.ComputeMissTarget(copyTime, attemptTime, deadline-p.now)
 	if hasFailed && !it.isOther && p.isMostlyOther() {

@@ -222,14 +222,15 @@ func (t *Transfer) hasOtherBacklog() bool {
 	return 2*t.getAccess().Downlink.ComputeTransmitTime(count*typicalEnvelopeSize) > minOtherBacklog
 }
 
-// HasOwnBodyBacklog reports whether own bodies need the downlink that a listing would take for other orders.
+// HasOwnBodyBacklog reports whether own bodies need the downlink that a listing of other orders or spare pushes would take.
 func (t *Transfer) HasOwnBodyBacklog() bool {
-	return t.hasBodyBacklog() && t.isMostlyOther()
+	isUrgent := t.window.urgency > savingUrgency && len(t.missing.getQueue(stageLiveBody, false)) > 0
+	return (isUrgent || t.hasBodyBacklog()) && t.isMostlyOther()
 }
 
 // chooseSparePushers returns the relays of ranked that push only own orders, in addition to chosen.
 func (t *Transfer) chooseSparePushers(ranked, chosen []*neighbor) (spares []*neighbor) {
-	if !t.isMostlyOther() || t.hasBodyBacklog() {
+	if !t.isMostlyOther() || t.HasOwnBodyBacklog() {
 		return nil
 	}
 	for _, n := range ranked {

@@ -83,7 +83,8 @@ Fetching superseded bodies last was not built: they have the same deadline. Nor 
 ## Two causes of misses outside the scheduler
 
 - **An invented lower order.** A liar named random prefixes with a command of 16 KiB, which then waited 10 s after its body: 22 misses in one seed of I.
-  Such a name now ends 10 s after it was given, if its sender has made false offers and nobody else claims the order.
+  Such a name now ends 10 s after it was given, if nobody else claims the order, and its sender has made false offers or been closed for waste, also before a reconnection.
+  With the liar of the regression test, 5 of 60 seeds still wait; they were not traced.
 - **A false black hole.** Bursts of loss made a hub fragment a piece. The receiver then asked for small shards for a minute, at 8% more bytes: 6% of the bodies' bytes, and both traced peers that missed.
   A large packet now ends that limit. Its gain was not measured by itself.
 

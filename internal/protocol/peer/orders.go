@@ -235,8 +235,8 @@ func (p *Peer) newSuccessorTracker(now time.Duration, config *Config) *successor
 		FetchLowerOrders: func(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64) {
 			p.transfer.FetchLowerOrders(now, l, commandPrefix, prefixes)
 		},
-		IsLikelyInvented: func(now time.Duration, l *link.Link, prefix uint64) bool {
-			return p.transfer.IsLikelyInvented(now, l, prefix)
+		InspectClaim: func(now time.Duration, l *link.Link, prefix uint64) (bool, bool) {
+			return p.transfer.InspectClaim(now, l, prefix)
 		},
 	})
 }

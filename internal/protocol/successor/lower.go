@@ -16,6 +16,10 @@ const (
 	maxLowerCount = 3
 	// lowerOrderLifetime is how long a name counts. It outlasts the body of a command and its wait.
 	lowerOrderLifetime = time.Minute
+	// nameReviewInterval is how often an overdue name is checked, since its link may prove to invent orders later.
+	nameReviewInterval = time.Second
+	// maxExpulsionCount limits Tracker.expulsions. The oldest is forgotten, so that its names count for a minute again.
+	maxExpulsionCount = 16
 	// maxLinkLowerCount limits the names of one link whose headers are missing. Further ones are ignored, so their commands do not wait.
 	maxLinkLowerCount = 4096
 	// The reordering window is reorderingRoundTrips round trips to this peer's relays, up to maxReorderingWindow.
@@ -134,6 +138,32 @@ func (t *Tracker) IsLowerOrderMissing(id record.OrderID) bool {
 	return isInWindow || slices.ContainsFunc(t.lowerOrders[id.Prefix()], func(named lowerOrder) bool { return !t.IsHeaderKnown(named.prefix) })
 }
 
+// expulsion records that this peer has closed the link of a device with open or false names, for its useless traffic.
+type expulsion struct {
+	serial    uint32
+	expiresAt time.Duration
+}
+
+func (t *Tracker) recordExpulsion(now time.Duration, l *link.Link, reason link.CloseReason) {
+	if reason == link.ReasonOverload || reason == link.ReasonBanned {
+		t.expulsions = append(t.expulsions[max(len(t.expulsions)+1-maxExpulsionCount, 0):],
+			expulsion{l.Certificate().Serial, now + 2*lowerOrderLifetime})
+	}
+}
+
+// isLikelyInvented reports whether only one device names or claims an order, and has made false offers or been expelled.
+func (t *Tracker) isLikelyInvented(now time.Duration, named lowerOrder) bool {
+	l := named.soleLink
+	if l == nil {
+		return false
+	}
+	hasFalseOffers, hasOtherClaim := t.config.InspectClaim(now, l, named.prefix)
+	isExpelled := slices.ContainsFunc(t.expulsions, func(e expulsion) bool {
+		return e.serial == l.Certificate().Serial && now < e.expiresAt
+	})
+	return (hasFalseOffers || isExpelled) && !hasOtherClaim
+}
+
 // expireLowerOrders forgets the names whose headers have arrived, or are overdue. A false name delays a command, so its
 // link may name no more. One that is likely invented gets only the time that it would have with a command without a body.
 func (t *Tracker) expireLowerOrders(now time.Duration) {
@@ -141,8 +171,8 @@ func (t *Tracker) expireLowerOrders(now time.Duration) {
 		hasFalseName := false
 		t.lowerOrders[commandPrefix] = slices.DeleteFunc(t.lowerOrders[commandPrefix], func(named lowerOrder) bool {
 			isKnown, expiresAt := t.IsHeaderKnown(named.prefix), named.namedAt+decision.LowerOrderTimeout
-			if now >= expiresAt && (named.soleLink == nil || !t.config.IsLikelyInvented(now, named.soleLink, named.prefix)) {
-				expiresAt = named.namedAt + lowerOrderLifetime
+			if now >= expiresAt && !t.isLikelyInvented(now, named) {
+				expiresAt = min(named.namedAt+lowerOrderLifetime, now+nameReviewInterval)
 			}
 			if !isKnown && now < expiresAt {
 				t.wakeAt(expiresAt)

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -69,12 +70,13 @@ func TestWipedStationActsOnNothingUntilItsWitnessesAnswer(t *testing.T) {
 	_, err := station.Client.Publish(ctx, forged.File.Armor())
 	requireSuccess(t, err)
 	requireSuccess(t, station.WaitForStatus(ctx, func(status client.Status) bool {
-		return status.OrderCount == 2 && status.SnapshotOpen && !status.Healthy
+		// The start's wait runs from the first link, so it can outlast the publication's wait.
+		return status.OrderCount == 2 && status.SnapshotOpen && !status.Healthy && !slices.Contains(status.Evidence.Awaited, client.HeldStart)
 	}))
 	requireFailure(t, "recovering", "current", "--data", station.Directory)
 	for _, order := range readLog(t, station) {
 		if order.Held != client.HeldRecovery {
-			t.Errorf("order %q is not held", order.Payload)
+			t.Errorf("order %q has the hold %q, expected %q", order.Payload, order.Held, client.HeldRecovery)
 		}
 	}
 	for _, witness := range c.Peers[:2] {

@@ -122,6 +122,15 @@ func (c *Comparer) RequestComparison() {
 	c.wakeAt(wire.Past)
 }
 
+// RequestRepair is RequestComparison for a damaged head. Only repeated damage waits for minComparisonInterval.
+func (c *Comparer) RequestRepair(now time.Duration) {
+	if now >= c.damagedAt+minComparisonInterval {
+		c.startedAt = wire.Past
+	}
+	c.damagedAt, c.isDigestStale, c.universalLists = now, true, nil // A cached list still has the head.
+	c.RequestComparison()
+}
+
 // IsDue reports whether this peer should compare its heads, which it does as soon as it has a link to a witness.
 func (c *Comparer) IsDue(now time.Duration) bool {
 	return c.isRequested || now >= c.repairedAt+comparisonInterval || c.NeedsFleetHeads() && !c.hasFleetHeads

@@ -122,6 +122,7 @@ func (u *universalList) computeFingerprint(salt uint32, targeted []Head) uint64 
 // BuildDigest describes this peer's heads.
 func (c *Comparer) BuildDigest(now time.Duration, scope Scope, salt uint32) Digest {
 	universal, targeted := c.listStationHeads(now, c.config.Targets, scope, true)
+	c.isDigestStale = false
 	return Digest{scope, universal.computeFingerprint(salt, targeted)}
 }
 
@@ -176,6 +177,6 @@ func (c *Comparer) CompareDigest(
 // HandleEqualDigest takes VerdictEqual for a digest that was built under the chain with the given head.
 func (c *Comparer) HandleEqualDigest(now time.Duration, scope Scope, chainHash record.Hash) {
 	c.markCompared(chainHash)
-	c.repairedAt, c.isRequested = now, false
+	c.repairedAt, c.isRequested = now, c.isRequested && c.isDigestStale
 	c.config.OnRepaired(scope)
 }

@@ -81,12 +81,17 @@ type Comparer struct {
 	startedAt time.Duration
 	// isRequested means that RequestComparison was called since, which a comparison in progress may not cover.
 	isRequested bool
-	deadline    time.Duration
+	// damagedAt is the time of the last RequestRepair. isDigestStale means that no digest has been built since.
+	damagedAt     time.Duration
+	isDigestStale bool
+	deadline      time.Duration
 }
 
 // New returns a Comparer.
 func New(config Config) *Comparer {
-	return &Comparer{config: config, server: newServer(), repairedAt: wire.Past, startedAt: wire.Past, deadline: wire.Never}
+	return &Comparer{
+		config: config, server: newServer(), repairedAt: wire.Past, startedAt: wire.Past, damagedAt: wire.Past, deadline: wire.Never,
+	}
 }
 
 // HandleMessage processes one message. It ignores unknown kinds.

@@ -173,6 +173,10 @@ func (p *Peer) handleOrderChanged(entry *orderset.Entry) {
 		return
 	}
 	p.heads.Wake(p.now)
+	if entry.Damaged && !entry.Pruned && entry.IssuedAt < p.orderSet.WindowStart() && p.orderSet.IsKept(entry) { // No neighbor lists it.
+		p.heads.RequestRepair(p.now)
+		p.witnesses.Wake(p.now)
+	}
 	if entry.Targets.Matches(p.config.Certificate.ListTargets()) {
 		p.handleSubjectChanged(entry.Subject.String(), entry.ID)
 	}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
@@ -350,6 +351,37 @@ func TestReturningStationTakesItsCertificateBeforeAnOrderOfItsFormerGroup(t *tes
 		f.settle()
 		f.requireOutcome([]string{"pump on"})
 	})
+}
+
+// Regression: the consumers were released while only the header of the certificate's order was known.
+func TestStartWaitsABoundedTimeForTheBodyOfAKnownCertificate(t *testing.T) {
+	for name, test := range map[string]struct {
+		writeDelay      time.Duration
+		expectedActions []string
+	}{
+		"within the timeout": {decision.LowerOrderTimeout / 2, nil},
+		"after the timeout":  {2 * decision.LowerOrderTimeout, []string{"open north"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSystemTest(t, func(f *systemFleet) {
+				f.station.actuator.isPaused = true
+				f.restartAsEnrolled()
+				f.issue("open north", record.Header{TargetGroups: []string{"north"}})
+				setOffline(true, append(f.oldWitnesses, f.station)...)
+				order := f.spread(f.signCertificate(f.issueCertificate("south")))
+				disk := newDelayedDisk(f.station, rand.New(f.random))
+				disk.onFlush = func() { // The only write is that of the certificate's order.
+					if len(disk.orderWrites) > 0 {
+						disk.orderWrites[0].dueAt, disk.onFlush = f.Now()+test.writeDelay, nil
+					}
+				}
+				f.station.actuator.isPaused = false
+				f.restartAsEnrolled()
+				f.waitForReceipt(order, survey.StateApplied, "", f.station)
+				f.requireOutcome(test.expectedActions)
+			})
+		})
+	}
 }
 
 func TestWipeLosesNeitherSystemOrderAndNoLowerOneReturns(t *testing.T) {

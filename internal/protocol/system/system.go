@@ -85,6 +85,8 @@ type subject struct {
 	written *saved
 	retryAt time.Duration
 	due     dueOrder
+	// isBodyAwaited means that only the header of the order to apply is known.
+	isBodyAwaited bool
 }
 
 // dueOrder is the order that the decision hands out. Its rank is zero if there is none.
@@ -136,13 +138,29 @@ func (s *Service) HandleTimer(now time.Duration) {
 		}
 	}
 	wasHolding, due := s.isHoldingOrders, &s.certificate.due
-	if s.isHoldingOrders = due.rank != (record.Rank{}) && due.err == nil && s.certificate.retryAt <= due.since; wasHolding && !s.isHoldingOrders {
+	isApplying := due.rank != (record.Rank{}) && due.err == nil && s.certificate.retryAt <= due.since
+	if s.isHoldingOrders = isApplying || s.awaitsCertificateBody(now); wasHolding && !s.isHoldingOrders {
 		s.config.OnHoldEnded()
 	}
 }
 
-// IsHoldingOrders reports whether the first attempt to read and save a certificate is in progress. The consumers wait for
-// that, so that none gets an order for a group that the device is known to have left.
+// awaitsCertificateBody covers the backlog of a start, whose orders reach the disk in any sequence. It ends
+// decision.LowerOrderTimeout after the start's wait, so that a withheld body blocks no consumer.
+func (s *Service) awaitsCertificateBody(now time.Duration) bool {
+	if !s.certificate.isBodyAwaited {
+		return false
+	}
+	evidence := s.config.GetEvidence(now)
+	endsAt := evidence.StartWaitEndedAt + decision.LowerOrderTimeout
+	if evidence.IsStartAwaited || now >= endsAt {
+		return evidence.IsStartAwaited
+	}
+	s.deadline = min(s.deadline, endsAt)
+	return true
+}
+
+// IsHoldingOrders reports whether the first attempt to fetch, read and save a certificate is in progress. The consumers wait
+// for that, so that none gets an order for a group that the device is known to have left.
 func (s *Service) IsHoldingOrders() bool { return s.isHoldingOrders }
 
 // decideSubject includes the known order extra, unless that is nil.
@@ -163,7 +181,8 @@ func (s *Service) decideSubject(now time.Duration, sub *subject, extra *actuator
 
 func (s *Service) advanceSubject(now time.Duration, sub *subject) {
 	orders, decided := s.decideSubject(now, sub, nil)
-	if index := slices.Index(decided.Statuses, decision.StatusAwaitsBody); index >= 0 {
+	index := slices.Index(decided.Statuses, decision.StatusAwaitsBody)
+	if sub.isBodyAwaited = index >= 0; sub.isBodyAwaited {
 		s.config.FetchBody(orders[index].Rank.ID)
 	}
 	var rank record.Rank

@@ -40,6 +40,8 @@ A spare with the old list has no address book. Nothing in the protocol can help 
 - **A device that awaited itself.** It recognized its own entry only by reaching itself. With a wrong address there, or a NAT without hairpinning, a list of one or two left it without a majority. The key now decides.
 - **An order that undid a later visit.** Certificates had no sequence, so a station that was offline for an order, and then got a later certificate by `device install`, went back to the order's groups.
   A return to a former group also reissued equal bytes, which `sign` showed as no change. Each reissue now has a revision.
+- **A hold that began too late.** The consumers waited only once the certificate's order was on disk. A start releases its held writes in any sequence, so an order of the former group ran first on 4 of 60 seeds.
+  The hold now begins with the header, and ends at most 10 s after the start's wait, since a body can be withheld: 0 of 100 seeds.
 - **Confirmation without a record.** An order for one group got no handover, so an image that returned after the old witnesses' end repeated a command on 3 of 3 seeds.
   The first fix fenced unless a new witness had a token as recent as the disk's. A copy exactly as old as the image passed that.
 
@@ -52,7 +54,7 @@ So a new witness records who has handed over, and for which order. A start count
 |---|---|
 | Always fence without the old majority, and delete the handover | Skips the commands of every intact station that was offline for the replacement. Rejected, since it must miss none |
 | Let any one old witness suffice | An image repeats a command if that witness had missed the last token |
-| Count the handover of a superseded order | An image repeats a command: under a wrong list, the lost disk had gone on with the old witnesses |
+| Count the handover of a superseded order | An image repeats a command: under a tombstone, the lost disk had gone on with the old witnesses |
 | Count a majority, for the highest order only (chosen) | No repetition in those cases. An offline station fences if a later order, even with an equal list, gets no handover |
 | Old witnesses forward every later token | Not built. It would end R282 and that fence, but needs a withdrawal when the old witness moves again |
 
@@ -60,7 +62,8 @@ A device may register after the handover. With its slot of the move 295 s away, 
 That allows up to 1,000 handshakes a second at a new witness, which is calculated and not measured. A device that cannot reach the new witnesses remains (R282).
 
 A lost disk gets its old heads after a list without a handover, if the new witnesses have copied once or the station was online for the move (20 seeds).
-If they know only each other and it was offline, the head ends with the old witnesses, and the station cannot tell (3 of 3 seeds).
+If they know only each other and it was offline, the head ends with the old witnesses, and the station cannot tell (30 of 30 seeds). An intact disk that has missed the head fares the same.
+No running peer has it by then, so a fix must make the old witnesses hand over for a list that does not target them. That is not built.
 
 **A wrong list above a missed one.** An unconfirmed start alternates between the highest order and up to four superseded lists. Taking any that answers revived a cancelled list during an ordinary outage, and skipped a command.
 So it takes one only if a majority of its witnesses has handed over to it. That statement is not signed by them: it prevents mistakes, but a listed device can lie. A list without a handover must still be published again (R280).

@@ -135,17 +135,21 @@ func TestStationThatMissedAListGetsWitnessesDespiteItsSuccessor(t *testing.T) {
 	for name, test := range map[string]struct {
 		signSuccessor func(*systemFleet) credentials.Order
 		isImage       bool
+		// expectedState and expectedReason are those of the successor's receipt.
+		expectedState  survey.State
+		expectedReason string
 	}{
-		"wrong list":           {(*systemFleet).signWrongList, false},
-		"tombstone":            {(*systemFleet).signListTombstone, false},
-		"wrong list and image": {(*systemFleet).signWrongList, true},
+		"wrong list":           {(*systemFleet).signWrongList, false, survey.StateHeld, "another device answers"},
+		"tombstone":            {(*systemFleet).signListTombstone, false, survey.StateSkipped, "cancellation"},
+		"wrong list and image": {(*systemFleet).signWrongList, true, survey.StateHeld, "another device answers"},
+		"tombstone and image":  {(*systemFleet).signListTombstone, true, survey.StateSkipped, "cancellation"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSystemTest(t, func(f *systemFleet) {
 				restoreImage := f.takeDiskImage(f.station)
 				f.station.host.Offline = true
 				missed := f.moveOnlinePeers(f.newWitnesses)
-				f.spread(test.signSuccessor(f))
+				successor := f.spread(test.signSuccessor(f))
 				f.issue("dose", plainCommand)
 				f.Run(liveDeadline)
 				var expectedActions []string
@@ -164,6 +168,7 @@ func TestStationThatMissedAListGetsWitnessesDespiteItsSuccessor(t *testing.T) {
 				f.requireWitnesses(f.newWitnesses)
 				f.settle()
 				f.requireOutcome(expectedActions, "dose: fenced")
+				f.waitForReceipt(successor, test.expectedState, test.expectedReason, f.station)
 
 				f.station.host.Offline = true
 				f.issue("flush", record.Header{Subject: "filter", OneShot: true})
@@ -184,37 +189,57 @@ func TestStationThatMissedAListForItsGroupGetsWitnessesDespiteAWrongSuccessor(t 
 		f.station.host.Offline = true
 		f.spread(f.signList(buildWitnessList(f.newWitnesses), "north"))
 		setOffline(true, f.oldWitnesses...)
-		f.spread(f.signWrongList())
+		wrong := f.spread(f.signWrongList())
+		f.issue("dose", plainCommand)
+		f.Run(liveDeadline)
 		f.restartAsEnrolled()
+		f.waitForReceipt(wrong, survey.StateHeld, "another device answers", f.station)
 		var violation error
 		if !f.runUntilConfirmed(moveDeadline, f.station) {
 			violation = errors.New("the start waits for witnesses that are gone")
 		}
 		knownbug.ExpectFailure(f.t, "R280", violation)
 		f.waitForReceipt(f.spread(f.signList(buildWitnessList(f.newWitnesses), "north")), survey.StateApplied, "", f.station)
+		f.settle()
+		f.requireOutcome(nil, "dose: fenced")
 	})
 }
 
 func TestImageRepeatsNoCommandOfADiskThatCouldNotFollowTheHandover(t *testing.T) {
-	runSystemTest(t, func(f *systemFleet) {
-		restoreImage := f.takeDiskImage(f.station)
-		f.station.host.Offline = true
-		order := f.moveOnlinePeers(f.newWitnesses)
-		setOffline(true, f.newWitnesses...)
-		f.issue("dose", plainCommand)
-		f.restartAsEnrolled()
-		f.Run(registrationDelay)
-		f.requireOutcome([]string{"dose"})
-		setOffline(true, f.oldWitnesses...)
-		setOffline(false, f.newWitnesses...)
-		restoreImage(f.relays...)
-		f.waitForReceipt(order, survey.StateApplied, "", f.station)
-		var violation error
-		if f.settle(); len(f.station.actuator.actions) != 1 {
-			violation = fmt.Errorf("actions %q, expected the command once", f.station.actuator.actions)
-		}
-		knownbug.ExpectFailure(f.t, "R282", violation)
-	})
+	for name, test := range map[string]struct{ isMoveAwaited, areOldWitnessesStopped bool }{
+		"old witnesses stopped before the move": {false, true},
+		"old witnesses stopped after the move":  {true, true},
+		"old witnesses running":                 {false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSystemTest(t, func(f *systemFleet) {
+				restoreImage := f.takeDiskImage(f.station)
+				f.station.host.Offline = true
+				order := f.moveOnlinePeers(f.newWitnesses)
+				setOffline(true, f.newWitnesses...)
+				f.issue("dose", plainCommand)
+				f.restartAsEnrolled()
+				f.Run(registrationDelay)
+				f.requireOutcome([]string{"dose"})
+				f.waitForReceipt(order, survey.StateHeld, "awaits new witnesses", f.station)
+				if setOffline(false, f.newWitnesses...); test.isMoveAwaited {
+					f.waitForReceipt(order, survey.StateApplied, "", f.station)
+				}
+				setOffline(test.areOldWitnessesStopped, f.oldWitnesses...)
+				restoreImage(f.relays...)
+				f.waitForReceipt(order, survey.StateApplied, "", f.station)
+				if f.settle(); test.isMoveAwaited || !test.areOldWitnessesStopped {
+					f.requireOutcome([]string{"dose"}, "dose: fenced")
+					return
+				}
+				var violation error
+				if len(f.station.actuator.actions) != 1 {
+					violation = fmt.Errorf("actions %q, expected the command once", f.station.actuator.actions)
+				}
+				knownbug.ExpectFailure(f.t, "R282", violation)
+			})
+		})
+	}
 }
 
 func TestOutageOfTheWitnessesRevivesNoCancelledList(t *testing.T) {

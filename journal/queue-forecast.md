@@ -83,9 +83,10 @@ Fetching superseded bodies last was not built: they have the same deadline. Nor 
 ## Two causes of misses outside the scheduler
 
 - **An invented lower order.** A liar named random prefixes with a command of 16 KiB, which then waited 10 s after its body: up to 22 misses in one seed of I with commands. The tables use I without commands.
-  Such a name now ends 10 s after it was given, if nobody else claims the order, and its sender has made false offers or been closed for waste, also before a reconnection.
-  That ends the wait on 55 of 60 seeds with the liar of the regression test. **It does not fix that seed of I, which still has 13 misses (12 with the old scheduler).**
+  In 5f2918bf and ab87c8e1, such a name ended 10 s after it was given, if nobody else claimed the order, and its sender had made false offers or been closed for waste, also before a reconnection.
+  That ended the wait on 55 of 60 seeds with the liar of the regression test. **It did not fix that seed of I, which still had 13 misses (12 with the old scheduler).**
   There the lab's liar is seldom found to have made false offers, probably because invented orders rank behind the bodies and are seldom requested. Counting silent rounds instead gave 10 to 12.
+  Both were reverted: they were two patches for one symptom, and shortened a wait that protects the sequence of commands. The test is now an expected failure of K53.
   The next step is to request a named order from its sender at once and repeatedly, so that 10 s suffice as proof.
 - **A false black hole.** Bursts of loss made a hub fragment a piece. The receiver then asked for small shards for a minute, at 8% more bytes: 6% of the bodies' bytes, and both traced peers that missed.
   A large packet now ends that limit. Its gain was not measured by itself.

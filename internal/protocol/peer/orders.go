@@ -239,9 +239,6 @@ func (p *Peer) newSuccessorTracker(now time.Duration, config *Config) *successor
 		FetchLowerOrders: func(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64) {
 			p.transfer.FetchLowerOrders(now, l, commandPrefix, prefixes)
 		},
-		InspectClaim: func(now time.Duration, l *link.Link, prefix uint64) (bool, bool) {
-			return p.transfer.InspectClaim(now, l, prefix)
-		},
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
@@ -16,10 +15,6 @@ const (
 	maxLowerCount = 3
 	// lowerOrderLifetime is how long a name counts. It outlasts the body of a command and its wait.
 	lowerOrderLifetime = time.Minute
-	// nameReviewInterval is how often an overdue name is checked, since its link may prove to invent orders later.
-	nameReviewInterval = time.Second
-	// maxExpulsionCount limits Tracker.expulsions. The oldest is forgotten, so that its names count for a minute again.
-	maxExpulsionCount = 16
 	// maxLinkLowerCount limits the names of one link whose headers are missing. Further ones are ignored, so their commands do not wait.
 	maxLinkLowerCount = 4096
 	// The reordering window is reorderingRoundTrips round trips to this peer's relays, up to maxReorderingWindow.
@@ -30,11 +25,9 @@ const (
 
 // lowerOrder is a source's claim that an order precedes a command, until the header of that order is verified.
 type lowerOrder struct {
-	prefix  uint64
-	source  *linkState
-	namedAt time.Duration
-	// soleLink is the link of source, or nil once another has named it too.
-	soleLink *link.Link
+	prefix    uint64
+	source    *linkState
+	expiresAt time.Duration
 }
 
 // listLowerOrders returns the highest orders below command that a device with targets would run first, and that this peer can serve.
@@ -119,15 +112,12 @@ func (t *Tracker) addLowerOrders(now time.Duration, l *link.Link, commandPrefix 
 		t.lowerOrders = map[uint64][]lowerOrder{}
 	}
 	for _, prefix := range prefixes {
-		names := t.lowerOrders[commandPrefix]
-		if index := slices.IndexFunc(names, func(named lowerOrder) bool { return named.prefix == prefix }); index < 0 {
-			t.lowerOrders[commandPrefix] = append(names, lowerOrder{prefix, state, now, l})
+		if !slices.ContainsFunc(t.lowerOrders[commandPrefix], func(named lowerOrder) bool { return named.prefix == prefix }) {
+			t.lowerOrders[commandPrefix] = append(t.lowerOrders[commandPrefix], lowerOrder{prefix, state, now + lowerOrderLifetime})
 			state.lowerCount++
-		} else if names[index].soleLink != l {
-			names[index].soleLink = nil
 		}
 	}
-	t.wakeAt(now + decision.LowerOrderTimeout)
+	t.wakeAt(now + lowerOrderLifetime)
 	t.config.FetchLowerOrders(now, l, commandPrefix, prefixes)
 }
 
@@ -138,53 +128,20 @@ func (t *Tracker) IsLowerOrderMissing(id record.OrderID) bool {
 	return isInWindow || slices.ContainsFunc(t.lowerOrders[id.Prefix()], func(named lowerOrder) bool { return !t.IsHeaderKnown(named.prefix) })
 }
 
-// expulsion records that this peer has closed the link of a device with open or false names, for its useless traffic.
-type expulsion struct {
-	serial    uint32
-	expiresAt time.Duration
-}
-
-func (t *Tracker) recordExpulsion(now time.Duration, l *link.Link, reason link.CloseReason) {
-	if reason == link.ReasonOverload || reason == link.ReasonBanned {
-		t.expulsions = append(t.expulsions[max(len(t.expulsions)+1-maxExpulsionCount, 0):],
-			expulsion{l.Certificate().Serial, now + 2*lowerOrderLifetime})
-	}
-}
-
-// isLikelyInvented reports whether only one device names or claims an order, and has made false offers or been expelled.
-func (t *Tracker) isLikelyInvented(now time.Duration, named lowerOrder) bool {
-	l := named.soleLink
-	if l == nil {
-		return false
-	}
-	hasFalseOffers, hasOtherClaim := t.config.InspectClaim(now, l, named.prefix)
-	isExpelled := slices.ContainsFunc(t.expulsions, func(e expulsion) bool {
-		return e.serial == l.Certificate().Serial && now < e.expiresAt
-	})
-	return (hasFalseOffers || isExpelled) && !hasOtherClaim
-}
-
 // expireLowerOrders forgets the names whose headers have arrived, or are overdue. A false name delays a command, so its
-// link may name no more. One that is likely invented gets only the time that it would have with a command without a body.
+// link may name no more.
 func (t *Tracker) expireLowerOrders(now time.Duration) {
-	for _, commandPrefix := range slices.Sorted(maps.Keys(t.lowerOrders)) {
-		hasFalseName := false
-		t.lowerOrders[commandPrefix] = slices.DeleteFunc(t.lowerOrders[commandPrefix], func(named lowerOrder) bool {
-			isKnown, expiresAt := t.IsHeaderKnown(named.prefix), named.namedAt+decision.LowerOrderTimeout
-			if now >= expiresAt && !t.isLikelyInvented(now, named) {
-				expiresAt = min(named.namedAt+lowerOrderLifetime, now+nameReviewInterval)
-			}
-			if !isKnown && now < expiresAt {
-				t.wakeAt(expiresAt)
+	for commandPrefix, named := range t.lowerOrders {
+		t.lowerOrders[commandPrefix] = slices.DeleteFunc(named, func(named lowerOrder) bool {
+			isKnown := t.IsHeaderKnown(named.prefix)
+			if !isKnown && now < named.expiresAt {
+				t.wakeAt(named.expiresAt)
 				return false
 			}
 			named.source.lowerCount--
-			named.source.hasFalseName, hasFalseName = named.source.hasFalseName || !isKnown, hasFalseName || !isKnown
+			named.source.hasFalseName = named.source.hasFalseName || !isKnown
 			return true
 		})
-		if command, isFound := t.FindHeader(commandPrefix); hasFalseName && isFound {
-			t.config.OnSubjectChanged(&command)
-		}
 	}
 	if maps.DeleteFunc(t.lowerOrders, func(_ uint64, named []lowerOrder) bool { return len(named) == 0 }); len(t.lowerOrders) == 0 {
 		t.lowerOrders = nil

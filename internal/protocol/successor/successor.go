@@ -48,8 +48,6 @@ type Config struct {
 	GetKnownTime func(now time.Duration) (unixMilliseconds int64, isKnown bool)
 	// FetchLowerOrders fetches the orders that a link has named with a command.
 	FetchLowerOrders func(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64)
-	// InspectClaim reports whether a link has made false offers, and whether another claims the order with the given ID prefix.
-	InspectClaim func(now time.Duration, l *link.Link, prefix uint64) (hasFalseOffers, hasOtherClaim bool)
 	// Dispatch processes the message inside one of KindSuperseded.
 	Dispatch func(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error
 	// PushPublication sends the envelope of an order that only this peer holds, and reports whether it is such an order.
@@ -71,7 +69,6 @@ type Tracker struct {
 	hasReleasedState bool
 	// lowerOrders is indexed by the ID prefix of a command.
 	lowerOrders map[uint64][]lowerOrder
-	expulsions  []expulsion // oldest first
 	// reorderingWindows has the end of each open one, by the same index.
 	reorderingWindows map[uint64]time.Duration
 }
@@ -116,11 +113,8 @@ func (t *Tracker) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind,
 }
 
 // HandleLinkDown drops the messages of l that await a header.
-func (t *Tracker) HandleLinkDown(now time.Duration, l *link.Link, reason link.CloseReason) {
+func (t *Tracker) HandleLinkDown(_ time.Duration, l *link.Link, _ link.CloseReason) {
 	if state := t.links.Get(l); state != nil {
-		if state.lowerCount > 0 || state.hasFalseName {
-			t.recordExpulsion(now, l, reason)
-		}
 		t.deferredBytes -= state.deferredBytes
 		t.links.Delete(l)
 	}

@@ -110,13 +110,6 @@ func (t *Transfer) promoteItem(now time.Duration, it, waiting *item) {
 	}
 }
 
-// InspectClaim reports whether l has made false offers, and whether another neighbor claims the order with the given ID prefix.
-func (t *Transfer) InspectClaim(now time.Duration, l *link.Link, prefix uint64) (hasFalseOffers, hasOtherClaim bool) {
-	n, it := t.byLink.Get(l), t.missing.byPrefix[prefix]
-	isOtherClaim := func(h holder) bool { return h.claim != claimNone && h.neighbor != n }
-	return n != nil && n.hasFalseOffers(now), it != nil && slices.ContainsFunc(it.holders, isOtherClaim)
-}
-
 // FetchLowerOrders fetches the orders that l has named with a verified command, which waits for them.
 func (t *Transfer) FetchLowerOrders(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64) {
 	n, command := t.byLink.Get(l), t.missing.byPrefix[commandPrefix]

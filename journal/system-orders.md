@@ -62,7 +62,7 @@ A device may register after the handover. With its slot of the move 295 s away, 
 That allows up to 1,000 handshakes a second at a new witness, which is calculated and not measured. A device that cannot reach the new witnesses remains (R282).
 
 A lost disk gets its old heads after a list without a handover, if the new witnesses have copied once or the station was online for the move (20 seeds).
-If they know only each other and it was offline, the head ends with the old witnesses, and the station cannot tell (30 of 30 seeds). An intact disk that has missed the head fares the same.
+If they know only each other and it was offline, the head ends with the old witnesses, and the station cannot tell (R283, 30 of 30 seeds). An intact disk that has missed the head fares the same.
 No running peer has it by then, so a fix must make the old witnesses hand over for a list that does not target them. That is not built.
 
 **A wrong list above a missed one.** An unconfirmed start alternates between the highest order and up to four superseded lists. Taking any that answers revived a cancelled list during an ordinary outage, and skipped a command.

@@ -295,3 +295,49 @@ func TestLostDiskGetsAnOldHeadAfterAListWithoutHandover(t *testing.T) {
 		})
 	}
 }
+
+// The list targets only the station's group, so the old witnesses hand nothing over.
+func TestOfflineStationGetsAnOldHeadAfterAMoveToUnrelatedWitnesses(t *testing.T) {
+	for name, test := range map[string]struct{ isDiskLost, areOldWitnessesStopped bool }{
+		"lost disk, old witnesses stopped":   {true, true},
+		"lost disk, old witnesses running":   {true, false},
+		"missed head, old witnesses stopped": {false, true},
+		"missed head, old witnesses running": {false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSystemTest(t, func(f *systemFleet) {
+				f.enrollUnrelatedWitnesses()
+				header := record.Header{TargetGroups: []string{"north"}, IssuedAt: credentials.Epoch - 2*orderset.Retention.Milliseconds()}
+				head, holders := f.signPlantOrder("old head", 0, header), slices.Clone(f.oldWitnesses)
+				if f.station.host.Offline = !test.isDiskLost; test.isDiskLost {
+					holders = append(holders, f.station)
+				}
+				f.publishAt(head, holders...)
+				f.settle()
+				f.station.host.Offline = true
+				order := f.signList(buildWitnessList(f.newWitnesses), "north")
+				f.publishAt(order, f.relays...)
+				f.Run(time.Minute)
+				setOffline(test.areOldWitnessesStopped, f.oldWitnesses...)
+				expectedAction := "old head"
+				if f.station.host.Offline = false; test.isDiskLost {
+					expectedAction += " again"
+					f.wipeStore()
+				} else {
+					f.restartAsEnrolled()
+				}
+				f.waitForReceipt(order, survey.StateApplied, "", f.station)
+				if f.Run(moveDeadline); !test.areOldWitnessesStopped {
+					f.requireOutcome([]string{expectedAction})
+					return
+				}
+				var violation error
+				if status := f.station.Status(f.Now()); len(f.station.actuator.actions) == 0 && status.Checkpoint.IsCurrent {
+					f.requireReports(testActuatorName)
+					violation = errors.New("the station lacks its head, is current, and reports nothing")
+				}
+				knownbug.ExpectFailure(f.t, "R283", violation)
+			})
+		})
+	}
+}

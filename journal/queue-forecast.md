@@ -2,7 +2,7 @@
 
 All figures are simulated at 20% loss, and times are in seconds. "Last" is the mean over seeds of the slowest small order. Treat 2 s in it, and a factor of two in misses, as noise.
 *Risk* is the sum over all bodies of exp(−slack / 4 s), with the slack limited to −3 s. It follows the misses with less noise: treat 20% as noise.
-The fleets have about 100 peers, 60 of them slow: L is `basin-flood`, S is `slow-burst`, I is `insiders` and P is `basin-plan`. The branch `exp-slow-x` has the switches.
+The fleets have about 100 peers, 60 of them slow: L is `basin-flood`, S is `slow-burst`, I is `insiders` and P is `basin-plan`. Commit fec57f45 has the switches.
 
 ## The problem
 

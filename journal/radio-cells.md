@@ -39,7 +39,7 @@ The first version passed at a tenth of the scenario's size, and missed 22,750 de
 |---|---|
 | Visits without pings; questions to witnesses keep to a fixed share, and pause while broadcasts are delayed | 5,400 to 21,600 missed on three seeds. The dials to the base alone filled a wide channel. |
 | Dial windows that grow with the cell; two copies of a repeated repair request | 0 to 4 missed. 50 stations on 9.6 kbit/s still collapsed, at 251% offered load. |
-| Each station adapts its share to the delay of broadcasts and answers (branch `exp-cell-delay-feedback`) | Failed: 163% offered, and a restart of a narrow cell took over 590 s. A station that starts during congestion takes that delay for the least, and attributes late answers to its latest retry. |
+| Each station adapts its share to the delay of broadcasts and answers (52beb51b) | Failed: 163% offered, and a restart of a narrow cell took over 590 s. A station that starts during congestion takes that delay for the least, and attributes late answers to its latest retry. |
 | The base states its free air time and its new stations; links on a channel back off to 12 s | The restart took 417 s. Joins still collapsed: a dial gave up after 7 s, and a full queue's round trip is 8 s. |
 | Two initiations and 10 s of timeout; the base states its recent dials, and stations keep them between 35% and 60% of the channel | No collapse with 50 or 120 stations. The restart took 245 s. |
 | No routine digests | One seed had missed 226 deadlines: a single digest at the start of a burst made one station fetch nine orders by unicast, and the late shards made all others ask for repairs. |

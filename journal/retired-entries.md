@@ -60,7 +60,7 @@ The first meanwhile gets the answer for a missing page, never a guess. A start l
 A failed read keeps the verdicts, and fetches the pages again. Witnesses and offline commands keep their pages in memory, and so does the simulator, whose peers share them.
 
 **Unmapping.** Initializers and the command parser touch code of every package, and each fault maps the neighboring pages too. `MADV_DONTNEED` on the unmodified mappings took the file's share from 16.4 to 14.0 MiB at an idle station.
-Those pages stay in the page cache and were reclaimable before, so this lowers the measured size and not the need for RAM. It was removed for that reason (6d785073 has it), and the target is missed.
+Those pages stay in the page cache and were reclaimable before, so this lowers the measured size and not the need for RAM. It was removed for that reason (6d785073 has it), and three runs without it took 31.3, 32.0 and 32.2 MiB.
 
 | Option | Result |
 |---|---|

@@ -9,7 +9,7 @@ The main job is a co-signed order reaching the consumer of every honest peer in 
 
 **Typical peers are near the limit, except for 64 KiB on fast links. The last peers are 3 to 15 times above it, and restarted ones far more.
 On real processes the fleet failed at 20,000, because the witnesses ran out of CPU time, which the simulator does not see.**
-[A rerun](#the-rerun) without that cause failed too, on two overloaded machines.
+[A rerun](#the-rerun) without that cause failed too, on two overloaded machines. [The last section](#after-the-work-on-starts-busy-sources-and-queues) has the current table.
 
 All other runs have the protocol of 0a6a2e76, 20% loss and seed 1. Each was made once, so a "last" is one sample: at 3,000 peers, LTE-M's was 2.0 s.
 [The manual](../docs/lab.md#timeline) defines the phases and causes.
@@ -201,3 +201,38 @@ On the other 100 machines, every other order reached these peers within 15 s. Th
 
 **The witnesses still drop packets.** Three quarters of the drops came in the warm-up, where samples of 5 s showed up to 94% of a core until the joins ended. The other 299,000 came in the burst, at no more than 66%.
 The witnesses were not profiled, so whether they waited for a shared core or for the disk is unknown. The next run should have fewer peers for each core, or machines of their own.
+
+## After the work on starts, busy sources and queues
+
+**Simulated** at 01aeb0ad, with the command, seed and columns of [the first table](#the-table), and unchanged code. No deadline was missed, no promise violated, and no start timed out.
+44,412 of 4.8 million deliveries took over 30 s, all of them bodies on NB-IoT and UHF. The run took 19 minutes and 6.7 core-hours on 32 cores. It was made once, so each "last" is one sample.
+
+| order, link | limit | heard | verified | complete | on disk | **at the consumer** | 99% | fastest 90%: computing / sending / disk / waiting | waiting for | the last ten |
+|---|---|---|---|---|---|---|---|---|---|---|
+| small, wired | 0.03\* | 0.05 / 0.08 / 0.16 | 0.05 / 0.08 / 0.16 | 0.05 / 0.09 / 0.92 | 0.06 / 0.09 / 0.92 | **0.06 / 0.10 / 2.8** | 0.15 | 2 / 70 / 17 / 11 | `uplink_queue` 8, `send_queue` 3 | `held` 48, `other_header` 48; 10 restarted |
+| small, 4G, public | 0.2 | 0.13 / 0.17 / 0.53 | 0.13 / 0.17 / 0.77 | 0.13 / 0.17 / 1.1 | 0.13 / 0.18 / 1.1 | **0.14 / 0.18 / 2.4** | 0.24 | 1 / 64 / 7 / 28 | `send_queue` 23, `uplink_queue` 5 | `held` 52, `other_header` 35; 7 asked a faulty source; 10 restarted |
+| small, 4G, NAT | 0.2 | 0.13 / 0.17 / 0.46 | 0.13 / 0.17 / 0.53 | 0.13 / 0.17 / 0.53 | 0.13 / 0.17 / 0.54 | **0.14 / 0.18 / 1.1** | 0.23 | 1 / 64 / 7 / 28 | `send_queue` 23, `uplink_queue` 5 | `held` 32, `propagation` 21 |
+| small, 4G, symmetric NAT | 0.2 | 0.12 / 0.17 / 0.33 | 0.13 / 0.17 / 0.56 | 0.13 / 0.17 / 0.57 | 0.13 / 0.17 / 0.57 | **0.14 / 0.18 / 1.0** | 0.22 | 1 / 64 / 7 / 28 | `send_queue` 22, `uplink_queue` 5 | `held` 69, `propagation` 14 |
+| small, weak 4G | 0.2\* | 0.16 / 0.20 / 0.70 | 0.16 / 0.20 / 0.97 | 0.17 / 0.21 / 0.98 | 0.20 / 0.24 / 1.0 | **0.23 / 0.27 / 1.3** | 0.33 | 3 / 60 / 27 / 10 | `send_queue` 7, `uplink_queue` 3 | `held` 57, `propagation` 15 |
+| small, LTE-M | 0.7 | 0.21 / 0.28 / 2.0 | 0.22 / 0.31 / 2.3 | 0.22 / 0.32 / 2.3 | 0.25 / 0.35 / 2.4 | **0.29 / 0.38 / 2.5** | 0.81 | 3 / 69 / 21 / 7 | each under 3 | `request` 51, `retry` 26; 9 asked a faulty source |
+| small, satellite | 0.4\* | 0.40 / 0.44 / 1.6 | 0.40 / 0.51 / 2.7 | 0.41 / 0.52 / 2.7 | 0.44 / 0.55 / 2.8 | **0.47 / 0.58 / 2.8** | 1.4 | 2 / 80 / 13 / 5 | `send_queue` 3 | `retry` 50, `propagation` 19; 7 asked a faulty source |
+| small, NB-IoT | 7.9 | 2.3 / 4.3 / 17 | 2.7 / 5.5 / 20 | 2.7 / 5.5 / 20 | 2.7 / 5.6 / 20 | **2.7 / 5.6 / 20** | 10 | 0 / 62 / 2 / 35 | `downlink_queue` 34 | `retry` 59, `downlink_queue` 30 |
+| small, UHF | 7.8 | 1.5 / 2.8 / 9.5 | 2.1 / 6.1 / 21 | 2.1 / 6.1 / 22 | 2.1 / 6.2 / 22 | **2.1 / 6.2 / 22** | 11 | 0 / 31 / 3 / 66 | `downlink_queue` 39, `retry` 22 | `retry` 57, `request` 15 |
+| 64 KiB, wired | 0.05\* | 0.04 / 0.05 / 0.06 | 0.04 / 0.05 / 0.07 | 0.51 / 0.59 / 0.75 | 0.52 / 0.59 / 0.75 | **0.53 / 0.60 / 1.6** | 0.65 | 1 / 12 / 3 / 84 | `last_pieces` 38, `middle_pieces` 26, `first_piece` 16 | `last_pieces` 34, `held` 27; 10 asked a faulty source |
+| 64 KiB, 4G, public | 0.3 | 0.11 / 0.13 / 0.32 | 0.11 / 0.13 / 0.45 | 0.78 / 0.90 / 1.4 | 0.79 / 0.91 / 1.4 | **0.80 / 0.92 / 1.9** | 1.0 | 0 / 22 / 2 / 75 | `middle_pieces` 39, `first_piece` 23, `last_pieces` 7 | `middle_pieces` 32, `held` 21 |
+| 64 KiB, 4G, NAT | 0.3 | 0.11 / 0.12 / 0.21 | 0.11 / 0.12 / 0.40 | 1.1 / 1.3 / 2.0 | 1.1 / 1.4 / 2.0 | **1.2 / 1.4 / 2.0** | 1.5 | 0 / 15 / 1 / 84 | `middle_pieces` 53, `first_piece` 14, `last_pieces` 13 | `middle_pieces` 73, `first_piece` 11 |
+| 64 KiB, 4G, symmetric NAT | 0.3 | 0.11 / 0.12 / 0.24 | 0.11 / 0.12 / 0.25 | 1.5 / 1.7 / 2.3 | 1.5 / 1.7 / 2.3 | **1.5 / 1.7 / 2.3** | 1.9 | 0 / 11 / 1 / 88 | `middle_pieces` 69, `first_piece` 12, `last_pieces` 5 | `middle_pieces` 70, `first_piece` 12; 8 asked a faulty source |
+| 64 KiB, weak 4G | 0.7\* | 0.14 / 0.16 / 0.27 | 0.14 / 0.17 / 0.46 | 1.6 / 1.8 / 2.7 | 1.7 / 1.9 / 2.7 | **1.7 / 1.9 / 2.8** | 2.3 | 1 / 43 / 5 / 51 | `middle_pieces` 40, `other_traffic` 4, `first_piece` 4 | `middle_pieces` 37, `pieces` 33; 10 asked a faulty source |
+| 64 KiB, LTE-M | 2.0\* | 0.19 / 0.23 / 0.91 | 0.19 / 0.24 / 1.2 | 2.9 / 3.2 / 4.6 | 2.9 / 3.2 / 4.6 | **3.0 / 3.3 / 4.7** | 3.6 | 0 / 68 / 3 / 29 | `first_piece` 12, `middle_pieces` 9, `other_traffic` 6 | `pieces` 42, `last_pieces` 19 |
+| 64 KiB, satellite | 1.0\* | 0.38 / 0.41 / 0.55 | 0.38 / 0.49 / 2.5 | 3.1 / 3.9 / 6.0 | 3.1 / 4.0 / 6.0 | **3.1 / 4.0 / 6.0** | 5.1 | 1 / 30 / 3 / 67 | `middle_pieces` 32, `first_piece` 24, `last_pieces` 7 | `last_pieces` 31, `middle_pieces` 23; 7 asked a faulty source |
+| 64 KiB, NB-IoT | 23\*; 99 | 2.9 / 5.0 / 9.2 | 3.4 / 6.0 / 17 | 118 / 132 / 154 | 118 / 132 / 154 | **118 / 132 / 154** | 143 | 0 / 23 / 0 / 77 | `other_traffic` 65, `first_piece` 5, `middle_pieces` 4 | `other_traffic` 71, `pieces` 15 |
+| 64 KiB, UHF | 55\*; 258 | 1.1 / 2.2 / 6.8 | 1.4 / 5.1 / 21 | 307 / 377 / 446 | 307 / 377 / 446 | **307 / 377 / 446** | 391 | 0 / 20 / 0 / 80 | `other_traffic` 73, `first_piece` 4 | `other_traffic` 76, `pieces` 14; 7 asked a faulty source |
+
+| | obstacle | first table | now | twice the limit | what stands in the way |
+|---|---|---|---|---|---|
+| 1 | Small orders on NB-IoT and UHF wait for retries | half 3.4 and 3.0 s; last 23 and 24 | 2.7 and 2.1; 20 and 22 | 16 s | A shorter queue makes bodies late under bursty loss ([forecast](queue-forecast.md)). The last UHF body went from 410 to 446 s |
+| 2 | 64 KiB on 4G waits for its sources | half 1.3 s; last 2.3 | 1.2; 2.3 | 0.6 s | The public uplinks. Those behind NAT are still unused ([busy sources](busy-sources.md)) |
+| 3 | Restarted peers wait for their start | 10 s | 2.8 | 0.4 s | Not traced beyond `held` and `other_header` |
+| 4 | The last LTE-M peer asks faulty sources | 8.6 s | 2.5 | 1.4 s | Nothing was changed for it, so the difference may be chance |
+| 5 | The last settled 4G peer | 0.7 to 1.2 s | 1.0 to 1.2 | 0.4 s | Behind NAT, `held` is now its largest share. The [reordering window](reordering-window.md) of commands explains at most 0.25 s of that |
+| 6 | The first 4G hop waits in its sender | 21% | 23% | | It is the hub's full uplink. Four other sequences of its packets gained nothing |

@@ -121,7 +121,7 @@ const (
 	ProblemWitnessConflict ProblemCode = "witness_conflict"
 	ProblemUploadExcessive ProblemCode = "upload_excessive"
 	ProblemListenFailed    ProblemCode = "listen_failed"
-	// ProblemSystemOrderUnapplied means that a system order is invalid, or has waited for 10 minutes.
+	// ProblemSystemOrderUnapplied means that a system order is invalid, has waited for 10 minutes, or took effect without the old witnesses.
 	ProblemSystemOrderUnapplied ProblemCode = "system_order_unapplied"
 	ProblemCellFault            ProblemCode = "cell_fault"
 	ProblemNoNeighbors          ProblemCode = "no_neighbors"

@@ -34,7 +34,7 @@ A spare with the old list has no address book. Nothing in the protocol can help 
 - **Witnesses that had nothing to copy.** A new witness copies from its own witnesses. Three that were enrolled only with each other counted as founders, and answered at once.
   In the simulated test, the image of an offline station then repeated a command on 3 of 3 seeds, and at most one of the three had an old head.
   A station cannot refuse such a list, since that is also what remains after the loss of all witnesses. Putting the old list into the order would need a drafter who knows each station's.
-  Now an old witness or an operator's peer that moves sends its tokens and heads first, and reports `applied` only after that. It does not cover an order whose groups leave out the old witnesses.
+  Now an old witness or an operator's peer that moves sends its tokens and heads first, and reports `applied` only after that. An order whose groups leave out the old witnesses gets only the heads (see below).
 - **Commands starved the move.** Each command begins a round of the registration, which voided the answers of the new list. With two commands a second and distant witnesses, 9 of 20 simulated seeds had not moved after 15 s.
   Counting a stored token for a minute left 1 of 20, since a round could still end between the read and the store. Postponing the next round while a candidate is being asked left 0 of 40, and needs no such memory.
 - **A device that awaited itself.** It recognized its own entry only by reaching itself. With a wrong address there, or a NAT without hairpinning, a list of one or two left it without a majority. The key now decides.
@@ -62,8 +62,10 @@ A device may register after the handover. With its slot of the move 295 s away, 
 That allows up to 1,000 handshakes a second at a new witness, which is calculated and not measured. A device that cannot reach the new witnesses remains (R282).
 
 A lost disk gets its old heads after a list without a handover, if the new witnesses have copied once or the station was online for the move (20 seeds).
-If they know only each other and it was offline, the head ends with the old witnesses, and the station cannot tell (R283, 30 of 30 seeds). An intact disk that has missed the head fares the same.
-No running peer has it by then, so a fix must make the old witnesses hand over for a list that does not target them. That is not built.
+If they knew only each other and it was offline, the head ended with the old witnesses, and the station could not tell (R283, 30 of 30 seeds).
+Now every peer that keeps all heads gives them to each list in force, whatever its targets. Its receipt is `held` until a majority lacks none, so `coverage --applied` waits for it.
+It sends no tokens for such a list, and confirms no start: a station can join the group after the handover, and a new witness records only one order for each old one. So R280 is unchanged.
+A station that moves without an answer or a recorded handover reports that a head may be missing. It cannot see a handover of heads alone, so it reports after one too.
 
 **A wrong list above a missed one.** An unconfirmed start alternates between the highest order and up to four superseded lists. Taking any that answers revived a cancelled list during an ordinary outage, and skipped a command.
 So it takes one only if a majority of its witnesses has handed over to it. That statement is not signed by them: it prevents mistakes, but a listed device can lie. A list without a handover must still be published again (R280).

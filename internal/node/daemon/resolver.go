@@ -90,7 +90,7 @@ func (d *Daemon) listContactEntries() witness.Entries {
 func (d *Daemon) watchContacts(core *peer.Peer) {
 	d.loop.paths.setContacts(core.GetContactEntries())
 	current, next := d.listWitnessAddresses(core)
-	texts := slices.Concat(current, next, d.options.Config.Pinned)
+	texts := slices.Concat(current, next, core.GetHandoverRecipients().ListAddresses(), d.options.Config.Pinned)
 	maps.DeleteFunc(d.hostNames, func(text string, _ *hostName) bool { return !slices.Contains(texts, text) })
 	for _, text := range texts {
 		if _, err := netip.ParseAddrPort(text); err != nil && d.hostNames[text] == nil && !d.loop.isStopped {

@@ -32,7 +32,12 @@ func (d *Daemon) listWitnessAddresses(core *peer.Peer) (current, next []string) 
 // describeSystemOrders sets status.Contacts, and adds the problems of unapplied. A spare's peer is healthy without its
 // predecessor's certificate, so only the receipt reports that order.
 func (d *Daemon) describeSystemOrders(status *client.Status, unapplied []system.Unapplied, uptime time.Duration) {
-	d.Call(func(_ time.Duration, core *peer.Peer) {
+	d.Call(func(now time.Duration, core *peer.Peer) {
+		if core.HasUnverifiedMove(now) {
+			(*problemList)(&status.Problems).add(client.ProblemSystemOrderUnapplied,
+				"this device took its witnesses without an answer from the old ones, so an order that only those had may be missing; "+
+					"unless they had applied the list, reissue its orders in force; a restart ends this report")
+		}
 		current, next := d.listWitnessAddresses(core)
 		status.Contacts, status.NextWitnesses = slices.Concat(current, d.options.Config.Pinned, d.options.Config.Cell.Bases), next
 	})

@@ -179,6 +179,8 @@ func (p *Peer) handleOrderChanged(entry *orderset.Entry) {
 	}
 	if entry.Targets.Matches(p.config.Certificate.ListTargets()) {
 		p.handleSubjectChanged(entry.Subject.String(), entry.ID)
+	} else if entry.Subject.String() == record.WitnessesSubject { // It may need a handover.
+		p.wakeSystemOrders()
 	}
 }
 

@@ -31,6 +31,7 @@ func (p *Peer) startSystemOrders(now time.Duration, state map[string][]byte) {
 		SaveState: p.saveState, ReadOrder: p.orderSet.Read, FetchBody: p.fetchPrunedOrder, VerifyCertificate: p.chain.VerifyCertificate,
 		DescribeListWait: p.witnesses.DescribeMove, OnListsChanged: p.handleListsChanged, OnCertificate: p.replaceCertificate,
 		GetEvidence: p.GetEvidence, OnHoldEnded: p.handleEvidenceChanged, CheckList: p.checkWitnessList, IterateLists: p.iterateWitnessLists,
+		ListOtherLists: p.listOtherWitnessLists,
 	})
 	if current, _ := p.system.GetWitnessLists(); current != nil {
 		p.updateContacts(now)
@@ -49,6 +50,27 @@ func (p *Peer) iterateWitnessLists(yield func(decision.Order) bool) {
 		entries = index.ListLower(highest[0], targets, 0, p.chain.GetValidity)
 	}
 }
+
+// listOtherWitnessLists is system.Config.ListOtherLists.
+func (p *Peer) listOtherWitnessLists() (orders []decision.Order) {
+	if !p.heads.NeedsFleetHeads() {
+		return nil
+	}
+	scope := orderset.Scope{IsAll: true, Subjects: []string{record.WitnessesSubject}}
+	for _, order := range p.describeOrders(p.orderSet.Index().ListHeads(scope, orderset.AnyTime, p.chain.GetValidity)) {
+		orders = append(orders, order.ToDecisionOrder())
+	}
+	for own := range p.iterateWitnessLists { // The move to the highest one includes a handover.
+		return slices.DeleteFunc(orders, func(order decision.Order) bool { return order.Rank == own.Rank })
+	}
+	return orders
+}
+
+// GetHandoverRecipients is system.Service.GetRecipients.
+func (p *Peer) GetHandoverRecipients() system.WitnessList { return p.system.GetRecipients() }
+
+// HasUnverifiedMove is witness.Service.HasUnverifiedMove.
+func (p *Peer) HasUnverifiedMove(now time.Duration) bool { return p.witnesses.HasUnverifiedMove(now) }
 
 // checkWitnessList applies the rules of a radio cell.
 func (p *Peer) checkWitnessList(list system.WitnessList) error {
@@ -86,8 +108,14 @@ func (p *Peer) handleListsChanged(now time.Duration, isReplaced bool) {
 	}
 }
 
-// GetContactEntries returns the configured addresses, of which an ordered list replaces the bootstrap ones, and the devices of the next list.
-func (p *Peer) GetContactEntries() (entries witness.Entries, candidates []witness.Candidate) {
+// GetContactEntries returns the configured addresses, of which an ordered list replaces the bootstrap ones, and the devices of the next list
+// and of the handovers.
+func (p *Peer) GetContactEntries() (witness.Entries, []witness.Candidate) {
+	entries, candidates, recipients := p.resolveContacts()
+	return entries, append(candidates, recipients...)
+}
+
+func (p *Peer) resolveContacts() (entries witness.Entries, candidates, recipients []witness.Candidate) {
 	entries = p.config.ContactEntries
 	if entries.Bootstrap == nil && entries.Pinned == nil {
 		entries.Bootstrap, entries.Pinned = slices.Collect(slices.Chunk(p.config.Bootstrap, 1)), slices.Collect(slices.Chunk(p.config.Pinned, 1))
@@ -109,23 +137,27 @@ func (p *Peer) GetContactEntries() (entries witness.Entries, candidates []witnes
 			entries.Bootstrap = append(entries.Bootstrap, resolveAddress(text))
 		}
 	}
-	for _, w := range next {
-		index := slices.IndexFunc(candidates, func(c witness.Candidate) bool { return c.Fingerprint == w.Fingerprint })
-		if index < 0 {
-			index, candidates = len(candidates), append(candidates, witness.Candidate{Name: w.Name, Fingerprint: w.Fingerprint})
+	resolveList := func(list system.WitnessList) (devices []witness.Candidate) {
+		for _, w := range list {
+			index := slices.IndexFunc(devices, func(c witness.Candidate) bool { return c.Fingerprint == w.Fingerprint })
+			if index < 0 {
+				index, devices = len(devices), append(devices, witness.Candidate{Name: w.Name, Fingerprint: w.Fingerprint})
+			}
+			devices[index].Addresses = append(devices[index].Addresses, resolveAddress(w.Address)...)
 		}
-		candidates[index].Addresses = append(candidates[index].Addresses, resolveAddress(w.Address)...)
+		return devices
 	}
+	candidates, recipients = resolveList(next), resolveList(p.system.GetRecipients())
 	maps.Copy(hostNames, entries.HostNames)
 	entries.HostNames = hostNames
-	return entries, candidates
+	return entries, candidates, recipients
 }
 
 // updateContacts must follow each change of GetContactEntries.
 func (p *Peer) updateContacts(now time.Duration) {
-	entries, candidates := p.GetContactEntries()
+	entries, candidates, recipients := p.resolveContacts()
 	bootstrap, own := slices.Concat(entries.Bootstrap...), p.config.Certificate.ComputeFingerprint()
-	for _, c := range candidates {
+	for _, c := range slices.Concat(candidates, recipients) {
 		if c.Fingerprint != own {
 			bootstrap = append(bootstrap, c.Addresses...)
 		}
@@ -148,6 +180,7 @@ func (p *Peer) updateContacts(now time.Duration) {
 	}
 	orderID, isSuperseded := p.system.GetNextOrder()
 	p.witnesses.SetCandidates(now, candidates, orderID, isSuperseded)
+	p.witnesses.SetRecipients(now, recipients)
 	p.checkpoints.HandleContactsChanged(now)
 }
 

@@ -296,7 +296,7 @@ func TestLostDiskGetsAnOldHeadAfterAListWithoutHandover(t *testing.T) {
 	}
 }
 
-// The list targets only the station's group, so the old witnesses hand nothing over.
+// The list targets only the station's group, so the old witnesses hand over without moving.
 func TestOfflineStationGetsAnOldHeadAfterAMoveToUnrelatedWitnesses(t *testing.T) {
 	for name, test := range map[string]struct{ isDiskLost, areOldWitnessesStopped bool }{
 		"lost disk, old witnesses stopped":   {true, true},
@@ -317,26 +317,69 @@ func TestOfflineStationGetsAnOldHeadAfterAMoveToUnrelatedWitnesses(t *testing.T)
 				f.station.host.Offline = true
 				order := f.signList(buildWitnessList(f.newWitnesses), "north")
 				f.publishAt(order, f.relays...)
-				f.Run(time.Minute)
+				f.waitForReceipt(order, survey.StateApplied, "", f.oldWitnesses...)
 				setOffline(test.areOldWitnessesStopped, f.oldWitnesses...)
 				expectedAction := "old head"
-				if f.station.host.Offline = false; test.isDiskLost {
+				if test.isDiskLost || test.areOldWitnessesStopped { // The start fences.
 					expectedAction += " again"
+				}
+				if f.station.host.Offline = false; test.isDiskLost {
 					f.wipeStore()
 				} else {
 					f.restartAsEnrolled()
 				}
 				f.waitForReceipt(order, survey.StateApplied, "", f.station)
-				if f.Run(moveDeadline); !test.areOldWitnessesStopped {
-					f.requireOutcome([]string{expectedAction})
-					return
+				f.Run(moveDeadline)
+				f.requireOutcome([]string{expectedAction})
+			})
+		})
+	}
+}
+
+func TestOldWitnessHoldsEachListForOtherDevicesUntilItHasHandedOver(t *testing.T) {
+	runSystemTest(t, func(f *systemFleet) {
+		f.enrollUnrelatedWitnesses()
+		unnamed := f.addPeers(1, wiredClass)
+		unnamed[0].config.Bootstrap = listAddresses(f.newWitnesses)
+		f.enrollAnew(unnamed[0])
+		head := f.signPlantOrder("old head", 0, record.Header{TargetGroups: []string{"east"}, IssuedAt: credentials.Epoch - 2*orderset.Retention.Milliseconds()})
+		f.publishAt(head, f.oldWitnesses...)
+		f.settle()
+		setOffline(true, f.newWitnesses[1:]...)
+		lower, higher := f.signList(buildWitnessList(unnamed), "east"), f.signList(buildWitnessList(f.newWitnesses), "south")
+		f.publishAt(lower, f.relays...)
+		f.publishAt(higher, f.relays...)
+		f.Run(time.Minute)
+		f.restart(f.oldWitnesses[0], f.relays...)
+		f.waitForReceipt(higher, survey.StateHeld, "hands over its heads", f.oldWitnesses...)
+		f.waitForReceipt(higher, survey.StateUntargeted, "", f.relays...)
+		setOffline(false, f.newWitnesses...)
+		f.Run(2 * moveDeadline)
+		f.waitForReceipt(lower, survey.StateApplied, "", f.oldWitnesses...)
+		f.waitForReceipt(higher, survey.StateApplied, "", f.oldWitnesses...)
+		f.requireDelivery(head, moveDeadline, append(unnamed, f.newWitnesses...)...)
+		f.requireWitnesses(f.oldWitnesses)
+	})
+}
+
+func TestStationReportsAMoveWithoutTheOldWitnesses(t *testing.T) {
+	for name, isHandedOver := range map[string]bool{"old witnesses lost": false, "handover": true} {
+		t.Run(name, func(t *testing.T) {
+			runSystemTest(t, func(f *systemFleet) {
+				f.enrollUnrelatedWitnesses()
+				f.station.host.Offline = true
+				setOffline(!isHandedOver, f.oldWitnesses...)
+				order := f.signList(buildWitnessList(f.newWitnesses))
+				if f.publishAt(order, f.relays...); isHandedOver {
+					f.waitForReceipt(order, survey.StateApplied, "", f.oldWitnesses...)
 				}
-				var violation error
-				if status := f.station.Status(f.Now()); len(f.station.actuator.actions) == 0 && status.Checkpoint.IsCurrent {
-					f.requireReports(testActuatorName)
-					violation = errors.New("the station lacks its head, is current, and reports nothing")
+				f.settle()
+				setOffline(true, f.oldWitnesses...)
+				f.restartAsEnrolled()
+				f.waitForReceipt(order, survey.StateApplied, "", f.station)
+				if isReported := f.station.HasUnverifiedMove(f.Now()); isReported == isHandedOver {
+					f.t.Errorf("HasUnverifiedMove is %t, expected %t", isReported, !isHandedOver)
 				}
-				knownbug.ExpectFailure(f.t, "R283", violation)
 			})
 		})
 	}

@@ -54,12 +54,15 @@ type Config struct {
 	VerifyCertificate func(*record.Certificate) error
 	// IterateLists yields the stored orders of record.WitnessesSubject for this device by descending rank, even superseded ones.
 	IterateLists iter.Seq[decision.Order]
+	// ListOtherLists returns by ascending rank the heads of record.WitnessesSubject, for any targets, except this device's own.
+	// It returns none unless the device keeps the heads of all targets.
+	ListOtherLists func() []decision.Order
 	// CheckList refuses a list that does not suit this device.
 	CheckList func(WitnessList) error
 	// DescribeListWait returns what the second result of GetWitnessLists waits for, or "" if it may replace the first.
 	DescribeListWait func() string
 
-	// OnListsChanged reports a change of GetWitnessLists. isReplaced means that the first result has changed.
+	// OnListsChanged reports a change of GetWitnessLists or GetRecipients. isReplaced means that the list in force has changed.
 	OnListsChanged func(now time.Duration, isReplaced bool)
 	OnCertificate  func(now time.Duration, certificate *record.Certificate)
 	// OnHoldEnded reports that IsHoldingOrders has become false.
@@ -75,6 +78,8 @@ type Service struct {
 	deadline              time.Duration
 	isHoldingOrders       bool
 	fallback              fallback
+	handovers             []*handover
+	recipients            WitnessList
 }
 
 // subject is the state of one subject of system orders.
@@ -137,6 +142,7 @@ func (s *Service) HandleTimer(now time.Duration) {
 			s.advanceSubject(now, sub)
 		}
 	}
+	s.advanceHandovers(now)
 	wasHolding, due := s.isHoldingOrders, &s.certificate.due
 	isApplying := due.rank != (record.Rank{}) && due.err == nil && s.certificate.retryAt <= due.since
 	if s.isHoldingOrders = isApplying || s.awaitsCertificateBody(now); wasHolding && !s.isHoldingOrders {
@@ -224,14 +230,20 @@ func (s *Service) handleRead(now time.Duration, sub *subject, result orderset.Re
 	if s.Wake(); due.rank.ID != result.ID {
 		return
 	}
-	envelope, err := record.DecodeEnvelope(s.config.Network, result.Envelope)
-	if due.isReading, due.isLoaded = false, err == nil && result.Err == nil; !due.isLoaded {
+	due.isReading = false
+	if due.header, due.payload, due.isLoaded = s.decodeResult(result); !due.isLoaded {
 		sub.retryAt = now + retryDelay
-		return
 	}
-	if due.header, due.payload = envelope.Header(), result.Payload; due.header.Body == nil {
-		due.payload = due.header.InlinePayload
+}
+
+func (s *Service) decodeResult(result orderset.ReadResult) (header *record.Header, payload []byte, isRead bool) {
+	envelope, err := record.DecodeEnvelope(s.config.Network, result.Envelope)
+	if err != nil || result.Err != nil {
+		return nil, nil, false
+	} else if header = envelope.Header(); header.Body == nil {
+		return header, header.InlinePayload, true
 	}
+	return header, result.Payload, true
 }
 
 // applyOrder takes the next step for the due order. It runs again after a change of the chain, which may know more issuers.
@@ -318,10 +330,15 @@ func (s *Service) GetReceipt(now time.Duration, order *actuator.Order) (state su
 	if order.Subject == s.certificate.name {
 		sub = &s.certificate
 	}
+	handoverWait, hasHandover := s.describeHandover(order.Rank.ID)
 	switch isApplied := order.Rank == sub.applied.rank; {
+	case handoverWait != "":
+		return survey.StateHeld, handoverWait
 	case isApplied && sub == &s.certificate && !s.usesOrderedCertificate():
 		return survey.StateSkipped, "'device install' has replaced this certificate"
 	case isApplied:
+		return survey.StateApplied, ""
+	case hasHandover && !order.Targets.Matches(s.config.Certificate.ListTargets()):
 		return survey.StateApplied, ""
 	case !order.Targets.Matches(s.config.Certificate.ListTargets()):
 		return survey.StateUntargeted, ""
@@ -369,12 +386,17 @@ type Unapplied struct {
 	Since  time.Duration
 }
 
-// ListUnapplied returns at most one order of each subject.
+// ListUnapplied returns at most one order of each subject for this device, and the lists whose handover is incomplete.
 func (s *Service) ListUnapplied() (orders []Unapplied) {
 	for _, sub := range s.listSubjects() {
 		if due := &sub.due; due.rank != (record.Rank{}) {
 			state, reason := s.describeDueOrder(sub)
 			orders = append(orders, Unapplied{due.rank.ID, sub.name, state, reason, due.since})
+		}
+	}
+	for _, h := range s.handovers {
+		if wait := h.describeWait(); wait != "" {
+			orders = append(orders, Unapplied{h.id, s.witnesses.name, survey.StateHeld, wait, h.since})
 		}
 	}
 	return orders

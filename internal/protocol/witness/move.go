@@ -26,6 +26,8 @@ const (
 	commandSlotTime = time.Millisecond
 	// maxMoveRetryDelay limits the backoff of the visits to a candidate, and so the idle cost of a wrong list.
 	maxMoveRetryDelay = 10 * time.Minute
+	// unverifiedMoveReportTime limits HasUnverifiedMove.
+	unverifiedMoveReportTime = 7 * 24 * time.Hour
 	// A link to a candidate stays open for a question that is due within candidateLinkRetention.
 	candidateLinkRetention = 10 * time.Second
 )
@@ -44,6 +46,8 @@ type move struct {
 	orderID record.OrderID
 	// A superseded list is taken only once isHandedOver: a majority of the present witnesses has moved to it.
 	isSuperseded, isHandedOver bool
+	// hasOldRecords means that a present witness has confirmed this start, has answered, or has handed over for this order.
+	hasOldRecords bool
 	// candidates omits this peer.
 	candidates []*candidate
 	// The candidates are asked from askAt on. Until oldListDeadline, the present witnesses may still reveal a later token,
@@ -99,7 +103,7 @@ func (s *Service) SetCandidates(now time.Duration, list []Candidate, orderID rec
 func (s *Service) beginMove(now time.Duration) {
 	st := &s.start
 	s.move = &move{askAt: now, oldListDeadline: now} // The start's wait has had no answer from a majority.
-	if st.registrar.IsConfirmed() {
+	if s.move.hasOldRecords = st.registrar.IsConfirmed(); s.move.hasOldRecords {
 		s.move.askAt += time.Duration(s.config.Certificate.Serial%moveSlotCount) * moveSlotTime
 		s.move.oldListDeadline = s.move.askAt + fence.MaxWaitTime
 	}
@@ -118,9 +122,9 @@ func (s *Service) hastenMove(now time.Duration) {
 	}
 }
 
-// omitCandidates removes from the overlay's bootstrap peers the addresses that only the next list has.
+// omitCandidates removes from the overlay's bootstrap peers the addresses that only the next list or a recipient has.
 func (s *Service) omitCandidates(configured []overlay.Contact) []overlay.Contact {
-	if s.move == nil {
+	if s.move == nil && len(s.recipients) == 0 {
 		return configured
 	}
 	present := slices.Concat(s.config.Entries.Bootstrap...)
@@ -155,6 +159,7 @@ func (s *Service) advanceMove(now time.Duration, oldMajority int, distinct []*co
 	majority := fence.CountMajority(len(m.candidates))
 	handoverCount, _ := registrar.CountHandovers()
 	m.isHandedOver = m.isHandedOver || handoverCount >= oldMajority
+	m.hasOldRecords = m.hasOldRecords || handoverCount > 0 || registrar.CountAnswers() > 0
 	// A fence skips commands, so the present witnesses get one more wait first.
 	fenceAt := m.askAt + fence.MaxWaitTime
 	if next.HasMajority = readCount >= majority && m.isEligible(); next.HasMajority && now < fenceAt && registrar.NeedsFence(oldMajority) {
@@ -208,6 +213,10 @@ func (s *Service) askCandidates(now time.Duration) {
 	// A list of this peer alone leaves it no witness to copy from.
 	hasMajority := s.countStoringCandidates() >= fence.CountMajority(len(m.candidates)) || len(m.candidates) == 0 && s.CanServe()
 	if m.isComplete = hasMajority && m.isEligible() && (registrar.IsStored() || now >= m.oldListDeadline); m.isComplete {
+		if !m.hasOldRecords {
+			s.config.Logger.Warn("moved without the old witnesses; an order that only they had is missing", "order_id", m.orderID.String())
+			s.unverifiedMoveUntil = now + unverifiedMoveReportTime
+		}
 		s.config.OnMoveCompleted()
 		s.wakeAt(now)
 	} else if hasMajority && now < m.oldListDeadline {
@@ -277,11 +286,12 @@ func (s *Service) findCandidate(l *link.Link) *candidate {
 	return nil
 }
 
-// isCandidateBusy reports whether a visit must stay open for the move.
+// isCandidateBusy reports whether a visit must stay open for the move or a recipient.
 func (s *Service) isCandidateBusy(now time.Duration, l *link.Link) bool {
-	return s.move != nil && slices.ContainsFunc(s.move.candidates, func(c *candidate) bool {
+	isBusy := func(c *candidate) bool {
 		return now < c.keptUntil && (c.link == l || c.link == nil && slices.Contains(c.Addresses, l.Address()))
-	})
+	}
+	return s.move != nil && slices.ContainsFunc(s.move.candidates, isBusy) || slices.ContainsFunc(s.recipients, isBusy)
 }
 
 // handleCandidateAnswer reports whether answer belongs to the move. Its error is proof of misbehavior.
@@ -337,6 +347,9 @@ func (s *Service) DescribeMove() string {
 	}
 	return fmt.Sprintf("awaits new witnesses, %d of %d (%s)", storedCount, majority, strings.Join(obstacles, ", "))
 }
+
+// HasUnverifiedMove reports whether this peer has recently taken a list without evidence that it has the old witnesses' heads.
+func (s *Service) HasUnverifiedMove(now time.Duration) bool { return now < s.unverifiedMoveUntil }
 
 // SetPins replaces Config.Pins, and discards the contacts of other devices.
 func (s *Service) SetPins(pins []record.DeviceFingerprint) {

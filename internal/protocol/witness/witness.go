@@ -95,6 +95,8 @@ type Config struct {
 	Compare func(now time.Duration, l *link.Link)
 	// OnStored reports that the remote peer of l has confirmed the record with the given ID prefix.
 	OnStored func(l *link.Link, prefix uint64)
+	// OnHandedOver reports that a device of SetRecipients has all heads of this peer.
+	OnHandedOver func(record.DeviceFingerprint)
 	// OnMoveCompleted reports that DescribeMove now returns "".
 	OnMoveCompleted func()
 	// OnEvidenceChanged reports a change of GetEvidence other than by the passing of time. isTimeChanged includes its Time.
@@ -110,10 +112,13 @@ type Service struct {
 	directory      directory
 	start          start
 	move           *move // nil unless another list of witnesses is due
+	recipients     []*candidate
 	server         server
 	confirmations  confirmations
 	republications republications
 	clients        link.Table[client]
+
+	unverifiedMoveUntil time.Duration
 }
 
 // client is the state of a link on which this peer answers requests of KindStorageRequest or pages.
@@ -127,7 +132,7 @@ const clientTimeout = time.Minute
 
 // New returns a Service that starts to ask at its first HandleTimer.
 func New(now time.Duration, config Config) *Service {
-	s := &Service{config: config, deadline: now}
+	s := &Service{config: config, deadline: now, unverifiedMoveUntil: wire.Past}
 	s.config.State, s.config.Journal, s.config.Published = nil, nil, nil
 	s.restoreDirectory(config.State[DirectoryStateName])
 	s.restoreStart(now, config.Journal)
@@ -206,7 +211,8 @@ func (s *Service) IsBusy(now time.Duration, l *link.Link) bool {
 
 // Wake makes the Service reconsider unfinished work, after a change of the links, the chain or the log.
 func (s *Service) Wake(now time.Duration) {
-	if s.needsHead() || s.start.isActive || s.move != nil || s.config.Heads.IsDue(now) || len(s.confirmations.jobs) > 0 || s.clients.Len() > 0 {
+	if s.needsHead() || s.start.isActive || s.move != nil || len(s.recipients) > 0 ||
+		s.config.Heads.IsDue(now) || len(s.confirmations.jobs) > 0 || s.clients.Len() > 0 {
 		s.wakeAt(now)
 	}
 }
@@ -238,6 +244,7 @@ func (s *Service) HandleTimer(now time.Duration) {
 	s.saveRepublications()
 	s.answerWatches(now)
 	s.advanceStart(now)
+	s.advanceRecipients(now)
 }
 
 // send sends a message that the remote peer waits for, with a second copy if that is cheap for both.

@@ -98,6 +98,9 @@ func (c *Consumer) retryRequest(ctx context.Context, request func(opening) error
 	return c.client.retryWhileUnavailable(ctx, func() error {
 		used := c.getOpening()
 		err := request(used)
+		if HasCode(err, CodeConsumerReplaced) && c.hasReopened(used) { // A concurrent request of this process has replaced used.
+			return request(c.getOpening())
+		}
 		if refusal, isRefusal := errors.AsType[*Error](err); !isRefusal || !refusal.Reopen {
 			return err
 		}
@@ -112,6 +115,13 @@ func (c *Consumer) getOpening() opening {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.opening
+}
+
+// hasReopened waits for a call of reopen that is in progress, and reports whether used is no longer the present opening.
+func (c *Consumer) hasReopened(used opening) bool {
+	c.reopenMutex.Lock()
+	defer c.reopenMutex.Unlock()
+	return c.getOpening() != used
 }
 
 // reopen replaces the opening lost, unless another goroutine has done so.
@@ -217,10 +227,10 @@ func (c *Consumer) isOutdated(ctx context.Context, delivery Delivery) bool {
 
 // requestDelivery sends the queued results in a request that does not wait, so that their confirmation does not either.
 func (c *Consumer) requestDelivery(ctx, extended context.Context, used opening, waitTime time.Duration, busySubjects []string) (Delivery, error) {
-	if applied := c.listQueued(used); len(applied) > 0 {
-		delivery, err := c.requestNext(ctx, extended, c.buildNextPath(used, 0, busySubjects), NextRequest{applied})
+	if queued := c.listQueued(used); len(queued) > 0 {
+		delivery, err := c.requestNext(ctx, extended, c.buildNextPath(used, 0, busySubjects), buildNextRequest(queued))
 		if err == nil && !delivery.Unsynced {
-			c.removeQueued(applied...)
+			c.removeQueued(queued...)
 		}
 		if err != nil || delivery.Attempt != 0 || ctx.Err() != nil {
 			return delivery, err
@@ -286,7 +296,7 @@ func (c *Consumer) Acknowledge(ctx context.Context, acknowledgement Acknowledgem
 	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err == nil && acknowledgement.Result != ResultRunning && c.handouts[acknowledgement.ID] == handed {
+	if isFinal := acknowledgement.Result != ResultRunning && acknowledgement.Result != ResultObserved; err == nil && isFinal && c.handouts[acknowledgement.ID] == handed {
 		delete(c.handouts, acknowledgement.ID)
 		c.discardQueued(acknowledgement.ID)
 	}

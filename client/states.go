@@ -40,6 +40,8 @@ type StationStateList struct {
 	States []StationState `json:"states"`
 	// Cursor continues the list. Nothing has changed since then if States is empty.
 	Cursor uint64 `json:"cursor,string"`
+	// RevokedKeyPrefixes has the KeyPrefix of every revoked device, if States is empty.
+	RevokedKeyPrefixes []string `json:"revoked_key_prefixes,omitempty"`
 	// SaveError is not empty while this peer cannot write the states to its disk.
 	SaveError string `json:"save_error,omitempty"`
 	// LostUntil is that of SavedResultList.
@@ -47,7 +49,6 @@ type StationStateList struct {
 }
 
 // ListStationStates returns the next states that have changed after cursor, which starts at 0. It asks no station.
-func (c *Client) ListStationStates(ctx context.Context, cursor uint64) (listed StationStateList, err error) {
-	err = c.Call(ctx, http.MethodGet, "/v1/states?after="+strconv.FormatUint(cursor, 10), nil, &listed)
-	return listed, err
+func (c *Client) ListStationStates(ctx context.Context, cursor uint64) (StationStateList, error) {
+	return callEndpoint[StationStateList](ctx, c, http.MethodGet, "/v1/states?after="+strconv.FormatUint(cursor, 10), nil)
 }

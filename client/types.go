@@ -43,6 +43,8 @@ type Order struct {
 	Rank string `json:"rank"`
 	// Tombstone is true for an order that supersedes the lower ones of its subject, and that no actuator gets.
 	Tombstone bool `json:"tombstone,omitempty"`
+	// Compressed is true for an order that peers store and relay compressed. Payload is always expanded.
+	Compressed bool `json:"compressed,omitempty"`
 	// Targeted is true if the order has no targets, or names this device or one
 	// of its groups.
 	Targeted bool `json:"targeted"`
@@ -60,8 +62,8 @@ type Order struct {
 	// Held is empty, or says what the order would wait for at a consumer that has got nothing yet.
 	// A Consumer never receives a held order.
 	Held string `json:"held,omitempty"`
-	// Unavailable is empty, or says why Payload is nil: PayloadPruned or
-	// PayloadDamaged. A Consumer never receives such an entry.
+	// Unavailable is empty, or says why Payload is nil: PayloadPruned, PayloadDamaged
+	// or PayloadMalformed. A Consumer never receives such an entry.
 	Unavailable string `json:"unavailable,omitempty"`
 }
 
@@ -73,6 +75,8 @@ const (
 	PayloadIncomplete = "incomplete"
 	// PayloadDamaged lasts until the peer has fetched the order again.
 	PayloadDamaged = "damaged"
+	// PayloadMalformed means that a compressed payload does not expand to its signed size. The order fails at every consumer.
+	PayloadMalformed = "malformed"
 )
 
 // The values of Order.Held.
@@ -110,6 +114,8 @@ type ConsumerOptions struct {
 	IncludeExpired    bool `json:"include_expired,omitempty"`
 	// IncludeRecovered admits the commands from before a fence.
 	IncludeRecovered bool `json:"include_recovered,omitempty"`
+	// AllTargets gives an observer the orders of other devices too, and retries those that are superseded. It requires Display.
+	AllTargets bool `json:"all_targets,omitempty"`
 	// StartAtEnd makes a new consumer ignore the orders that the log already holds. It has no effect on an
 	// existing consumer, nor on an actuator of a device that has lost its disk, where the name may have existed.
 	StartAtEnd bool `json:"start_at_end,omitempty"`
@@ -138,6 +144,8 @@ const (
 	MaxRunningCount = 64
 	// MaxWaitingCount is the value at which ConsumerStatus.WaitingCount saturates.
 	MaxWaitingCount = 1000
+	// MaxValueSize is the length in bytes of the longest Acknowledgement.Value.
+	MaxValueSize = 24
 )
 
 // ConsumerStatus describes a named durable consumer.
@@ -233,6 +241,10 @@ const (
 	ResultUnstarted Result = "unstarted"
 	// ResultDismissed resolves an UnresolvedOrder and ends its retries. Its outcome stays in receipts.
 	ResultDismissed Result = "dismissed"
+	// ResultInterrupted ends an attempt with an unknown effect. A setpoint that is superseded then counts as skipped.
+	ResultInterrupted Result = "interrupted"
+	// ResultObserved only replaces the Value, Drifted and Unreadable of an order whose attempt has ended.
+	ResultObserved Result = "observed"
 )
 
 // Acknowledgement completes a Delivery.
@@ -241,6 +253,13 @@ type Acknowledgement struct {
 	Result Result `json:"result,omitempty"`
 	// Attempt, unless it is 0, is Delivery.Attempt. It keeps a repeated request from ending a later attempt.
 	Attempt uint32 `json:"attempt,omitempty"`
+	// Value is the equipment's state, such as "40", for the receipts of state surveys. A result with over MaxValueSize bytes
+	// is recorded with the value "(too long)".
+	Value string `json:"value,omitempty"`
+	// Drifted, with ResultObserved, means that the equipment has left the state of an applied setpoint.
+	Drifted bool `json:"drifted,omitempty"`
+	// Unreadable, with ResultObserved, means that the equipment's state is unknown.
+	Unreadable bool `json:"unreadable,omitempty"`
 	// Reason explains a failure. The peer keeps its first 200 bytes.
 	Reason string `json:"reason,omitempty"`
 	// Retry, with ResultFailed, asks for the order again after a delay, until it is superseded or

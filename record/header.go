@@ -32,8 +32,12 @@ type Header struct {
 	// OneShot marks a command, which runs at most once and supersedes no other order.
 	OneShot bool
 	// Tombstone marks a setpoint without a payload, which no actuator gets.
-	Tombstone   bool
-	PayloadSize int
+	Tombstone bool
+	// System marks an order for the peer itself. It requires IsSystemSubject, and excludes OneShot and ExpiresAt.
+	System bool
+	// ExpandedSize is 0, or the size of the payload after ExpandPayload. The next three fields describe it before that.
+	ExpandedSize int
+	PayloadSize  int
 	// InlinePayload is the payload if Body is nil.
 	InlinePayload []byte
 	Body          *BodyCommitment

@@ -51,23 +51,21 @@ create'. Without a TLS certificate, it listens only on a loopback address.`,
 	flags.StringVar(&options.KeyPath, "tls-key", "", "PEM `FILE` with its private key")
 	flags.StringArrayVar(&options.URLs, "url", nil, "`URL` that administrators use, behind a proxy or tunnel (repeatable; default: from the certificate or --listen)")
 	flags.StringVar(&options.WebhookURL, "webhook", "", "`URL` that gets a JSON request for each notification (default: $"+webhookVariable+")")
+	flags.StringVar(&options.MapPath, "map", "", mapFlagUsage)
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	command.AddCommand(newTokenCommand())
 	return command
 }
 
 func newTokenCommand() *cobra.Command {
-	var dataDirectory string
 	var isReadOnly, isJSON bool
 	newCommand := func(use, summary string, argumentCount int, run func(*cobra.Command, string, []string) error) *cobra.Command {
-		command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(argumentCount), RunE: func(command *cobra.Command, names []string) error {
+		return newPeerCommand(use, summary, cobra.ExactArgs(argumentCount), func(command *cobra.Command, dataDirectory string, names []string) error {
 			if _, err := datadir.Directory(dataDirectory).LoadCertificate(); err != nil {
 				return fmt.Errorf("%w; check --data", err)
 			}
 			return run(command, console.GetStateDirectory(dataDirectory), names)
-		}}
-		addDataFlag(command, &dataDirectory)
-		return command
+		})
 	}
 	create := newCommand("create --data DIR NAME", "Print a new token, which cannot be shown again", 1, func(command *cobra.Command, directory string, names []string) error {
 		role := console.RoleOperator

@@ -23,9 +23,13 @@ import (
 )
 
 func newConsumerCommand() *cobra.Command {
-	return newParentCommand("consumer", "Hand orders to an executable or an MQTT broker, and manage consumers",
-		newConsumerExecCommand(), newConsumerMQTTCommand(), newConsumerListCommand(), newConsumerDismissCommand(), newConsumerDeleteCommand())
+	return newParentCommand("consumer", "Hand orders to an executable, an MQTT broker or a PLC, and manage consumers",
+		newConsumerExecCommand(), newConsumerMQTTCommand(), newConsumerModbusCommand(),
+		newReportCommand("list --data DIR [--json]", "List the consumers of a running peer", (*client.Client).ListConsumers, writeConsumers),
+		newConsumerDismissCommand(), newConsumerDeleteCommand())
 }
+
+const consumerNameUsage = "`NAME` under which the peer keeps the consumer's position"
 
 // consumerFlags are common to the commands that run a consumer.
 type consumerFlags struct {
@@ -38,15 +42,21 @@ type consumerFlags struct {
 }
 
 func (f *consumerFlags) addTo(command *cobra.Command) {
-	addConsumerNameFlags(command, &f.dataDirectory, &f.name)
+	addDataFlag(command, &f.dataDirectory)
+	addRequiredFlag(command, &f.name, "name", consumerNameUsage)
 	flags := command.Flags()
 	flags.StringArrayVar(&f.options.Subjects, "subject", nil, "only subjects that match `PATTERN`, where '*' is any text; repeatable")
 	flags.StringArrayVar(&f.options.Groups, "group", nil, "obey only this `GROUP` of the device, and orders to the device or to all; repeatable")
+	flags.BoolVar(&f.options.StartAtEnd, "start-at-end", false, "if the consumer is new, ignore the orders already in the log")
+	flags.DurationVar(&f.retryDelay, "retry-delay", time.Second, "delay after the first failed attempt; it doubles up to 15s")
+}
+
+// addRepetitionFlags adds the flags with which a consumer can get an order that is outdated or has run.
+func (f *consumerFlags) addRepetitionFlags(command *cobra.Command) {
+	flags := command.Flags()
 	flags.BoolVar(&f.options.IncludeSuperseded, "include-superseded", false, "observe the log in sequence, superseded orders included; never for equipment")
 	flags.BoolVar(&f.options.IncludeExpired, "include-expired", false, "do not skip expired orders")
 	flags.BoolVar(&f.options.IncludeRecovered, "include-recovered", false, "do not skip the commands from before a fence, which may have run")
-	flags.BoolVar(&f.options.StartAtEnd, "start-at-end", false, "if the consumer is new, ignore the orders already in the log")
-	flags.DurationVar(&f.retryDelay, "retry-delay", time.Second, "delay after the first failed attempt; it doubles up to 15s")
 	flags.BoolVar(&f.isOneShotRetried, "retry-one-shot", false, "also repeat a one-shot command that failed or was interrupted, which may run it twice")
 }
 
@@ -93,7 +103,8 @@ func newConsumerExecCommand() *cobra.Command {
 		Short: "Run an executable for each order",
 		Long: "Run an executable for each order, with the payload on standard input and metadata in\n" +
 			"QUORUMCAST_* environment variables. Exit status 0 reports the order as applied. A failed order is\n" +
-			"retried until it is superseded or expires, unless it is a one-shot command.",
+			"retried until it is superseded or expires, unless it is a one-shot command. A line\n" +
+			"QUORUMCAST_VALUE=TEXT on standard error reports the equipment's state.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if options.Timeout <= 0 || options.Concurrency < 1 || options.Concurrency > client.MaxRunningCount {
@@ -111,33 +122,13 @@ func newConsumerExecCommand() *cobra.Command {
 		},
 	}
 	flags.addTo(command)
+	flags.addRepetitionFlags(command)
 	command.Flags().SetInterspersed(false) // Flags after the executable are its own.
 	command.Flags().DurationVar(&options.Timeout, "timeout", time.Minute, "kill an attempt after this time")
 	command.Flags().Uint32Var(&options.MaxAttempts, "max-attempts", 0, "stop retrying an order after this many attempts (default: no limit)")
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 16, "handlers that may run at once; another subject starts only after one has run for 2s")
-	return command
-}
-
-func newConsumerListCommand() *cobra.Command {
-	var dataDirectory string
-	var isJSON bool
-	command := &cobra.Command{
-		Use:   "list --data DIR [--json]",
-		Short: "List the consumers of a running peer",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			peer := client.New(dataDirectory)
-			consumers, err := peer.ListConsumers(command.Context())
-			if err != nil {
-				return err
-			} else if isJSON {
-				return writeJSON(command.OutOrStdout(), consumers)
-			}
-			return writeConsumers(command.OutOrStdout(), consumers)
-		},
-	}
-	addDataFlag(command, &dataDirectory)
-	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	command.Flags().BoolVar(&options.IsPreempting, "preempt", false, "kill a running handler once its order is superseded, or after 2 s if it delays a later command")
+	command.MarkFlagsMutuallyExclusive("preempt", "include-superseded")
 	return command
 }
 
@@ -166,12 +157,9 @@ func writeConsumers(output io.Writer, consumers []client.ConsumerStatus) error {
 }
 
 func newConsumerDismissCommand() *cobra.Command {
-	var dataDirectory, name string
-	command := &cobra.Command{
-		Use:   "dismiss --data DIR --name NAME ORDER_ID...",
-		Short: "Stop retrying failed orders, and stop listing unresolved ones as problems",
-		Args:  cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, ids []string) error {
+	var name string
+	command := newPeerCommand("dismiss --data DIR --name NAME ORDER_ID...", "Stop retrying failed orders, and stop listing unresolved ones as problems",
+		cobra.MinimumNArgs(1), func(command *cobra.Command, dataDirectory string, ids []string) error {
 			peer := client.New(dataDirectory)
 			for _, id := range ids {
 				if err := peer.DismissOrder(command.Context(), name, id); err != nil {
@@ -179,29 +167,17 @@ func newConsumerDismissCommand() *cobra.Command {
 				}
 			}
 			return nil
-		},
-	}
-	addConsumerNameFlags(command, &dataDirectory, &name)
+		})
+	addRequiredFlag(command, &name, "name", consumerNameUsage)
 	return command
 }
 
-func addConsumerNameFlags(command *cobra.Command, dataDirectory, name *string) {
-	addDataFlag(command, dataDirectory)
-	command.Flags().StringVar(name, "name", "", "`NAME` under which the peer keeps the consumer's position")
-	requireFlags(command, "name")
-}
-
 func newConsumerDeleteCommand() *cobra.Command {
-	var dataDirectory, name string
-	command := &cobra.Command{
-		Use:   "delete --data DIR --name NAME",
-		Short: "Discard a consumer's position and results",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			peer := client.New(dataDirectory)
-			return peer.DeleteConsumer(command.Context(), name)
-		},
-	}
-	addConsumerNameFlags(command, &dataDirectory, &name)
+	var name string
+	command := newPeerCommand("delete --data DIR --name NAME", "Discard a consumer's position and results",
+		cobra.NoArgs, func(command *cobra.Command, dataDirectory string, _ []string) error {
+			return client.New(dataDirectory).DeleteConsumer(command.Context(), name)
+		})
+	addRequiredFlag(command, &name, "name", consumerNameUsage)
 	return command
 }

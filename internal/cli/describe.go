@@ -10,6 +10,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -45,6 +46,7 @@ type orderDescription struct {
 	TargetGroups  []string         `json:"target_groups,omitempty"`
 	OneShot       bool             `json:"one_shot"`
 	Tombstone     bool             `json:"tombstone,omitempty"`
+	Compressed    bool             `json:"compressed,omitempty"`
 	Version       int64            `json:"version"`
 	ExpiresAt     client.Timestamp `json:"expires_at,omitzero"`
 	PayloadSHA256 record.Hash      `json:"payload_sha256"`
@@ -52,6 +54,7 @@ type orderDescription struct {
 	// StationCount is the number of targeted devices in fleet, a local roster. Both are nil without one.
 	StationCount *int `json:"station_count,omitempty"`
 	fleet        *roster.Roster
+	chain        *record.Chain
 	header       *record.Header
 	now          time.Time
 }
@@ -77,8 +80,28 @@ type quorumDescription struct {
 	Missing    []string `json:"missing"`
 }
 
+// documentDescription describes a record, a batch, a chain or a certificate. Its fields are its JSON form.
+type documentDescription interface {
+	print(output io.Writer, isFull bool)
+}
+
+// describeDocument decodes a record or a batch for display. chain and fleet may be nil.
+func describeDocument(chain *record.Chain, document *record.Document, fleet *roster.Roster, now time.Time) (documentDescription, error) {
+	if document.IsBatch() {
+		return describeBatch(chain, document, fleet, now)
+	}
+	description, err := describeRecord(chain, document.Files()[0], now)
+	if err == nil {
+		description.nameDevices(fleet)
+	}
+	return description, err
+}
+
 // describeRecord decodes file for display. With a nil chain, signers are not named.
 func describeRecord(chain *record.Chain, file *record.File, now time.Time) (*recordDescription, error) {
+	if err := file.CheckPayload(); err != nil {
+		return nil, fmt.Errorf("order %s: %w", file.ID(), err)
+	}
 	description := &recordDescription{
 		Type: file.Type().String(), ID: file.ID(), NetworkID: file.NetworkID(), Generation: file.Generation(),
 		IssuedAt: client.Timestamp{Time: time.UnixMilli(file.IssuedAt())}, Signatures: []signatureDescription{}, now: now,
@@ -97,6 +120,7 @@ func describeRecord(chain *record.Chain, file *record.File, now time.Time) (*rec
 	var extensions []record.Extension
 	if header := file.Header(); header != nil {
 		extensions, description.orderDescription = header.Extensions, describeOrderHeader(header, now)
+		description.chain = chain
 		description.PayloadSHA256, description.Payload = sha256.Sum256(file.Payload()), append([]byte{}, file.Payload()...)
 	} else if amendment := file.Amendment(); amendment != nil {
 		extensions, description.amendmentDescription = amendment.Extensions, &amendmentDescription{
@@ -105,9 +129,7 @@ func describeRecord(chain *record.Chain, file *record.File, now time.Time) (*rec
 	} else {
 		extensions, description.Rotation = file.Rotation().Extensions, describeRotation(file.Rotation(), outgoing)
 	}
-	for _, extension := range extensions {
-		description.Extensions = append(description.Extensions, fmt.Sprintf("%+v", extension))
-	}
+	description.Extensions = slicesx.Map(extensions, func(extension record.Extension) string { return fmt.Sprintf("%+v", extension) })
 	return description, nil
 }
 
@@ -115,23 +137,14 @@ func describeRecord(chain *record.Chain, file *record.File, now time.Time) (*rec
 func describeOrderHeader(header *record.Header, now time.Time) *orderDescription {
 	return &orderDescription{
 		Subject: header.Subject, TargetGroups: header.TargetGroups, OneShot: header.OneShot, Tombstone: header.Tombstone,
-		Version: header.GetVersion(), ExpiresAt: client.NewTimestamp(header.ExpiresAt), header: header, now: now,
+		Version: header.GetVersion(), ExpiresAt: client.NewTimestamp(header.ExpiresAt), Compressed: header.IsCompressed(), header: header, now: now,
 	}
 }
 
-func describeQuorums(quorums []record.Quorum) (descriptions []quorumDescription) {
-	for _, quorum := range quorums {
-		descriptions = append(descriptions, quorumDescription{quorum.Generation, quorum.Threshold, listNames(quorum.Signed), listNames(quorum.Missing)})
-	}
-	return descriptions
-}
-
-func listNames(administrators []record.Administrator) []string {
-	names := make([]string, len(administrators))
-	for index, administrator := range administrators {
-		names[index] = administrator.Name
-	}
-	return names
+func describeQuorums(quorums []record.Quorum) []quorumDescription {
+	return slicesx.Map(quorums, func(quorum record.Quorum) quorumDescription {
+		return quorumDescription{quorum.Generation, quorum.Threshold, record.ListNames(quorum.Signed), record.ListNames(quorum.Missing)}
+	})
 }
 
 // nameDevices resolves the targets of an order, or the keys of a revocation, in fleet, which may be nil.
@@ -207,11 +220,8 @@ func (d *recordDescription) listKeyLines() (lines []string) {
 	return lines
 }
 
-func listQuorumLines(quorums []quorumDescription) (lines []string) {
-	for _, quorum := range quorums {
-		lines = append(lines, quorum.String())
-	}
-	return lines
+func listQuorumLines(quorums []quorumDescription) []string {
+	return slicesx.Map(quorums, quorumDescription.String)
 }
 
 // summarizeDocument returns one line that identifies document among several.
@@ -247,21 +257,20 @@ func (d *orderDescription) printFields(output io.Writer) {
 
 func (d *orderDescription) print(output io.Writer, isFull bool) {
 	d.printFields(output)
-	if !d.Tombstone {
+	if d.hasSystemPayload() {
+		d.printSystemChange(output)
+	} else if !d.Tombstone {
 		printField(output, "Payload", "%s", d.formatPayloadDigest())
 		printPayload(output, d.Payload, maxPayloadRowCount, isFull)
 	}
 	printOrderWarnings(output, []*record.Header{d.header}, d.now)
 }
 
-func (d *orderDescription) listTargetLabels() (labels []string) {
+func (d *orderDescription) listTargetLabels() []string {
 	if len(d.TargetGroups) == 0 {
 		return []string{"every device"}
 	}
-	for _, target := range d.TargetGroups {
-		labels = append(labels, formatTarget(target, d.TargetGroups, d.fleet))
-	}
-	return labels
+	return slicesx.Map(d.TargetGroups, func(target string) string { return formatTarget(target, d.TargetGroups, d.fleet) })
 }
 
 func (d *orderDescription) formatPayloadDigest() string {
@@ -284,10 +293,9 @@ func printPayload(output io.Writer, payload []byte, maxRowCount int, isFull bool
 
 func (d *amendmentDescription) print(output io.Writer, isFull bool) {
 	printField(output, "Reason", `"%s"`, display.Escape(d.Reason))
-	devices := make([]string, len(d.RevokedDevices))
-	for index, key := range d.RevokedDevices {
-		devices[index] = strings.TrimSpace("device " + key.String() + " " + display.Escape(d.deviceNames[key]))
-	}
+	devices := slicesx.Map(d.RevokedDevices, func(key record.DeviceKey) string {
+		return strings.TrimSpace("device " + key.String() + " " + display.Escape(d.deviceNames[key]))
+	})
 	printList(output, "Revokes", devices, isFull)
 	printList(output, "Adopts", d.AdoptedOrders, isFull)
 }

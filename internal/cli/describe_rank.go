@@ -29,7 +29,7 @@ func formatVersion(header *record.Header) string {
 	return fmt.Sprintf("%d: it ranks as if issued at %s, %s after its issue time", header.GetVersion(), formatTime(header.GetVersion()), leadText)
 }
 
-// printRankFields writes nothing for a setpoint or command whose version is its issue time.
+// printRankFields writes nothing for an uncompressed setpoint or command whose version is its issue time.
 func printRankFields(output io.Writer, header *record.Header) {
 	if hasOwnVersion(header) {
 		printField(output, "Version", "%s", formatVersion(header))
@@ -37,14 +37,24 @@ func printRankFields(output io.Writer, header *record.Header) {
 	if header.Tombstone {
 		printField(output, "TOMBSTONE", tombstoneMeaning)
 	}
+	if header.IsCompressed() {
+		printField(output, "Compressed", "from %d to %d bytes", header.ExpandedSize, header.PayloadSize)
+	}
 }
 
 // listOrderWarnings returns the reasons why an order may not take effect although it is authorized.
 func listOrderWarnings(header *record.Header, now time.Time) (warnings []string) {
-	if header.Tombstone {
+	switch {
+	case header.System:
+		warnings = append(warnings, "a system order needs an upgraded fleet: a station of a release without ranks refuses it, "+
+			"and keeps its witnesses and its certificate; 'quorumcast coverage' shows the stations' releases")
+	case header.Tombstone:
 		warnings = append(warnings, "a tombstone needs an upgraded fleet: a station of a release without ranks refuses it, "+
 			"and still acts on the cancelled order; 'quorumcast coverage' shows the stations' releases")
-	} else if hasOwnVersion(header) {
+	case header.IsCompressed():
+		warnings = append(warnings, "a compressed order needs an upgraded fleet: a station of a release without ranks refuses it, "+
+			"and keeps the earlier order; 'quorumcast coverage' shows the stations' releases")
+	case hasOwnVersion(header):
 		warnings = append(warnings, "this version needs an upgraded fleet: a station of a release without ranks compares issue times, "+
 			"and may keep the earlier order; 'quorumcast coverage' shows the stations' releases")
 	}

@@ -17,15 +17,18 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
+const compressUsage = "compress each payload that gets smaller, which halves the time of a large table on a radio link; needs an upgraded fleet"
+
 type orderOptions struct {
 	targetOptions
+	mapFlag
 	knownOrderOptions
 	consoleOptions
 	chainPath, payloadPath, sheetPath, outputPath string
 	subject, issuedAt, expiresAt                  string
 	expiresIn                                     time.Duration
 	groups, devices                               []string
-	isOneShot, hasNoExpiry                        bool
+	isOneShot, hasNoExpiry, compresses            bool
 }
 
 func newOrderCommand() *cobra.Command {
@@ -48,29 +51,34 @@ SHEET is CSV or tab-separated text, with a header and one order in each row:
   expires                  a duration such as 30m, an RFC 3339 time, or never
 
 Only the subject and the payload are required; the flags supply the rest. The batch
-is one file, which sign, inspect, verify, merge and publish take like a record.`,
+is one file, which sign, inspect, verify, merge and publish take like a record.
+
+Two subjects are system orders, which the daemons apply. Both need the roster:
+  quorumcast/witnesses     the payload lists NAME@HOST:PORT of each new witness
+  quorumcast/certificate   the payload "roster" sends the targets their new certificates`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runOrderCreate(command, &options) },
 	}
 	flags := create.Flags()
-	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
+	addRequiredFlag(create, &options.chainPath, "chain", "current `CHAIN` file")
 	flags.StringVar(&options.subject, "subject", "", "`TEXT` that names what the order controls; a later setpoint with the same subject supersedes this one")
 	flags.StringVar(&options.payloadPath, "payload", "", "`FILE` of up to 65536 bytes, or - for standard input")
 	flags.StringVar(&options.sheetPath, "from", "", "`SHEET` of orders, or - for standard input")
-	flags.StringVar(&options.outputPath, "out", "", "`RECORD` file to write")
+	addRequiredFlag(create, &options.outputPath, "out", "`RECORD` file to write")
 	flags.StringArrayVar(&options.groups, "group", nil, "device `GROUP` that the order targets (repeatable; default: every device)")
 	flags.StringArrayVar(&options.devices, "device", nil, "`NAME` of a device that the order targets (repeatable)")
 	flags.BoolVar(&options.isOneShot, "one-shot", false, "a command, which runs at most once and supersedes no other order")
 	flags.DurationVar(&options.expiresIn, "expires-in", 0, fmt.Sprintf("`DURATION` of validity, such as 30m or 12h (default: %s with --one-shot, otherwise no expiry)", drafting.DefaultOneShotLifetime))
 	flags.StringVar(&options.expiresAt, "expires-at", "", "end of validity, as an RFC 3339 `TIME`")
 	flags.BoolVar(&options.hasNoExpiry, "no-expiry", false, "a one-shot command never expires")
+	flags.BoolVar(&options.compresses, "compress", false, compressUsage)
 	flags.StringVar(&options.issuedAt, "issued-at", "", "issue `TIME` in RFC 3339 (default: now)")
 	flags.StringVar(&options.dataPath, "data", "", "learn the subjects' versions from the peer with data directory `DIR`, running or not")
 	flags.StringArrayVar(&options.knownPaths, "known", nil, "learn them from a `FILE` of 'state --export', or of a signed order or batch (repeatable)")
 	options.addConsoleFlags(create, "learn them from the console at `URL`")
 	options.addTokenFlag(create)
 	options.addFlags(create)
-	requireFlags(create, "chain", "out")
+	options.addMapFlag(create)
 	create.MarkFlagsOneRequired("subject", "from")
 	create.MarkFlagsMutuallyExclusive("subject", "from")
 	create.MarkFlagsRequiredTogether("subject", "payload")
@@ -97,11 +105,12 @@ func runOrderCreate(command *cobra.Command, options *orderOptions) (err error) {
 	if drafter.chain, err = readChainFile(options.chainPath); err != nil {
 		return err
 	}
-	if drafter.fleet, err = options.loadRoster(output, drafter.chain, options.chainPath, hasSheet || options.hasTargetFlags()); err != nil {
+	needsRoster := hasSheet || options.hasTargetFlags() || record.IsSystemSubject(drafting.NormalizeSubject(options.subject))
+	if drafter.fleet, err = options.loadRoster(output, drafter.chain, options.chainPath, needsRoster); err != nil {
 		return err
 	}
 	isOutput := func(path string) bool { return isSameFile(options.outputPath, path) }
-	if isOutput(options.sheetPath) || isOutput(options.rosterPath) || slices.ContainsFunc(options.knownPaths, isOutput) {
+	if isOutput(options.sheetPath) || isOutput(options.rosterPath) || isOutput(options.mapPath) || slices.ContainsFunc(options.knownPaths, isOutput) {
 		return fmt.Errorf("%s is an input and is not overwritten; choose another --out", options.outputPath)
 	}
 	if err := drafter.parseFlags(); err != nil {
@@ -147,7 +156,9 @@ func (d *orderDrafter) learnVersions(drafts []drafting.Draft) error {
 func (o *orderOptions) hasTargetFlags() bool { return len(o.groups)+len(o.devices) > 0 }
 
 func (d *orderDrafter) parseFlags() (err error) {
-	d.defaults = drafting.Draft{Subject: d.subject, IsOneShot: d.isOneShot, Expiry: drafting.Expiry{Lifetime: d.expiresIn, IsNever: d.hasNoExpiry}}
+	d.defaults = drafting.Draft{
+		Subject: d.subject, IsOneShot: d.isOneShot, Compresses: d.compresses, Expiry: drafting.Expiry{Lifetime: d.expiresIn, IsNever: d.hasNoExpiry},
+	}
 	if d.command.Flags().Changed("expires-in") && d.expiresIn <= 0 {
 		return fmt.Errorf("--expires-in %s: expected a positive duration; for no expiry, use --no-expiry", d.expiresIn)
 	}
@@ -173,14 +184,23 @@ func (d *orderDrafter) draftOrder() (_ *record.Document, err error) {
 	if drafts[0].Payload, err = readInput(d.command, d.payloadPath, record.MaxPayloadSize); err != nil {
 		return nil, fmt.Errorf("read payload: %w", err)
 	}
+	if drafts, err = drafting.ResolveSystemDrafts(d.chain, drafts, d.fleet); err != nil {
+		return nil, err
+	}
 	if err := d.learnVersions(drafts); err != nil {
 		return nil, err
 	}
-	file, err := drafts[0].Build(d.chain, d.getIssueTime())
+	var document *record.Document
+	if len(drafts) > 1 {
+		document, err = drafting.BuildBatch(d.chain, drafts, d.getIssueTime(), d.fleet)
+	} else if file, buildErr := drafts[0].Build(d.chain, d.getIssueTime()); buildErr != nil {
+		err = buildErr
+	} else {
+		document = record.NewDocument(file)
+	}
 	if err != nil {
 		return nil, err
 	}
-	document := record.NewDocument(file)
 	return document, d.checkOrders(document, func(int) string { return "create order" })
 }
 
@@ -196,6 +216,9 @@ func (d *orderDrafter) draftBatch() (*record.Document, error) {
 		return safefile.Read(path, record.MaxPayloadSize)
 	}}
 	drafts, ignoredColumns, err := parser.Parse(content)
+	if err == nil {
+		drafts, err = drafting.ResolveSystemDrafts(d.chain, drafts, d.fleet)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("--from %s: %w", d.sheetPath, err)
 	}
@@ -232,7 +255,7 @@ func (d *orderDrafter) checkOrders(document *record.Document, getLocation func(i
 			return fmt.Errorf("%s: %w", getLocation(index), err)
 		}
 	}
-	return d.checkTargets(d.fleet, document.Files(), getLocation)
+	return cmp.Or(d.checkTargets(d.fleet, document.Files(), getLocation), d.checkPayloads(d.command.OutOrStdout(), d.fleet, document.Files(), getLocation))
 }
 
 func isSameFile(firstPath, secondPath string) bool {

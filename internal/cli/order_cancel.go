@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/drafting"
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/record"
@@ -40,9 +41,9 @@ ORDER is the file of an order or a batch, or at least 8 digits of a published or
 
 The draft has the same subject and targets. It is dated and ranked directly after ORDER,
 so a later order stays in force, even one that this peer lacks. It repeats the previous
-setpoint if that is unexpired and the highest order below ORDER at every target.
-Otherwise it is a tombstone: stations that have not acted on ORDER never will, and the
-others stay as they are.`,
+setpoint if the peer is synchronized, and that is unexpired and the highest order below
+ORDER at every target. Otherwise it is a tombstone: stations that have not acted on
+ORDER never will, and the others stay as they are.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return runOrderCancel(command, arguments, &options)
@@ -50,12 +51,11 @@ others stay as they are.`,
 	}
 	addDataFlag(command, &options.dataPath)
 	flags := command.Flags()
-	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
-	flags.StringVar(&options.outputPath, "out", "", "`RECORD` file to write")
+	addRequiredFlag(command, &options.chainPath, "chain", "current `CHAIN` file")
+	addRequiredFlag(command, &options.outputPath, "out", "`RECORD` file to write")
 	flags.StringVar(&options.rosterPath, "roster", "",
 		"roster `FILE` that tells which orders share a station (default: enrollment's roster, if it is beside the chain file)")
 	flags.BoolVar(&options.forcesTombstone, "tombstone", false, "draft a tombstone in any case, also if it cannot rank below a higher order")
-	requireFlags(command, "chain", "out")
 	return command
 }
 
@@ -80,6 +80,7 @@ func runOrderCancel(command *cobra.Command, arguments []string, options *cancelO
 	}
 	now := options.getTime()
 	canceller := drafting.Canceller{Chain: chain, Fleet: fleet, Known: known, ForcesTombstone: options.forcesTombstone, Now: now.UnixMilli()}
+	canceller.MayLackOrders = !options.forcesTombstone && !drafting.WaitForSynchronization(command.Context(), client.New(options.dataPath))
 	cancellations, err := canceller.CancelOrders(orders)
 	if errors.Is(err, drafting.ErrOutranked) {
 		return fmt.Errorf("%w; give that order too, or add --tombstone, or draft the intended setpoint with 'quorumcast order create'", err)
@@ -143,10 +144,7 @@ func readOrdersToCancel(chain *record.Chain, path string, now time.Time) (orders
 	if _, err := chain.ListQuorums(first); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, suggestNextStep(err))
 	}
-	for _, file := range document.Files() {
-		orders = append(orders, inforce.NewOrder(record.OrderID(file.ID()), file.Header(), file.Payload(), now.UnixMilli()))
-	}
-	return orders, nil
+	return inforce.NewOrders(document.Document, now.UnixMilli()), nil
 }
 
 func printCancellations(output io.Writer, document *record.Document, cancellations []drafting.Cancellation, now time.Time) {

@@ -21,6 +21,7 @@ import (
 
 type signOptions struct {
 	targetOptions
+	mapFlag
 	consoleOptions
 	chainPath, keyPath              string
 	signaturePaths                  []string
@@ -62,12 +63,13 @@ whatever it cannot verify with the chain file.`,
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
+	addRequiredFlag(command, &options.chainPath, "chain", "current `CHAIN` file")
 	flags.StringVar(&options.keyPath, "key", "", "private key `FILE`, or the .pub file of a key in ssh-agent")
 	flags.BoolVarP(&options.isConfirmed, "yes", "y", false, "do not ask for confirmation")
 	flags.BoolVar(&options.isFull, "full", false, "show long payloads and lists in full")
 	flags.BoolVar(&options.hasNoOtherRotation, "no-other-rotation", false, "state that no copy of this key has signed another rotation of the generation")
 	options.addFlags(command)
+	options.addMapFlag(command)
 	flags.BoolVar(&options.isExternal, "external", false, "after the review, write RECORD"+statementSuffix+" for ssh-keygen -Y sign instead of signing")
 	flags.StringArrayVar(&options.signaturePaths, "attach", nil, "add the signature in `FILE.sig`, made by ssh-keygen -Y sign (repeatable)")
 	options.addConsoleFlags(command, "answer the proposals of the console at `URL`")
@@ -75,7 +77,6 @@ whatever it cannot verify with the chain file.`,
 	for _, name := range []string{"yes", "external", "attach"} {
 		command.MarkFlagsMutuallyExclusive("console", name)
 	}
-	requireFlags(command, "chain")
 	command.MarkFlagsOneRequired("key", "attach")
 	command.MarkFlagsMutuallyExclusive("key", "attach")
 	command.MarkFlagsMutuallyExclusive("external", "attach")
@@ -87,7 +88,7 @@ func runSign(command *cobra.Command, paths []string, options *signOptions) error
 	if err != nil {
 		return err
 	}
-	documents, err := readDocuments(paths)
+	documents, err := parallel.Map(paths, readDocument)
 	if err != nil {
 		return err
 	}
@@ -173,10 +174,8 @@ func signDocuments(command *cobra.Command, chain *record.Chain, documents []docu
 	if len(revocations) > 0 {
 		warnOfSignedSuccessor(command.ErrOrStderr(), chain, history)
 	}
-	if !options.isConfirmed {
-		if err := prompts.confirm(fmt.Sprintf("Sign %s with key %s?", formatCount(len(items), "record"), publicKey.Fingerprint())); err != nil {
-			return err
-		}
+	if err := prompts.confirmUnless(options.isConfirmed, fmt.Sprintf("Sign %s with key %s?", formatCount(len(items), "record"), publicKey.Fingerprint())); err != nil {
+		return err
 	}
 	if !options.isExternal {
 		if err := prompts.unlockKey(key, options.keyPath); err != nil {
@@ -283,7 +282,7 @@ func suggestAbandoning(err error, options *signOptions) error {
 // reviewDocuments checks the targets of every order and each retirement or narrower range, and shows every document and, for several, an index of them.
 func reviewDocuments(output io.Writer, chain *record.Chain, documents []documentFile, options *signOptions) error {
 	needsRoster := slices.ContainsFunc(documents, func(document documentFile) bool {
-		return document.IsBatch() || hasTargets(document.Files()[0]) || hasRetirements(document.Files()[0]) ||
+		return document.IsBatch() || isSystemOrder(document.Files()[0]) || hasTargets(document.Files()[0]) || hasRetirements(document.Files()[0]) ||
 			len(ceremony.ListNarrowedKeys(chain, document.Files()[0])) > 0
 	})
 	fleet, err := options.loadRoster(output, chain, options.chainPath, needsRoster)
@@ -292,6 +291,8 @@ func reviewDocuments(output io.Writer, chain *record.Chain, documents []document
 	}
 	for _, document := range documents {
 		if err := options.checkTargets(fleet, document.Files(), document.formatLocation); err != nil {
+			return err
+		} else if err := options.checkPayloads(output, fleet, document.Files(), document.formatLocation); err != nil {
 			return err
 		}
 	}

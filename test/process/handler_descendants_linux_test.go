@@ -27,6 +27,7 @@ func TestDescendantOfHandlerEndsBeforeNextOrderOfItsSubject(t *testing.T) {
 	for name, test := range map[string]struct{ launcher, ending string }{
 		"reaper is killed":                      {"", "sleep 0.5; kill -9 $PPID; wait"},
 		"setsid and reaper is killed":           {"setsid", "sleep 0.5; kill -9 $PPID; wait"},
+		"setsid and both are killed":            {"setsid", "sleep 0.5; bridge=" + bridgeID + "; kill -STOP $PPID; kill -9 $bridge $PPID"},
 		"handler is killed":                     {"", "kill $$"},
 		"handler succeeds":                      {"", "exit 0"},
 		"setsid and handler fails":              {"setsid", "exit 1"},
@@ -56,7 +57,7 @@ func TestDescendantOfHandlerEndsBeforeNextOrderOfItsSubject(t *testing.T) {
 			if consumer.waitForOutput("child: "); strings.Contains(consumer.output.String(), "alive") {
 				violation = errors.New("the handler of close ran beside a child process of the handler of open")
 			}
-			if name == "setsid and reaper is killed" { // A delegated cgroup prevents it.
+			if name == "setsid and both are killed" { // A delegated cgroup prevents it.
 				knownbug.AllowFailure(t, "K16", violation)
 			} else if violation != nil {
 				t.Error(violation)

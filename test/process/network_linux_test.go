@@ -18,21 +18,36 @@ import (
 // namespaceVariable is set in a test process that has its own user, mount and network namespaces.
 const namespaceVariable = "QUORUMCAST_TEST_NAMESPACE"
 
+// namespaceTestTimeout exceeds the deadlines within a test, so that the one that is missed shows in the output.
+const namespaceTestTimeout = 3 * catchUpDeadline
+
 // enterNamespaces returns true inside new namespaces, where no packet can reach a real interface.
 // Outside, it runs the test again in such namespaces and returns false.
 func enterNamespaces(t *testing.T) bool {
 	t.Parallel()
 	if os.Getenv(namespaceVariable) != "" {
-		runShell(t, "mount -t tmpfs none /run; ip link set lo up; ip link add lan type bridge mcast_snooping 0; ip link set lan up")
+		prepareNamespaces(t)
 		return true
 	}
+	arguments := listUnshareArguments(t, "-test.run", "^"+t.Name()+"$", "-test.timeout", namespaceTestTimeout.String())
+	if output, err := exec.Command("unshare", arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("unshare %q: %v\n%s", arguments, err, output)
+	}
+	return false
+}
+
+func prepareNamespaces(t testing.TB) {
+	runShell(t, "mount -t tmpfs none /run; ip link set lo up; ip link add lan type bridge mcast_snooping 0; ip link set lan up")
+}
+
+// listUnshareArguments returns those that run this test binary in new namespaces, or skips the test.
+func listUnshareArguments(t testing.TB, testFlags ...string) []string {
 	requireProgram(t, "ip")
 	flags := []string{"--user", "--map-root-user", "--mount", "--net"}
 	if output, err := exec.Command("unshare", append(flags, "ip", "link", "add", "type", "veth")...).CombinedOutput(); err != nil {
 		t.Skipf("the system does not allow network namespaces: %v: %s", err, output)
 	}
-	runProgram(t, "unshare", append(flags, "env", programVariable+"=", namespaceVariable+"=1", executable, "-test.run", "^"+t.Name()+"$")...)
-	return false
+	return slices.Concat(flags, []string{"env", programVariable + "=", namespaceVariable + "=1", executable}, testFlags)
 }
 
 func runShell(t testing.TB, format string, values ...any) {

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// minStartWait is how long a start waits at least for witnesses that do not answer.
+const minStartWait = 10 * time.Second
+
 // actuation is an order that a device's default consumer received, on any disk.
 type actuation struct {
 	order entry
@@ -120,13 +123,28 @@ func (c *checker) reportEarlierActuation(rule string, observed event, actuations
 		}
 		found := newViolation(rule, observed, "%s order %.8s as attempt %d, after order %.8s on disk %d",
 			observed.Kind, observed.Entry.ID, observed.Entry.Attempt, previous.order.ID, previous.disk)
-		if !c.isOutsideAssumption(previous.order.ID, disk, previous.disk) && !c.isImageUndetectable(observed, disk, previous.disk) {
+		if !c.isOutsideAssumption(previous.order.ID, disk, previous.disk) && !c.isImageUndetectable(observed, disk, previous.disk) &&
+			!c.isUnsuppliedAbovePostdated(observed, disk, previous) {
 			c.violations = append(c.violations, found)
 			return
 		}
 		outside = []violation{found}
 	}
 	c.outsideAssumption = append(c.outsideAssumption, outside...)
+}
+
+// isUnsuppliedAbovePostdated reports whether a postdated order looks newer than disk, and so needs no fence, while no majority of
+// the witnesses could supply the higher order that a lost disk had run, and the start's bounded wait has ended.
+func (c *checker) isUnsuppliedAbovePostdated(observed event, disk *diskHistory, previous actuation) bool {
+	id := observed.Entry.ID
+	seenAt, isInLog := disk.seenAt[previous.order.ID]
+	isPostdated := c.signedAt[id] <= disk.startedAt && disk.startedAt <= c.issuedAt[id] && c.issuedAt[id]-overtakingMargin <= observed.Time
+	if !isPostdated || previous.order.ID == id || previous.disk >= disk.disk || isInLog && seenAt < observed.Time ||
+		observed.Time < disk.startedAt+minStartWait {
+		return false
+	}
+	end := disk.resumedAt + minStartWait
+	return !disk.isOnline(disk.resumedAt+overtakingMargin, end) || !c.hasServingMajority(disk.peer, disk.startedAt, end)
 }
 
 func (c *checker) checkExpiry(observed event, disk *diskHistory) {

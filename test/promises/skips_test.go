@@ -122,7 +122,7 @@ func (c *checker) listArrivals(disk *diskHistory) map[string]time.Duration {
 	arrivals := map[string]time.Duration{}
 	for id, seenAt := range disk.seenAt {
 		decidedAt, isActuated := disk.actuatedAt[id]
-		if !isActuated {
+		if !isActuated || isZoneOrder(c.orders[id]) { // That can run long after its delivery, when the device joins the group.
 			decidedAt = c.findExcuse(id, disk).at
 		}
 		if decidedAt != never {
@@ -162,7 +162,9 @@ func (c *checker) countOutcomes() {
 			c.targetedCount++
 			if _, isActuated := disk.actuatedAt[id]; !isActuated {
 				if found := c.findExcuse(id, disk); found.reason != skipObsolete {
-					c.skipCounts[found.reason]++
+					if c.skipCounts[found.reason]++; found.reason == skipOvertaken && found.at < c.signedAt[id] {
+						c.outrankedCount++
+					}
 				}
 			}
 		}

@@ -22,8 +22,9 @@ var idPrefixPattern = regexp.MustCompile(`^[0-9a-f]{8,64}$`)
 // drafter holds the inputs of one DraftRequest.
 type drafter struct {
 	*Server
-	clockOffset time.Duration
-	warnings    []string
+	clockOffset   time.Duration
+	warnings      []string
+	mayLackOrders bool
 }
 
 func (s *Server) createDraft(request *http.Request, body DraftRequest) (Draft, error) {
@@ -35,12 +36,13 @@ func (s *Server) createDraft(request *http.Request, body DraftRequest) (Draft, e
 	var document *record.Document
 	var err error
 	switch hasOrder, hasSheet, hasCancel := body.Order != nil, body.Sheet != nil, body.Cancel != ""; {
-	case hasCancel && !hasOrder && !hasSheet:
+	case hasCancel && !hasOrder && !hasSheet && !body.Compress:
+		d.mayLackOrders = !body.Tombstone && !drafting.WaitForSynchronization(ctx, s.peer)
 		document, err = d.draftCancellation(strings.ToLower(strings.TrimSpace(body.Cancel)), body.Tombstone)
 	case hasOrder != hasSheet && !hasCancel && !body.Tombstone:
 		document, err = d.draftOrders(ctx, body)
 	default:
-		err = errors.New("expected exactly one of order, sheet and cancel, and tombstone only with cancel")
+		err = errors.New("expected exactly one of order, sheet and cancel, tombstone only with cancel, and compress only without it")
 	}
 	if _, hasCode := errors.AsType[*client.Error](err); hasCode || errors.Is(err, client.ErrUnavailable) {
 		return Draft{}, err
@@ -62,7 +64,7 @@ func (s *Server) createDraft(request *http.Request, body DraftRequest) (Draft, e
 func (d *drafter) getTime() time.Time { return time.Now().Add(d.clockOffset) }
 
 func (d *drafter) parseDrafts(body DraftRequest) (drafts []drafting.Draft, err error) {
-	fleet, draft := d.options.GetRoster(), drafting.Draft{ClockOffset: d.clockOffset, Line: 1}
+	fleet, draft := d.options.GetRoster(), drafting.Draft{ClockOffset: d.clockOffset, Line: 1, Compresses: body.Compress}
 	if order := body.Order; order != nil {
 		draft.Subject, draft.Payload, draft.IsOneShot = order.Subject, []byte(order.Payload), order.OneShot
 		if order.Payload == "" {
@@ -88,6 +90,9 @@ func (d *drafter) parseDrafts(body DraftRequest) (drafts []drafting.Draft, err e
 func (d *drafter) draftOrders(ctx context.Context, body DraftRequest) (*record.Document, error) {
 	chain, fleet := d.chain.Load(), d.options.GetRoster()
 	drafts, err := d.parseDrafts(body)
+	if err == nil {
+		drafts, err = drafting.ResolveSystemDrafts(chain, drafts, fleet)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -108,10 +113,16 @@ func (d *drafter) draftOrders(ctx context.Context, body DraftRequest) (*record.D
 			return nil, fmt.Errorf("line %d: %w", drafts[index].Line, err)
 		}
 	}
-	if body.Order != nil {
-		return record.NewDocument(document.Files()[0]), nil
+	warnings, err := d.checkPayloads(document, func(index int) string {
+		if body.Order != nil {
+			return "order"
+		}
+		return fmt.Sprint("line ", drafts[index].Line)
+	})
+	if d.warnings = append(d.warnings, warnings...); body.Order != nil && len(drafts) == 1 {
+		document = record.NewDocument(document.Files()[0])
 	}
-	return document, nil
+	return document, err
 }
 
 // outrankProposals makes the later decision prevail, also where versions are ahead of the clock.
@@ -153,6 +164,7 @@ func (d *drafter) draftCancellation(idPrefix string, forcesTombstone bool) (*rec
 	}
 	canceller := drafting.Canceller{
 		Chain: chain, Fleet: d.options.GetRoster(), Known: inforce.GroupBySubject(log.ListOrders(subjects)), ForcesTombstone: forcesTombstone, Now: now,
+		MayLackOrders: d.mayLackOrders,
 	}
 	cancellations, err := canceller.CancelOrders(orders)
 	if err != nil {
@@ -183,8 +195,5 @@ func (d *drafter) findOrdersToCancel(log *inforce.Log, idPrefix string) (orders 
 	case proposal.State == StateOpen:
 		d.warnings = append(d.warnings, fmt.Sprintf("proposal %.12s can still be signed before its cancellation; withdraw it now", proposal.ID))
 	}
-	for _, file := range document.Files() {
-		orders = append(orders, inforce.NewOrder(record.OrderID(file.ID()), file.Header(), file.Payload(), d.getTime().UnixMilli()))
-	}
-	return orders, nil
+	return inforce.NewOrders(document, d.getTime().UnixMilli()), nil
 }

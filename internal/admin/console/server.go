@@ -25,6 +25,8 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/slicesx"
+	"marrowbasin.example/quorumcast/internal/wait"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -49,6 +51,8 @@ type Options struct {
 	// URLs are those at which administrators reach the console. The default follows from the address or the certificate.
 	URLs       []string
 	WebhookURL string
+	// MapPath, unless it is empty, is the pointmap.Map that payloads must match. It is loaded again whenever it changes.
+	MapPath string
 	// GetRoster returns the current roster, which is never nil.
 	GetRoster func() *roster.Roster
 	Logger    *slog.Logger
@@ -70,6 +74,7 @@ type Server struct {
 	sessions  *sessionTable
 	limiter   limiter
 	proposals proposalTable
+	pointMap  mapFile
 	// descriptions has the running calls of describeProposal.
 	descriptions singleflight.Group
 	// problems has the latest error of each background job that is failing.
@@ -83,7 +88,7 @@ func Open(ctx context.Context, options Options) (_ *Server, err error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{options: options, peer: client.New(options.DataDirectory), mux: http.NewServeMux(), problems: map[string]string{}}
 	s.peer.SkipsConfirmation = true
-	if err := cmp.Or(checkWebhookURL(options.WebhookURL), s.refreshChain(ctx)); err != nil {
+	if err := cmp.Or(checkWebhookURL(options.WebhookURL), s.pointMap.reload(options.MapPath), s.refreshChain(ctx)); err != nil {
 		return nil, err
 	}
 	if s.eventLog, err = openEventLog(options.StateDirectory); err != nil {
@@ -110,9 +115,7 @@ func (s *Server) listen() (err error) {
 		}
 		s.tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
 		scheme, hosts = "https", slices.DeleteFunc(slices.Clone(certificate.Leaf.DNSNames), func(name string) bool { return strings.Contains(name, "*") })
-		for _, ip := range certificate.Leaf.IPAddresses {
-			hosts = append(hosts, ip.String())
-		}
+		hosts = append(hosts, slicesx.Map(certificate.Leaf.IPAddresses, net.IP.String)...)
 	} else if !IsLoopbackHost(host) {
 		return fmt.Errorf("the console's address %q is not a loopback address; add --tls-cert and --tls-key", address)
 	}
@@ -122,9 +125,7 @@ func (s *Server) listen() (err error) {
 	urls := slices.Clone(s.options.URLs)
 	if len(urls) == 0 {
 		_, port, _ := net.SplitHostPort(s.listener.Addr().String())
-		for _, host := range hosts {
-			urls = append(urls, scheme+"://"+net.JoinHostPort(host, port))
-		}
+		urls = slicesx.Map(hosts, func(host string) string { return scheme + "://" + net.JoinHostPort(host, port) })
 	}
 	s.sessions, err = newSessionTable(urls)
 	return err
@@ -183,19 +184,9 @@ func (s *Server) Serve(ctx context.Context) (err error) {
 // repeatJob calls job until ctx ends, with pollInterval between the calls.
 func (s *Server) repeatJob(ctx context.Context, name string, job func(context.Context) error) {
 	for err := job(ctx); ctx.Err() == nil; err = job(ctx) {
-		if s.SetProblem(name, err); !Sleep(ctx, pollInterval) {
+		if s.SetProblem(name, err); !wait.Sleep(ctx, pollInterval) {
 			return
 		}
-	}
-}
-
-// Sleep reports whether duration has passed before ctx ended.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
 	}
 }
 
@@ -236,14 +227,6 @@ func (s *Server) getInformation(request *http.Request, _ struct{}) (Information,
 	defer s.problemMutex.Unlock()
 	return Information{
 		Network: chain.Name(), Generation: chain.Generation(), Threshold: chain.Head().Threshold, Caller: GetCaller(request),
-		Administrators: listNames(chain.Head().Administrators), Problems: append([]string{}, slices.Sorted(maps.Values(s.problems))...),
+		Administrators: record.ListNames(chain.Head().Administrators), Problems: append([]string{}, slices.Sorted(maps.Values(s.problems))...),
 	}, nil
-}
-
-func listNames(administrators []record.Administrator) []string {
-	names := make([]string, len(administrators))
-	for index, administrator := range administrators {
-		names[index] = administrator.Name
-	}
-	return names
 }

@@ -79,7 +79,7 @@ func (s *Server) addSignatures(c *change, signed *record.Document) (err error) {
 	} else if err := c.checkOpen(chain); err != nil {
 		return err
 	}
-	names := slices.DeleteFunc(listNames(quorums[0].Signed), func(name string) bool { return slices.Contains(c.Signed, name) })
+	names := slices.DeleteFunc(record.ListNames(quorums[0].Signed), func(name string) bool { return slices.Contains(c.Signed, name) })
 	if len(names) == 0 {
 		return nil
 	}
@@ -102,7 +102,7 @@ func (s *Server) createProposal(ctx context.Context, document *record.Document, 
 	c := &change{document: document.WithoutSignatures(), kind: "created", summary: "by " + author + " needs signatures: " + body.Reason, Proposal: Proposal{
 		ID: document.ID().String(), State: StateOpen, Reason: body.Reason, Author: author, CreatedAt: now, Deadline: body.Deadline,
 		Generation: document.Files()[0].Generation(), Threshold: chain.Head().Threshold, OrderCount: len(document.Files()),
-		Signed: []string{}, Missing: listNames(chain.Head().Administrators), Rejections: []Rejection{},
+		Signed: []string{}, Missing: record.ListNames(chain.Head().Administrators), Rejections: []Rejection{},
 	}}
 	if c.Deadline.IsZero() {
 		c.Deadline.Time = now.Add(DefaultSigningPeriod)
@@ -112,7 +112,12 @@ func (s *Server) createProposal(ctx context.Context, document *record.Document, 
 	if c.Generation != chain.Generation() {
 		return client.NewError(CodeConflict, "the record is of generation %d, and the current one is %d; draft it again", c.Generation, chain.Generation())
 	}
+	payloadWarnings, err := s.checkPayloads(document, func(index int) string { return fmt.Sprintf("order %.12s", document.Files()[index].ID()) })
+	if err != nil {
+		return newInvalidError("%v", err)
+	}
 	clockOffset, warnings := drafting.QueryPeer(ctx, s.peer)
+	warnings = append(warnings, payloadWarnings...)
 	for _, file := range document.Files() {
 		if err := drafting.CheckTimes(file, now.Add(clockOffset)); err != nil {
 			return newInvalidError("order %.12s: %v", file.ID(), err)

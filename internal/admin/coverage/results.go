@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/slicesx"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // maxListedCount limits the results in a station's detail, and the subjects of each.
@@ -53,8 +55,10 @@ type evaluation struct {
 	hasNoConsumer, isConsumerExpected bool
 	// hasClone means that one of the stations shares its key with another device.
 	hasClone bool
-	// needsRanks means that the station is targeted by a tombstone, or by an order whose version is not its issue time.
+	// needsRanks means that the station is targeted by an order for which NeedsRanks holds.
 	needsRanks bool
+	// faults has the reasons of the applied orders.
+	faults []string
 }
 
 // orderState is the state of one order at one station.
@@ -103,7 +107,11 @@ func (s *Survey) listOrderStates(known evidence, unsealedIDs []string) []orderSt
 		result := &stated[resultIndex]
 		current.state, current.detail, current.isTargeted = interpretResult(result, inRoster, order.Sequence != 0)
 		current.hadClone = result.Cloned
-		if current.earlierAt = result.ReceivedAt; known.lacksRanks && order.Tombstone && result.State == client.ReceiptMissing {
+		if current.earlierAt = result.ReceivedAt; !known.lacksRanks || result.State != client.ReceiptMissing {
+			continue
+		} else if record.IsSystemSubject(order.Subject) {
+			current.detail = "answers, but its release refuses system orders"
+		} else if order.Tombstone {
 			current.detail = "answers, but its release refuses tombstones"
 		}
 	}
@@ -130,6 +138,9 @@ func (s *Survey) evaluateEvidence(known evidence, orders []Order, unsealedIDs []
 		if isWithoutConsumer(current.state, current.detail) {
 			e.hasNoConsumer, e.isConsumerExpected = true, e.isConsumerExpected || orders[index].expectsConsumer()
 		}
+		if current.state == StateApplied && current.detail != "" {
+			e.faults = append(e.faults, current.detail)
+		}
 		result := Result{State: current.state, Detail: current.detail, EarlierReceiptAt: current.earlierAt}
 		if current.isTargeted {
 			result.setAppliedAt(saved, replaced, s.resultIndexes[index])
@@ -155,7 +166,7 @@ func (s *Survey) evaluateEvidence(known evidence, orders []Order, unsealedIDs []
 		e.detail = describeResults(e.results, orders, true) + "; " + known.absence
 	case !e.earlierAt.IsZero():
 		e.detail = worst.describe() + ", " + known.absence
-	case len(e.results) > 0 && len(orders) > 1 && known.results != nil && e.state.NeedsAttention():
+	case len(e.results) > 0 && len(orders) > 1 && known.results != nil && (e.state.NeedsAttention() || e.faults != nil):
 		e.detail = describeResults(e.results, orders, false)
 	}
 	return e
@@ -180,7 +191,8 @@ func isSuccessor(later, earlier *client.Order) bool {
 
 // NeedsRanks reports whether a release that compares issue times may treat order differently.
 func NeedsRanks(order *client.Order) bool {
-	return order.Tombstone || order.Version > order.IssuedAt.UnixMilli() && !order.IssuedAt.IsZero()
+	return order.Tombstone || order.Compressed || record.IsSystemSubject(order.Subject) ||
+		order.Version > order.IssuedAt.UnixMilli() && !order.IssuedAt.IsZero()
 }
 
 // InterpretResult returns the state of an order that targets the station by the roster.
@@ -203,7 +215,7 @@ func interpretResult(result *client.OrderResult, inRoster targeting, isOrderKnow
 	case result.State == client.ReceiptStored:
 		return StateStored, cmp.Or(result.Reason, "acknowledged without a result"), true
 	case result.State == client.ReceiptApplied:
-		return StateApplied, "", true
+		return StateApplied, result.Reason, true
 	case result.State == client.ReceiptPending:
 		return StatePending, strings.TrimSpace("waits for consumer " + result.Reason), true
 	case result.State == client.ReceiptSkipped && result.Reason == client.ReasonCancellation:
@@ -250,13 +262,10 @@ func (r *Result) appendAppliedAt(text string) string {
 func describeResults(results []Result, orders []Order, includesAll bool) string {
 	var parts []string
 	for _, result := range results {
-		if !includesAll && !result.State.NeedsAttention() {
-			break
+		if !includesAll && !result.State.NeedsAttention() && (result.State != StateApplied || result.Detail == "") {
+			continue
 		}
-		var subjects []string
-		for _, index := range result.Orders {
-			subjects = append(subjects, cmp.Or(orders[index].Subject, orders[index].formatShortID()))
-		}
+		subjects := slicesx.Map(result.Orders, func(index int) string { return cmp.Or(orders[index].Subject, orders[index].formatShortID()) })
 		parts = append(parts, joinFirst(subjects, ", ")+" "+result.describe())
 	}
 	return joinFirst(parts, "; ")

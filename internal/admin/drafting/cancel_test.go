@@ -153,14 +153,18 @@ func TestCancellationRevertsNoEarlierCorrectionThatThePeerLacks(t *testing.T) {
 func TestCancellationRevertsNoCorrectionThatTheMistakesAuthorLacksToo(t *testing.T) {
 	known, mistakes := parseHistory("open; correction unpublished; mistake")
 	mistakes[0].Predecessor = record.OrderID{0}.Prefix()
-	canceller := Canceller{Chain: credentials.New(1).Chain, Known: known, Now: credentials.Epoch + 2000}
-	cancellations, err := canceller.CancelOrders(mistakes)
-	if err != nil {
-		t.Fatal(err)
-	}
+	// One witness makes a peer synchronized, and another can have confirmed the correction.
 	var violation error
-	if repeated := cancellations[0].Repeated; repeated != nil {
-		violation = fmt.Errorf("the cancellation repeats %q, which the correction had replaced", repeated.Payload)
+	for _, mayLackOrders := range []bool{false, true} {
+		canceller := Canceller{Chain: credentials.New(1).Chain, Known: known, MayLackOrders: mayLackOrders, Now: credentials.Epoch + 2000}
+		cancellations, err := canceller.CancelOrders(mistakes)
+		if err != nil {
+			t.Fatal(err)
+		} else if c := cancellations[0]; c.draft.IsTombstone != mayLackOrders || strings.Contains(c.Reason, "not synchronized") != mayLackOrders {
+			t.Errorf("MayLackOrders %t: cancellation %+v, expected a tombstone exactly if it is true", mayLackOrders, c)
+		} else if c.Repeated != nil {
+			violation = fmt.Errorf("the cancellation repeats %q, which the correction had replaced", c.Repeated.Payload)
+		}
 	}
 	knownbug.ExpectFailure(t, "R102", violation)
 }

@@ -60,6 +60,9 @@ type Draft struct {
 	Targets                []string
 	IsOneShot, IsTombstone bool
 	Expiry                 Expiry
+	// Compresses more than halves the time of a table or text of 16 KiB or more on a UHF link (journal/compressed-bodies.md).
+	// It is off by default, because a release without ranks refuses a compressed order. Turn it on once the fleet is upgraded.
+	Compresses bool
 	// HighestVersion is the highest known version of the subject in the chain's generation, or 0.
 	HighestVersion int64
 	// ClockOffset corrects this machine's clock.
@@ -71,13 +74,15 @@ type Draft struct {
 	predecessor *inforce.Order
 	// isCancellation keeps the subject of the cancelled order unnormalized, and admits the versions of cancellationVersionCount.
 	isCancellation bool
+	// isSystem means that ResolveSystemDrafts has made Payload.
+	isSystem bool
 }
 
 func (d *Draft) getSubject() string {
 	if d.isCancellation {
 		return d.Subject
 	}
-	return normalizeSubject(d.Subject)
+	return NormalizeSubject(d.Subject)
 }
 
 // Build returns the unsigned order, with a random nonce. issuedAt is a Unix time in milliseconds.
@@ -86,6 +91,7 @@ func (d *Draft) Build(chain *record.Chain, issuedAt int64) (*record.File, error)
 		Subject: d.getSubject(), TargetGroups: d.Targets, OneShot: d.IsOneShot, Tombstone: d.IsTombstone,
 		IssuedAt: issuedAt, ExpiresAt: d.Expiry.Deadline, Version: record.ComputeVersion(issuedAt, d.HighestVersion),
 	}
+	header.System = d.isSystem || d.isCancellation && record.IsSystemSubject(d.Subject)
 	if header.Version > issuedAt && !d.isCancellation {
 		header.Version += cancellationVersionCount
 	}
@@ -102,12 +108,15 @@ func (d *Draft) Build(chain *record.Chain, issuedAt int64) (*record.File, error)
 		header.ExpiresAt = max(issuedAt, time.Now().Add(d.ClockOffset).UnixMilli()) + DefaultOneShotLifetime.Milliseconds()
 	}
 	_, _ = rand.Read(header.Nonce[:]) // crypto/rand.Read never returns an error.
+	if d.Compresses {
+		return record.NewCompressedOrderFile(chain, header, d.Payload)
+	}
 	return record.NewOrderFile(chain, header, d.Payload)
 }
 
-// normalizeSubject removes the surrounding spaces, no-break spaces and decomposed accents of pasted text. With them,
+// NormalizeSubject removes the surrounding spaces, no-break spaces and decomposed accents of pasted text. With them,
 // an order would not supersede one whose subject looks the same.
-func normalizeSubject(subject string) string {
+func NormalizeSubject(subject string) string {
 	if !utf8.ValidString(subject) { // The record refuses it, whereas strings.Map would replace the bytes.
 		return subject
 	}

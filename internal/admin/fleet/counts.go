@@ -140,6 +140,9 @@ func listChanges(before, after []row) (keys []changeKey) {
 		if r.state != before[index].state && r.isResult() && (!r.isOld || r.state.NeedsAttention() || !before[index].asOf.IsZero()) {
 			keys = append(keys, changeKey{kind: ChangeResult, order: r.order, state: r.state, detail: r.detail})
 		}
+		if fault := r.getFault(); fault != "" && fault != before[index].getFault() {
+			keys = append(keys, changeKey{kind: ChangeFault, order: r.order, detail: fault})
+		}
 	}
 	return keys
 }
@@ -188,6 +191,9 @@ type tally struct {
 	worst      *order
 	worstState coverage.State
 	headCount  int
+	// faults has the distinct results of row.getFault, and faulty is one of the orders with one, or nil.
+	faults []string
+	faulty *order
 	// mayChange means that a later receipt may state another result.
 	lacksConsumer, needsRanks, mayChange bool
 	// details has the newest orders whose results only a survey of orders can tell.
@@ -209,7 +215,9 @@ func (t *tally) addRows(s *station, rows []row) {
 		if r.isEnded || !r.isHead && !r.state.NeedsAttention() {
 			continue
 		}
-		t.addWorst(r.order, r.state)
+		if t.addWorst(r.order, r.state); r.getFault() != "" && !slices.Contains(t.faults, r.detail) {
+			t.faulty, t.faults = r.order, append(slices.Clip(t.faults), r.detail)
+		}
 		t.headCount += countIf(r.isHead && !r.Tombstone)
 		t.lacksConsumer, t.needsRanks = t.lacksConsumer || r.lacksConsumer(), t.needsRanks || coverage.NeedsRanks(&r.Order)
 		isUnreported := r.state == coverage.StateStored && !r.isOld && (r.detail != client.ReasonNoConsumer || r.lacksConsumer())
@@ -265,8 +273,11 @@ func (f *Fleet) getSummary(s *station) *summary {
 		if s.state.ReceivedAt.Before(f.generationSeenAt) { // The station may have followed the rotation since.
 			generation = s.state.Generation
 		}
-		if v.alarms = coverage.ListAlarms(&s.state.Receipt, generation, v.lacksConsumer, v.needsRanks); s.hasUnexpectedHead {
+		if v.alarms = coverage.ListAlarms(&s.state.Receipt, generation, v.lacksConsumer, v.needsRanks, v.faults); s.hasUnexpectedHead {
 			v.alarms = append(v.alarms, alarmUnexpectedOrder)
+		}
+		if v.faulty != nil && !v.worstState.NeedsAttention() {
+			v.worst, v.worstState = v.faulty, coverage.StateApplied
 		}
 		v.mayChange = v.mayChange || s.state.Heads != nil && !s.isComplete || s.state.RecoveringAlarm || s.state.NotCurrentAlarm
 	}

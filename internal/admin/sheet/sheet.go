@@ -11,6 +11,7 @@ import (
 	"strings"
 	"unicode"
 
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -77,11 +78,7 @@ func (s *Schema) isHeader(cells []string) bool {
 }
 
 func joinColumnNames(columns []Column, separator string) string {
-	names := make([]string, len(columns))
-	for index, column := range columns {
-		names[index] = column[0]
-	}
-	return strings.Join(names, separator)
+	return strings.Join(slicesx.Map(columns, func(column Column) string { return column[0] }), separator)
 }
 
 // Sheet is a table whose header has been matched with a Schema.
@@ -135,6 +132,9 @@ func Open(input io.Reader, schema *Schema) (*Sheet, error) {
 	}
 	return s, nil
 }
+
+// GetHeaderLine returns the line number of the header.
+func (s *Sheet) GetHeaderLine() int { return s.table.headerLine }
 
 // HasColumn reports whether the header has the element of Schema.Columns at columnIndex.
 func (s *Sheet) HasColumn(columnIndex int) bool { return s.cellIndexes[columnIndex] >= 0 }

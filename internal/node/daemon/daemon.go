@@ -9,6 +9,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -24,6 +25,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/probe"
 	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/version"
 	"marrowbasin.example/quorumcast/record"
@@ -60,6 +62,7 @@ type Options struct {
 
 // Daemon is a running peer. Its methods are safe for concurrent use.
 type Daemon struct {
+	fileSystem    *store.StartupFileSystem
 	options       Options
 	identity      datadir.Identity
 	store         *store.Store
@@ -75,6 +78,8 @@ type Daemon struct {
 	branchError error
 	// listenErrors holds, by name, the error of each listener that is not open yet.
 	listenErrors sync.Map
+	// hostNames holds the contacts that need a lookup, by HOST:PORT. The lock of the core guards it and their addresses.
+	hostNames map[string]*hostName
 
 	socket io.Closer
 	loop   *eventLoop
@@ -91,15 +96,11 @@ type Daemon struct {
 // Start opens the data directory and starts the peer. The API accepts requests
 // when it returns. The caller must call Close or Run.
 func Start(options Options) (*Daemon, error) {
-	if options.Logger == nil {
-		options.Logger = slog.New(slog.DiscardHandler)
-	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.NewCore == nil {
 		options.NewCore = peer.New
 	}
-	if options.DiskStallTimeout == 0 {
-		options.DiskStallTimeout = diskStallTimeout
-	}
+	options.DiskStallTimeout = cmp.Or(options.DiskStallTimeout, diskStallTimeout)
 	if options.FileSystem == nil {
 		options.FileSystem = store.OSFileSystem{}
 	}
@@ -111,6 +112,7 @@ func Start(options Options) (*Daemon, error) {
 		options.IsClockSynchronized = IsClockSynchronized
 	}
 	d := &Daemon{options: options, socket: options.Socket, startedAt: options.Now(), isClockReplaced: isClockReplaced, writer: newDiskWriter()}
+	d.hostNames = map[string]*hostName{}
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
 	if err := d.start(); err != nil {
 		return nil, errors.Join(err, d.Close())
@@ -143,6 +145,7 @@ func (d *Daemon) start() (err error) {
 	if err != nil {
 		return fmt.Errorf("start the peer in %s: %w", d.options.Directory, err)
 	}
+	d.fileSystem.EndStartup() // The core has read its pages.
 	timer, err := newEventTimer()
 	if err != nil {
 		return err
@@ -152,6 +155,8 @@ func (d *Daemon) start() (err error) {
 	d.log = delivery.NewLog(d.store, d.loop.inspectCore)
 	d.loop.wakeConsumers, d.consumers = d.log.Wake, delivery.NewConsumers(d.ctx, d.log, d.store.ReadJournal(), d.Call)
 	d.loop.setThreadCount, d.loop.isOperator = d.options.SetThreadCount, d.identity.Certificate.Operator
+	d.loop.cell.settings = config.Cell
+	d.startMulticast()
 	if err := d.startPaths(); err != nil {
 		return err
 	}
@@ -167,24 +172,23 @@ func (d *Daemon) start() (err error) {
 	d.goroutines.Go(d.runScrubber)
 	d.goroutines.Go(d.runDamageTracker)
 	d.goroutines.Go(d.runStallMonitor)
-	d.goroutines.Go(d.resolveHostNames)
+	d.Call(func(_ time.Duration, core *peer.Peer) { d.watchContacts(core) })
 	return nil
 }
 
-// openStore returns the state files that belong to the core.
+// openStore returns the state files that belong to the core. Those with pages are nil, since the core loads them one at a time.
 func (d *Daemon) openStore() (states map[string][]byte, err error) {
-	fileSystem := &store.StartupFileSystem{FileSystem: d.options.FileSystem}
-	defer fileSystem.EndStartup()
+	d.fileSystem = &store.StartupFileSystem{FileSystem: d.options.FileSystem}
 	d.store, err = store.Open(store.Config{
 		Directory: d.options.Directory.StorePath(), Network: d.identity.Chain.NetworkID(),
-		FileSystem: fileSystem, MaxDiskBytes: int64(d.options.Config.Storage.MaxMiB) << 20,
+		FileSystem: d.fileSystem, MaxDiskBytes: int64(d.options.Config.Storage.MaxMiB) << 20,
 		NeverRunPath: d.options.Directory.NeverRunPath(), Owner: formatStoreOwner(d.identity.Certificate),
 		OnDamage: d.handleDamage, OnSynced: d.reportOrdersSynced, Logger: d.options.Logger,
 	})
 	if err != nil {
 		return nil, err
 	}
-	if states, err = d.store.ReadStates(); errors.Is(err, store.ErrBranchUnknown) {
+	if states, err = d.store.ReadStatesExcept(chain.IsPageState); errors.Is(err, store.ErrBranchUnknown) {
 		d.branchError = err
 	} else if err != nil {
 		return nil, err
@@ -221,13 +225,14 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 		Link:           d.options.Config.Link.Override(d.identity.Certificate.Link),
 		IsUplinkCapped: d.options.Config.Link.UplinkKbit != nil, IsDownlinkCapped: d.options.Config.Link.DownlinkKbit != nil,
 		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
-		ContactEntries: d.listContactEntries(nil), WitnessPins: d.options.Config.WitnessFingerprints,
+		ContactEntries: d.listContactEntries(), WitnessPins: d.options.Config.WitnessFingerprints, Cell: d.options.Config.Cell.GetSettings(),
 		Published: listPublishedOrders(d.store), LogEpoch: d.store.GetEpoch(), IsNeverRun: d.store.IsNeverRun(), Clocks: d.getClocks(),
-		Index: buildIndex(d.store), State: states, Journal: d.store.ReadJournal(), Version: version.Get(),
+		Index: buildIndex(d.store), State: states, LoadState: d.readPageState, Journal: d.store.ReadJournal(), Version: version.Get(),
 		HasDiskCap:      d.options.Config.Storage.MaxMiB > 0,
 		FindDiskFailure: d.findDiskFailure, IsBranchUnknown: d.branchError != nil,
 		PublicKeyCost: measurePublicKeyCost(d.identity.DeviceKey), Logger: d.options.Logger,
 	}
+	config.OnWitnessListsChanged = func() { d.watchContacts(d.loop.core) }
 	_, _ = rand.Read(config.Seed[:]) // It never returns an error.
 	return config
 }

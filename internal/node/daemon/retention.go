@@ -9,6 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -42,10 +43,7 @@ func (d *Daemon) pruneLog() {
 		d.options.Logger.Error("pruning failed", "error", err)
 	}
 	if len(entries) > 0 {
-		ids := make([]record.OrderID, len(entries))
-		for index, entry := range entries {
-			ids[index] = entry.ID
-		}
+		ids := slicesx.Map(entries, func(entry store.Entry) record.OrderID { return entry.ID })
 		d.Call(func(_ time.Duration, core *peer.Peer) { core.OrderSet().MarkPruned(ids) })
 	}
 	d.retireEntries(windowStart)
@@ -54,14 +52,22 @@ func (d *Daemon) pruneLog() {
 // retireEntries makes the store and the core forget the pruned orders from before windowStart to which nothing refers.
 func (d *Daemon) retireEntries(windowStart int64) {
 	ids, err := d.store.Retire(windowStart-retirementDelay.Milliseconds(), func(id record.OrderID) (isReferenced bool) {
-		d.Call(func(_ time.Duration, core *peer.Peer) { isReferenced = core.IsOrderReferenced(id) })
+		entry, _ := d.store.FindEntry(id)
+		d.Call(func(now time.Duration, core *peer.Peer) {
+			if isReferenced = core.IsOrderReferenced(id); !isReferenced {
+				d.consumers.SkipRetiringEntry(now, core, &entry)
+			}
+		})
 		return isReferenced
 	})
 	if err != nil {
 		d.options.Logger.Warn("old entries of the log were not removed; that is repeated when the window moves", "error", err)
 	}
 	if len(ids) > 0 {
-		d.Call(func(_ time.Duration, core *peer.Peer) { core.OrderSet().Forget(ids) })
+		d.Call(func(_ time.Duration, core *peer.Peer) {
+			core.OrderSet().Forget(ids)
+			d.consumers.FinishRetirement(core)
+		})
 	}
 }
 

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
-	"marrowbasin.example/quorumcast/internal/protocol/transfer"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/internal/version"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -26,14 +25,13 @@ func (d *Daemon) GetStatus() client.Status {
 	d.Call(func(now time.Duration, p *peer.Peer) {
 		core, traffic, newestIssuedAt, uptime = p.Status(now), d.loop.traffic, p.OrderSet().NewestIssuedAt(), now
 	})
-	storage, certificate := d.store.Status(), d.identity.Certificate
+	storage, certificate := d.store.Status(), d.getCertificate()
 	status := client.Status{
 		Generation: core.Generation, OrderCount: storage.EntryCount, NeighborCount: core.NeighborCount,
 		ComparingChain: core.Chain.IsComparing, Problems: listProblems(&core, storage),
 		NetworkName: d.identity.Chain.Name(), NetworkID: d.identity.Chain.NetworkID().String(), ChainHead: core.HeadHash.String(),
 		DeviceName: certificate.Name, DeviceSerial: certificate.Serial, DeviceGroups: certificate.Groups,
-		Version: version.Get(), ListenAddress: d.listenAddress,
-		Contacts: slices.Concat(d.options.Config.Bootstrap, d.options.Config.Pinned), StartedAt: client.Timestamp{Time: d.startedAt},
+		Version: version.Get(), ListenAddress: d.listenAddress, StartedAt: client.Timestamp{Time: d.startedAt},
 		NewestIssuedAt: client.NewTimestamp(newestIssuedAt), WindowStart: client.NewTimestamp(core.WindowStart),
 		RevokedDeviceCount: len(core.Chain.RevokedDevices), LossRate: core.LossRate,
 		Link: describeLink(&core), CatchUp: describeCatchUp(core.CatchUp), Counters: describeCounters(&core, traffic),
@@ -41,47 +39,41 @@ func (d *Daemon) GetStatus() client.Status {
 			DiskBytes: storage.DiskBytes, UnwrittenCount: core.UnwrittenCount,
 			DamagedCount: storage.DamagedCount, PrunedCount: storage.PrunedCount, LostCount: storage.LostCount,
 		},
-		Neighbors: make([]client.Neighbor, len(core.Neighbors)),
+		Neighbors: slicesx.Map(core.Neighbors, describeNeighbor),
 	}
 	consumers := d.consumers.List()
 	describeWitnesses(&status, &core.Witnesses, len(consumers) > 0)
 	describeOverdueOrders(&status, core.OverdueOrders)
+	d.describeSystemOrders(&status, core.UnappliedSystemOrders, uptime)
 	status.DeviceFingerprint = certificate.ComputeFingerprint().String()
 	status.Checkpoint = &client.CheckpointStatus{
 		Current: core.Checkpoint.IsCurrent, Witness: core.Checkpoint.WitnessName, AgeSeconds: core.Checkpoint.Age.Round(time.Millisecond).Seconds(),
 	}
-	status.Synchronized = d.isSynchronized(&core)
-	status.Problems = append(status.Problems, listCheckpointProblems(&core, uptime)...)
-	status.Problems = append(status.Problems, listCatchUpProblems(core.CatchUp)...)
-	status.Problems = append(status.Problems, listUploadProblems(core.ExcessiveClients)...)
-	status.Problems = append(status.Problems, d.listStartProblems()...)
+	// This is stricter than the core, for which an order in memory is held, and so is a pruned one that a reader awaits.
+	status.Synchronized = core.Synchronized && core.UnwrittenCount == 0
+	problems := (*problemList)(&status.Problems)
+	problems.addSynchronizationProblems(&core, uptime)
+	d.addStartProblems(problems)
 	status.Problems = append(status.Problems, delivery.ListProblems(consumers)...)
+	d.describeCell(&status, &core.Cell, uptime)
 	d.addUnsealedReports(&status, core.Chain.Reports)
 	status.Healthy = len(status.Problems) == 0
 	if entry, isFound := d.store.GetEntry(storage.EntryCount); isFound {
 		status.Cursor = entry.Cursor()
 	}
-	for _, id := range core.Chain.UnsealedOrders {
-		status.UnsealedOrders = append(status.UnsealedOrders, id.String())
-	}
+	status.UnsealedOrders = slicesx.Map(core.Chain.UnsealedOrders, record.OrderID.String)
 	status.ReadmittedDeviceCount = len(core.Chain.ReadmittedDevices)
-	for _, key := range core.Chain.ReadmittedDevices[:min(status.ReadmittedDeviceCount, record.MaxListLength)] {
-		status.ReadmittedDevices = append(status.ReadmittedDevices, key.String())
-	}
-	for index, neighbor := range core.Neighbors {
-		status.Neighbors[index] = client.Neighbor{
-			Name: neighbor.Certificate.Name, Serial: neighbor.Certificate.Serial, Address: neighbor.Address.String(),
-			Outbound: neighbor.Outbound, Generation: neighbor.Generation, Responsive: neighbor.Responsive,
-			RoundTripMilliseconds: float64(neighbor.RoundTrip.Microseconds()) / 1000, LossRate: neighbor.LossRate, PathMTU: neighbor.PathMTU,
-		}
-	}
+	status.ReadmittedDevices = slicesx.Map(core.Chain.ReadmittedDevices[:min(status.ReadmittedDeviceCount, record.MaxListLength)], record.DeviceKey.String)
 	d.describePaths(&status, core.Neighbors)
 	return status
 }
 
-// isSynchronized is stricter than the core, for which an order in memory is held, and so is a pruned one that a reader awaits.
-func (d *Daemon) isSynchronized(core *peer.Status) bool {
-	return core.Synchronized && core.UnwrittenCount == 0
+func describeNeighbor(neighbor peer.NeighborStatus) client.Neighbor {
+	return client.Neighbor{
+		Name: neighbor.Certificate.Name, Serial: neighbor.Certificate.Serial, Address: neighbor.Address.String(),
+		Outbound: neighbor.Outbound, Generation: neighbor.Generation, Responsive: neighbor.Responsive,
+		RoundTripMilliseconds: float64(neighbor.RoundTrip.Microseconds()) / 1000, LossRate: neighbor.LossRate, PathMTU: neighbor.PathMTU,
+	}
 }
 
 func describeCatchUp(progress reconcile.Status) client.CatchUpStatus {
@@ -107,54 +99,40 @@ func describeCounters(core *peer.Status, traffic trafficCounters) client.Counter
 	}
 }
 
-// listCheckpointProblems keeps a peer from being healthy while it cannot tell whether it lacks orders.
-func listCheckpointProblems(core *peer.Status, uptime time.Duration) []client.Problem {
+// addSynchronizationProblems keeps a peer from being healthy while it lacks orders, or cannot tell whether it does.
+// Without their headers, it cannot tell which target it.
+func (p *problemList) addSynchronizationProblems(core *peer.Status, uptime time.Duration) {
 	const maxCheckpointAge = time.Minute
 	age := core.Checkpoint.Age
 	if core.Checkpoint.WitnessName == "" {
 		age = uptime
 	}
-	if age <= maxCheckpointAge || core.NeighborCount == 0 { // The latter is a problem of its own.
-		return nil
+	if age > maxCheckpointAge && core.NeighborCount > 0 { // Having no neighbor is a problem of its own.
+		p.add(client.ProblemNotCurrent, "for %v, no checkpoint of a witness has shown that this peer has the newest orders; "+
+			"unless it is catching up, check the witnesses and the path to them", age.Round(time.Second))
 	}
-	return []client.Problem{{Code: client.ProblemNotCurrent, Message: fmt.Sprintf(
-		"for %v, no checkpoint of a witness has shown that this peer has the newest orders; unless it is catching up, check the witnesses and the path to them", age.Round(time.Second))}}
+	if core.CatchUp.LacksUnavailable {
+		p.add(client.ProblemOrdersUnavailable, "this peer lacks at least %d orders that its witnesses or neighbors have pruned or do not serve; "+
+			"pin a peer that has them, or publish their files again", core.CatchUp.UnavailableCount)
+	}
+	for _, c := range core.ExcessiveClients {
+		p.add(client.ProblemUploadExcessive, "%q has fetched at least %d bytes of old orders over this metered link, which is more than twice the log; "+
+			"unless it keeps losing its disk, revoke it", c.Name, c.ByteCount)
+	}
 }
 
-// listCatchUpProblems keeps a peer from being healthy while it lacks orders. Without their headers, it cannot tell which target it.
-func listCatchUpProblems(progress reconcile.Status) []client.Problem {
-	if !progress.LacksUnavailable {
-		return nil
-	}
-	return []client.Problem{{Code: client.ProblemOrdersUnavailable, Message: fmt.Sprintf(
-		"this peer lacks at least %d orders that its witnesses or neighbors have pruned or do not serve; pin a peer that has them, or publish their files again", progress.UnavailableCount)}}
-}
-
-func listUploadProblems(clients []transfer.ExcessiveClient) (problems []client.Problem) {
-	for _, c := range clients {
-		problems = append(problems, client.Problem{Code: client.ProblemUploadExcessive, Message: fmt.Sprintf(
-			"%q has fetched at least %d bytes of old orders over this metered link, which is more than twice the log; "+
-				"unless it keeps losing its disk, revoke it", c.Name, c.ByteCount)})
-	}
-	return problems
-}
-
-// listStartProblems returns the faults in spite of which the daemon has started.
-func (d *Daemon) listStartProblems() (problems []client.Problem) {
+// addStartProblems adds the faults in spite of which the daemon has started.
+func (d *Daemon) addStartProblems(problems *problemList) {
 	if d.branchError != nil {
-		problems = append(problems, client.Problem{Code: client.ProblemPinDamaged, Message: fmt.Sprintf(
-			"orders are relayed, but consumers get none: %v; then restart, and run 'quorumcast chain pin' again", d.branchError)})
+		problems.add(client.ProblemPinDamaged, "orders are relayed, but consumers get none: %v; then restart, and run 'quorumcast chain pin' again", d.branchError)
 	}
 	for name, err := range d.listenErrors.Range {
-		problems = append(problems, client.Problem{Code: client.ProblemListenFailed, Message: fmt.Sprintf("%s: %v; the peer keeps trying", name, err)})
+		problems.add(client.ProblemListenFailed, "%s: %v; the peer keeps trying", name, err)
 	}
-	return problems
 }
 
 func describeOverdueOrders(status *client.Status, ids []record.OrderID) {
-	for _, id := range ids {
-		status.OverdueOrders = append(status.OverdueOrders, id.String())
-	}
+	status.OverdueOrders = slicesx.Map(ids, record.OrderID.String)
 	if count := len(ids); count > 0 {
 		(*problemList)(&status.Problems).add(client.ProblemSuccessorOverdue,
 			"%d orders for this device, such as %s, have a verified header but are not in the log, and consumers skip their predecessors; "+
@@ -177,6 +155,10 @@ func listProblems(core *peer.Status, storage store.Status) []client.Problem {
 	if storage.DamagedCount > 0 {
 		add(client.ProblemLogDamaged, "%d log entries are damaged; those in the retention window are being fetched from neighbors, and publishing an older one again repairs it; "+
 			"if this recurs, replace the disk", storage.DamagedCount)
+	}
+	if storage.LostRetiredCount > 0 {
+		add(client.ProblemLogDamaged, "the file log/retired lacks %d records, so their cursors are refused and no export can list them; "+
+			"stop the daemon and restore that file from a backup, or accept the loss by extending it with zeros to %d bytes", storage.LostRetiredCount, storage.RetiredBytes)
 	}
 	if storage.IsCapUnmet {
 		add(client.ProblemDiskCapExceeded, "the log takes %d bytes, more than storage.max_mib, because it keeps the IDs of %d pruned orders and "+

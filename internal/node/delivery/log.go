@@ -105,8 +105,12 @@ func (l *Log) ResolveCursor(cursor string) (uint64, error) {
 
 // ReadOrders iterates from the entry after afterSequence to the end of the log.
 func (l *Log) ReadOrders(afterSequence uint64) iter.Seq[client.Order] {
+	return l.readEntries(l.iterateEntries(afterSequence))
+}
+
+func (l *Log) readEntries(entries iter.Seq[store.Entry]) iter.Seq[client.Order] {
 	return func(yield func(client.Order) bool) {
-		for entry := range l.iterateEntries(afterSequence) {
+		for entry := range entries {
 			if !yield(l.readOrder(entry, actuator.Options{})) {
 				return
 			}
@@ -149,13 +153,7 @@ func (l *Log) ReadCurrentOrders(subjectPatterns []string) (iter.Seq[client.Order
 		entries = append(entries, entry)
 	}
 	slices.SortFunc(entries, func(a, b store.Entry) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	return func(yield func(client.Order) bool) {
-		for _, entry := range entries {
-			if !yield(l.readOrder(entry, actuator.Options{})) {
-				return
-			}
-		}
-	}, nil
+	return l.readEntries(slices.Values(entries)), nil
 }
 
 func newUnknownOrderError(order *actuator.Order, state string) error {
@@ -235,13 +233,15 @@ func (l *Log) readPayload(sequence uint64) (payload []byte, unavailable string) 
 	if sequence == 0 {
 		return nil, client.PayloadIncomplete
 	}
-	switch stored, err := l.store.Read(sequence); {
+	switch payload, err := l.store.ReadExpandedPayload(sequence); {
+	case errors.Is(err, record.ErrInvalidCompression):
+		return nil, client.PayloadMalformed
 	case errors.Is(err, store.ErrPruned):
 		return nil, client.PayloadPruned
 	case err != nil:
 		return nil, client.PayloadDamaged
 	default:
-		return stored.Payload, ""
+		return payload, ""
 	}
 }
 
@@ -271,6 +271,7 @@ func describeOrder(now time.Duration, core Core, entry *store.Entry, options act
 		Generation: entry.Generation, Version: entry.Rank().Version, Rank: entry.Rank().String(),
 		IssuedAt: client.NewTimestamp(entry.IssuedAt), ExpiresAt: client.NewTimestamp(entry.ExpiresAt),
 		DeliveredAt: client.Timestamp{Time: time.UnixMilli(entry.DeliveredAt).UTC()}, OneShot: entry.OneShot, Tombstone: entry.Tombstone,
+		Compressed: entry.Compressed,
 	}
 	if entry.Sequence != 0 {
 		order.Cursor = entry.Cursor()

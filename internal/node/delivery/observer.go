@@ -54,6 +54,8 @@ type observer struct {
 	ObserverState
 	// position is the sequence of Cursor.
 	position uint64
+	// retiringSequences has the unread entries that SkipRetiringEntry has counted.
+	retiringSequences map[uint64]bool
 }
 
 // loadObservers returns an observer to the beginning if its cursor is from another log. A fence then flags that backlog.
@@ -164,7 +166,7 @@ func (r *observerRequest) takeNext(busySubjects []string, onDone func(*actuator.
 			case r.isFinished(&r.Pending[index], &order, &evidence):
 				r.finishEntry(index, &entry, actuator.ResponseNone)
 				index--
-			case order.Held != "" || entry.State == store.StateDamaged || r.awaitsFenceDate(&order, &evidence):
+			case r.isHeld(&order) || entry.State == store.StateDamaged || r.awaitsFenceDate(&order, &evidence):
 			case r.now < r.Pending[index].retryAt:
 				r.reviewAt = min(r.reviewAt, r.Pending[index].retryAt)
 			default:
@@ -198,7 +200,7 @@ func (r *observerRequest) appendNextEntry() bool {
 			r.reviewAt = r.now
 			break
 		}
-		if r.position, r.Cursor = entry.Sequence, entry.Cursor(); r.matchesEntry(&entry) {
+		if r.position, r.Cursor = entry.Sequence, entry.Cursor(); r.matchesEntry(&entry) && !r.retiringSequences[entry.Sequence] {
 			r.Pending = append(r.Pending, PendingEntry{Sequence: entry.Sequence})
 			return true
 		}
@@ -207,7 +209,7 @@ func (r *observerRequest) appendNextEntry() bool {
 }
 
 func (r *observerRequest) matchesEntry(entry *store.Entry) bool {
-	return actuator.MatchesSubject(r.options.Subjects, entry.Subject) && isTargeted(r.core, entry, r.stored)
+	return actuator.MatchesSubject(r.options.Subjects, entry.Subject) && (r.options.AllTargets || isTargeted(r.core, entry, r.stored))
 }
 
 func (r *observerRequest) describeEntry(entry *store.Entry) client.Order {
@@ -216,6 +218,11 @@ func (r *observerRequest) describeEntry(entry *store.Entry) client.Order {
 		order.Unavailable = client.PayloadPruned
 	}
 	return order
+}
+
+// isHeld lets a historian wait only for the order's validity and payload, since the other holds protect equipment.
+func (r *observerRequest) isHeld(order *client.Order) bool {
+	return order.Held != "" && (!r.options.AllTargets || order.Held == client.HeldUnsealed || order.Held == client.HeldRepair)
 }
 
 // isBacklog selects the orders from before a fence that only include_recovered admits.
@@ -229,10 +236,10 @@ func (r *observerRequest) awaitsFenceDate(order *client.Order, evidence *decisio
 
 // isFinished reports whether the observer will not get the order, or not again.
 func (r *observerRequest) isFinished(pending *PendingEntry, order *client.Order, evidence *decision.Evidence) bool {
-	isRetry := pending.retryAt != 0
-	return !order.Targeted || order.Unavailable != "" || order.Expired && !r.options.IncludeExpired ||
+	isUnneeded := !order.Targeted || pending.retryAt != 0 && order.Superseded
+	return isUnneeded && !r.options.AllTargets || order.Unavailable != "" || order.Expired && !r.options.IncludeExpired ||
 		r.isBacklog(order) && !r.awaitsFenceDate(order, evidence) ||
-		isRetry && order.Superseded || pending.IsOutstanding && order.OneShot && !r.stored.RetriesCommands
+		pending.IsOutstanding && order.OneShot && !r.stored.RetriesCommands
 }
 
 // finishEntry removes an element of Pending. Without a response, it counts as failed if it has had an attempt, or else as skipped.
@@ -247,7 +254,7 @@ func (r *observerRequest) finishEntry(index int, entry *store.Entry, response ac
 	case response != actuator.ResponseNone || r.Pending[index].Attempt > 0:
 		counters.FailedCount, counters.FailedCommandCount = counters.FailedCount+1, counters.FailedCommandCount+commandCount
 	default:
-		counters.SkippedCount, counters.SkippedCommandCount = counters.SkippedCount+1, counters.SkippedCommandCount+commandCount
+		r.countSkip(entry)
 	}
 	r.Pending, r.isChanged = slices.Delete(r.Pending, index, index+1), true
 }
@@ -300,6 +307,9 @@ func (r *observerRequest) acknowledge(k *actuator.Acknowledgement, onDone func(e
 func (r *observerRequest) applyResponse(index int, entry *store.Entry, k *actuator.Acknowledgement) {
 	pending := &r.Pending[index]
 	switch {
+	case k.Response == actuator.ResponseObserved:
+	case k.Response == actuator.ResponseInterrupted:
+		pending.IsRunning = false
 	case k.Response == actuator.ResponseRunning:
 		pending.IsRunning = true
 	case k.Response == actuator.ResponseUnstarted:
@@ -328,8 +338,8 @@ func (r *observerRequest) addCounts(status *actuator.Status, heldCounts map[stri
 	status.UnreadCount = len(r.Pending) + int(r.log.store.LastSequence()-r.position)
 	for _, pending := range r.Pending {
 		entry, _ := r.log.store.GetEntry(pending.Sequence)
-		if held := r.describeEntry(&entry).Held; held != "" && !pending.IsOutstanding {
-			heldCounts[held]++
+		if order := r.describeEntry(&entry); r.isHeld(&order) && !pending.IsOutstanding {
+			heldCounts[order.Held]++
 			continue
 		}
 		status.WaitingCount++

@@ -204,12 +204,12 @@ func (s *Set) updateSubject(a *actuator, subject string, selected scope) {
 	// An attempt in a restored journal may have ended long ago, unless its process confirms it.
 	if w := a.watches[subject]; a.attempts.contains(subject) && e.Decision.Cursor.Result == decision.ResultFenced &&
 		(w == nil || !w.isAttemptConfirmed) {
-		if s.now >= s.startedAt+presenceTimeout {
+		if s.now >= s.startedAt+restoredAttemptTimeout {
 			s.interruptAttempt(a, subject)
 			s.updateSubject(a, subject, selected)
 			return
 		}
-		e.ReviewAt = min(e.ReviewAt, s.startedAt+presenceTimeout)
+		e.ReviewAt = min(e.ReviewAt, s.startedAt+restoredAttemptTimeout)
 	}
 	s.updateFloor(a, &e)
 	s.updateGroupCommand(a, &e)
@@ -282,6 +282,8 @@ func (s *Set) updateWatch(a *actuator, e *evaluation) {
 	s.reviews.update(w, w.reviewAt != wire.Never)
 	if e.HandoutIndex != decision.NoHandout {
 		s.prioritizeHandout(w, e)
+	}
+	if e.HandoutIndex != decision.NoHandout || e.hasLaterCommand(s.getCursor(a, e.subject).AttemptID) {
 		s.config.OnChanged()
 	}
 	a.ready.update(w, e.HandoutIndex != decision.NoHandout)

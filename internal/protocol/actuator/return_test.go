@@ -106,3 +106,33 @@ func TestReturnAfterAnOverlappingRenameRepeatsNoCommand(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "R103", violation)
 }
+
+// Two programs, of which one has an outage, make the same calls today. Each gets the command, and neither gets it twice.
+func TestNameThatWasServedBesideAnotherGetsTheCommandOfItsAbsenceOnce(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	d.open("b", Options{})
+	d.requireActions("a")
+	d.publish("gate", "dose", asCommand)
+	d.requireActions("b", "dose")
+	for _, expected := range [][]string{{"dose"}, nil} {
+		d.restart()
+		d.open("a", Options{})
+		d.requireActions("a", expected...)
+		d.open("b", Options{})
+		d.requireActions("b")
+	}
+}
+
+// Deleting the old name is what tells a rename from an outage.
+func TestReturnOfADeletedNameAfterAnOverlappingRenameRepeatsNoCommand(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	d.open("b", Options{})
+	d.requireActions("a")
+	d.remove("a")
+	d.publish("gate", "dose", asCommand)
+	d.requireActions("b", "dose")
+	d.restart()
+	d.open("a", Options{})
+	d.requireActions("a")
+	d.requireReports("a", "dose: fenced")
+}

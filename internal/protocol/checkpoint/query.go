@@ -69,9 +69,12 @@ func (s *Service) pollWitnesses(now time.Duration) {
 	p, timeout := &s.polling, s.getTimeout(2*QuerySize)
 	// The neighbors get three rounds, unless the answer of a witness would then be too late to stay current.
 	dueAge := s.getOverdueAge(now) + min(3*s.getTimeout(0), 2*SlotDuration)
-	if s.isCongested(now) {
+	switch {
+	case s.config.IsCellStation:
+		dueAge = s.getStationPollAge()
+	case s.isCongested(now):
 		dueAge = max(dueAge, MaxCurrentAge)
-	} else if s.countStandbyLinks() >= standbyLinkCount { // Only the status depends on the answer.
+	case s.countStandbyLinks() >= standbyLinkCount: // Only the status depends on the answer.
 		dueAge = max(dueAge, MaxCurrentAge-max(timeout, 2*SlotDuration))
 	}
 	if !s.isDue(now, s.findNewestIssueTime(now)+dueAge) {
@@ -145,7 +148,7 @@ func (s *Service) auditWitness(now time.Duration) {
 		}
 	}
 	if access := s.config.Endpoint.GetAccessEstimate(); needsIntroduction(selected) || s.directory.isListed && !access.IsMetered {
-		pause = SlotDuration + min(access.Uplink, access.Downlink).ComputeTransmitTime(introductionBytes)
+		pause = s.getIntroductionPause()
 	} else if w := s.feed.source; w != nil && now > w.queriedAt+maxAnchorAge && slices.Contains(s.streams, w) {
 		selected = w
 	}
@@ -159,6 +162,14 @@ func (s *Service) auditWitness(now time.Duration) {
 	}
 	p.auditedAt, p.auditJitter = now, 0.5+s.config.Random.Float64()
 	s.wakeAt(now + pause/2)
+}
+
+func (s *Service) getIntroductionPause() time.Duration {
+	if s.config.IsCellStation {
+		return cellIntroductionPause
+	}
+	access := s.config.Endpoint.GetAccessEstimate()
+	return SlotDuration + min(access.Uplink, access.Downlink).ComputeTransmitTime(introductionBytes)
 }
 
 // scheduleHintedQuery queries w within maxDelay, because it may answer now. The delay spreads the queries of a

@@ -27,8 +27,6 @@ const (
 	neighborSettleTime = 30 * time.Second
 	// maxDateExcess is how far the witnesses' clocks may lower the date of a fence without changing it.
 	maxDateExcess = 100 * time.Millisecond
-	// maxFutureTime is how far a saved fence may be ahead of a later start. It exceeds the width of any known time.
-	maxFutureTime = time.Minute
 )
 
 // ErrNotRecovering is the result of Close if nothing waits for the witnesses' heads.
@@ -91,6 +89,9 @@ type Inputs struct {
 	IsFleetCopied bool
 	// HasHistory means that the device knows of an order or a rotation from before this start.
 	HasHistory bool
+	// RecentRank is below the ranks of the orders that run without the fence. IsDeferred means that a witness lists no heads for now.
+	RecentRank record.Rank
+	IsDeferred bool
 	// WaitTime is the length of a start's wait on this link.
 	WaitTime time.Duration
 }
@@ -109,6 +110,8 @@ type Tracker struct {
 	// fencedAt is the start that dates the fence, or wire.Never once a later one has begun. minDate is the previous fence's.
 	fencedAt time.Duration
 	minDate  int64
+	// minLoweredDate is decision.Evidence.MinLoweredDate.
+	minLoweredDate int64
 	// isProvisional hides the date of the fence from the actuators; see DateFence.
 	isProvisional bool
 	// isPassed means that enough witnesses have supplied all their heads. Until then, they have down to passedRank.
@@ -140,7 +143,7 @@ func New(now time.Duration, config Config) *Tracker {
 // BeginStart follows a suspension or a forward step of the clock.
 func (t *Tracker) BeginStart(now time.Duration) {
 	t.startedAt, t.waitBeganAt, t.waitEndedAt, t.fencedAt = now, now, wire.Never, wire.Never
-	t.hasEvidence, t.isFirstStart, t.hasTimedOut, t.hasBusyWitness = false, false, false, false
+	t.hasEvidence, t.isFirstStart, t.hasTimedOut, t.hasBusyWitness, t.minLoweredDate = false, false, false, false, 0
 	if t.state.Fence.Time == decision.Undated {
 		t.fencedAt = now
 	}
@@ -159,7 +162,7 @@ func (t *Tracker) HandleFirstLink(now time.Duration) {
 // GetStartTime returns the monotonic time of the latest start.
 func (t *Tracker) GetStartTime() time.Duration { return t.startedAt }
 
-// HandleBusyWitness prolongs a running wait for the confirmation.
+// HandleBusyWitness prolongs a running wait for the confirmation, and for the recent heads that it has deferred.
 func (t *Tracker) HandleBusyWitness() { t.hasBusyWitness = true }
 
 // HandleLaterToken fences. The fence is dated by the latest start if its registration has found the token, and otherwise now.
@@ -222,11 +225,19 @@ func (t *Tracker) HandleTimeCorrected(now time.Duration) {
 }
 
 // LowerFutureFence dates a fence by this start if a fast clock has dated it later, so that it would skip every command
-// until then. The cursors that it has moved stay. Call it only while all clocks agree.
-func (t *Tracker) LowerFutureFence(now time.Duration) {
+// until then. The fence stays after issuedThrough, and the cursors that it has moved stay too. Call it only while all clocks
+// agree, or with the highest issue time of any order that may have run.
+func (t *Tracker) LowerFutureFence(now time.Duration, issuedThrough int64) {
 	date, isKnown := t.clock.DateStart(t.startedAt)
-	if isKnown && t.state.Fence.Time != decision.Undated && t.state.Fence.Time > date+maxFutureTime.Milliseconds() {
-		t.fencedAt, t.minDate = t.startedAt, 0
+	if !isKnown {
+		return
+	}
+	if t.minLoweredDate == 0 {
+		t.minLoweredDate = date
+	}
+	t.minLoweredDate = max(t.minLoweredDate, issuedThrough+1)
+	if t.state.Fence.Time != decision.Undated && t.state.Fence.Time > t.minLoweredDate+decision.MaxFenceLead.Milliseconds() {
+		t.fencedAt, t.minDate = t.startedAt, t.minLoweredDate-1
 		t.HandleTimeCorrected(now)
 	}
 }
@@ -316,7 +327,9 @@ func (t *Tracker) Advance(now time.Duration, inputs Inputs) (deadline time.Durat
 	} else if !t.hasEvidence || inputs.IsTimeDisputed {
 		endsAt = t.waitBeganAt + min(max(inputs.WaitTime, MinWaitTime), MaxWaitTime)
 	}
-	if t.hasBusyWitness && !inputs.IsConfirmed {
+	// The end of the wait releases only new orders, so it is not prolonged for the heads below RecentRank.
+	lacksRecentHeads := !t.isPassed && t.passedRank.IsAbove(inputs.RecentRank)
+	if t.hasBusyWitness && (!inputs.IsConfirmed || inputs.IsDeferred && lacksRecentHeads) {
 		endsAt = max(endsAt, t.startedAt+MaxBusyWaitTime)
 	}
 	if now < endsAt {
@@ -427,7 +440,7 @@ func (t *Tracker) GetTimeoutCount() int { return t.timeoutCount }
 func (t *Tracker) GetEvidence(now time.Duration, knownTime decision.Time, isConfirmed bool) decision.Evidence {
 	evidence := decision.Evidence{
 		Now: now, IsStartAwaited: t.IsStartAwaited(), Time: knownTime, IsConfirmed: isConfirmed, Fence: t.state.Fence,
-		IsFenceOpen: !t.isPassed,
+		IsFenceOpen: !t.isPassed, MinLoweredDate: t.minLoweredDate,
 	}
 	if !evidence.IsStartAwaited {
 		evidence.StartWaitEndedAt = t.waitEndedAt

@@ -81,12 +81,17 @@ type Comparer struct {
 	startedAt time.Duration
 	// isRequested means that RequestComparison was called since, which a comparison in progress may not cover.
 	isRequested bool
-	deadline    time.Duration
+	// damagedAt is the time of the last RequestRepair. isDigestStale means that no digest has been built since.
+	damagedAt     time.Duration
+	isDigestStale bool
+	deadline      time.Duration
 }
 
 // New returns a Comparer.
 func New(config Config) *Comparer {
-	return &Comparer{config: config, server: newServer(), repairedAt: wire.Past, startedAt: wire.Past, deadline: wire.Never}
+	return &Comparer{
+		config: config, server: newServer(), repairedAt: wire.Past, startedAt: wire.Past, damagedAt: wire.Past, deadline: wire.Never,
+	}
 }
 
 // HandleMessage processes one message. It ignores unknown kinds.
@@ -102,8 +107,12 @@ func (c *Comparer) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 	return nil
 }
 
-// HandleLinkDown forgets l.
-func (c *Comparer) HandleLinkDown(_ time.Duration, l *link.Link, _ link.CloseReason) {
+// HandleLinkDown forgets l. A comparison that it cuts short, as when a neighbor link replaces a visit, soon begins again.
+func (c *Comparer) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReason) {
+	if comparison := c.comparisons.Get(l); comparison != nil && now < comparison.busyUntil {
+		c.startedAt = min(c.startedAt, now+idleTimeout-minComparisonInterval)
+		c.wakeAt(now + idleTimeout)
+	}
 	c.comparisons.Delete(l)
 	c.clients.Delete(l)
 }

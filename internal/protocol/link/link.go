@@ -34,12 +34,13 @@ type Link struct {
 	mtu      pathMTU
 	mtuHint  mtuHint
 
-	trainBudget     wire.Budget
-	isRestricted    bool          // see SetRestricted
-	isLocal         bool          // see MarkLocal
-	bypassesUplink  bool          // see isBesideUplink
-	isUnreachable   bool          // see MarkUnreachable
-	bodyPublishedAt time.Duration // see SetBodyPublicationTime
+	trainBudget       wire.Budget
+	isRestricted      bool          // see SetRestricted
+	isOnSharedChannel bool          // see MarkSharedChannel
+	isLocal           bool          // see MarkLocal
+	bypassesUplink    bool          // see isBesideUplink
+	isUnreachable     bool          // see MarkUnreachable
+	bodyPublishedAt   time.Duration // see SetBodyPublicationTime
 
 	heapIndex int                 // in Endpoint.timers
 	dirty     bool                // in Endpoint.dirty
@@ -94,6 +95,9 @@ func (l *Link) GetPathMTU() int { return l.path.packetSize }
 
 // IsOpen reports whether the link still accepts messages.
 func (l *Link) IsOpen() bool { return !l.closed }
+
+// WasBanned reports whether this end has closed the link for misbehavior.
+func (l *Link) WasBanned() bool { return l.closeReason == ReasonBanned }
 
 // OpenedAt returns the time at which the handshake completed.
 func (l *Link) OpenedAt() time.Duration { return l.openedAt }

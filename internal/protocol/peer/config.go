@@ -8,6 +8,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"marrowbasin.example/quorumcast/internal/protocol/cell"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -31,6 +32,8 @@ type Config struct {
 	ContactEntries witness.Entries
 	// WitnessPins, unless it is empty, lists the only devices that count as witnesses.
 	WitnessPins []record.DeviceFingerprint
+	// Cell makes the peer the base or a station of a radio cell.
+	Cell cell.Settings
 
 	// Index lists the orders on disk. The Peer takes ownership of Index.
 	Index *orderset.Index
@@ -46,6 +49,8 @@ type Config struct {
 	IsBranchUnknown bool
 	// State holds the last synced StateWrite of each name.
 	State map[string][]byte
+	// LoadState, if not nil, is chain.Config.LoadState. The peer then evicts old seal pages, and the driver must perform Effects.StateReads.
+	LoadState func(name string) []byte
 	// Journal holds the last synced value of each key of Effects.JournalWrites.
 	Journal map[string][]byte
 
@@ -59,6 +64,8 @@ type Config struct {
 
 	// FindDiskFailure returns why the driver cannot write, whoever made that write, or nil. It must not block, and may be nil.
 	FindDiskFailure func() error
+	// OnWitnessListsChanged, unless it is nil, follows each change of Peer.GetWitnessLists. It must not block.
+	OnWitnessListsChanged func()
 	// Version is that of the program, for receipts.
 	Version string
 
@@ -74,6 +81,8 @@ type Config struct {
 	Interceptor         Interceptor
 	// IsInHistory is that of actuator.Config.
 	IsInHistory func(record.OrderID) bool
+	// IsBroadcastSuppressed makes a base withhold an order from its cell.
+	IsBroadcastSuppressed func(record.OrderID) bool
 	// OnBan observes each ban and its proof.
 	OnBan func(*record.Certificate, error)
 	// OnHeaderVerified observes each header from the network whose signatures are valid.

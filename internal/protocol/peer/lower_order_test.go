@@ -2,6 +2,7 @@ package peer
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -98,6 +100,38 @@ func TestInventedLowerOrderDelaysACommandOnlyUntilItsSenderIsFoundOut(t *testing
 	f.Run(2 * time.Minute)
 	f.publishInTurn(relay, 0, "dose 2")
 	f.requireActions(station, "dose 1", "dose 2")
+}
+
+// The body takes over 10 s, during which the sender of the name fails to serve it and its other offers.
+func TestInventedLowerOrderAddsNoWaitAfterALongBody(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	relay := f.addPeer(wiredClass)
+	liar := f.addPeer(wiredClass, relay)
+	station := f.addStation(narrowbandClass, relay, liar)
+	f.settle()
+	liar.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+		if message.Kind == transfer.KindOffer {
+			wrapper := []byte{3 * 33}
+			for range 3 {
+				wrapper = binary.BigEndian.AppendUint64(wrapper, f.random.Uint64())
+			}
+			wrapper = append(wrapper, byte(message.Kind))
+			message.Kind, message.Body, message.RebuildBody = successor.KindSuperseded, append(wrapper, message.Body...), nil
+		}
+		return message.Kind != transfer.KindPiece
+	}
+	command := f.publishInTurn(relay, 64000, "dose 1")[0]
+	f.requireDelivery(command, 2*time.Minute, station)
+	f.Run(time.Second)
+	var violation error
+	if len(station.actuator.actions) == 0 {
+		violation = errors.New("the command is still held 1 s after its body")
+	}
+	knownbug.ExpectFailure(t, "K53", violation)
+	f.Run(decision.LowerOrderTimeout)
+	f.requireActions(station, "dose 1")
 }
 
 func TestTombstoneSupersedesAMissedCommand(t *testing.T) {

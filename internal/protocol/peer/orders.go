@@ -30,7 +30,7 @@ func (o *KnownOrder) ToDecisionOrder() decision.Order {
 		Kind:       decision.GetKind(&record.Header{OneShot: o.OneShot, Tombstone: o.Tombstone}),
 		IsComplete: o.IsComplete, IsSealAwaited: o.Validity == orderset.SealAwaited, IsLowerOrderMissing: o.IsLowerOrderMissing,
 	}
-	if o.IsAcceptedSinceStart {
+	if o.IsAcceptedSinceStart() {
 		order.CompletedAt = time.Duration(o.ArrivedAt) * time.Millisecond
 	}
 	return order
@@ -173,8 +173,14 @@ func (p *Peer) handleOrderChanged(entry *orderset.Entry) {
 		return
 	}
 	p.heads.Wake(p.now)
+	if entry.Damaged && !entry.Pruned && entry.IssuedAt < p.orderSet.WindowStart() && p.orderSet.IsKept(entry) { // No neighbor lists it.
+		p.heads.RequestRepair(p.now)
+		p.witnesses.Wake(p.now)
+	}
 	if entry.Targets.Matches(p.config.Certificate.ListTargets()) {
 		p.handleSubjectChanged(entry.Subject.String(), entry.ID)
+	} else if entry.Subject.String() == record.WitnessesSubject { // It may need a handover.
+		p.wakeSystemOrders()
 	}
 }
 

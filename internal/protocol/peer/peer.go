@@ -24,6 +24,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/system"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
@@ -71,10 +72,12 @@ type Peer struct {
 	reconciler  *reconcile.Reconciler
 	surveyor    *survey.Surveyor
 	actuators   *actuator.Set
+	system      *system.Service
 	successors  *successor.Tracker
 	heads       *heads.Comparer
 	witnesses   *witness.Service
 	checkpoints *checkpoint.Service
+	cell        cellState
 	protocols   []protocol // in the order of their kinds
 	timers      []timer
 
@@ -96,8 +99,13 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	if config.Chain == nil || config.Certificate == nil {
 		return nil, errors.New("create peer: Chain and Certificate are required")
 	}
+	// All packages share this copy, which replaceCertificate overwrites.
+	config.Certificate = new(*system.SelectCertificate(config.Certificate, config.State[system.CertificateStateName]))
 	if config.Link == (record.LinkClass{}) {
 		config.Link = config.Certificate.Link
+	}
+	if err := applyCellSettings(&config); err != nil {
+		return nil, fmt.Errorf("create peer: %w", err)
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
@@ -138,7 +146,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		IsDialing: p.endpoint.Sessions().IsDialing, ReserveDownlink: p.endpoint.ReserveDownlink, SaveState: p.saveState,
 		OnUnblocked: p.handleUnblocked, OnPageWaitEnded: p.handlePageWaitEnded, OnVerified: (*linkHandler)(p).handleVerifiedLink,
 		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged, OnCertificatesChanged: p.handleCertificatesChanged,
-		IsFirstLog: config.LogEpoch == 0 || config.IsNeverRun,
+		IsFirstLog: config.LogEpoch == 0 || config.IsNeverRun, LoadState: config.LoadState, ReadState: p.selectStateReader(),
 	})
 	p.orderSet = orderset.New(orderset.Config{
 		Index: config.Index, Authority: p.chain, Logger: config.Logger,
@@ -162,6 +170,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		GetBusyTime:      func() time.Duration { return p.witnesses.GetBusyTime() },
 		IsBusy:           p.isBusy, IsWitnessing: p.isWitnessing, IsSubscribed: p.transfer.IsSubscribed,
 		GetLatestOrder: p.getLatestOrder, KnowsOrder: p.knowsOrder,
+		GetAirTime:     p.getAirTimeSource(),
 		HasListedOrder: func(l *link.Link) bool { return p.transfer.CountProven(l) > 0 },
 		SaveState:      func(encoded []byte) { p.saveState(addressBookName, encoded) },
 	})
@@ -169,10 +178,12 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.witnesses = p.newWitnessService(now, &config, random)
 	p.checkpoints = p.newCheckpointService(now, &config)
 	p.surveyor = p.newSurveyor(random)
+	p.startSystemOrders(now, config.State)
 	p.orderSet.UpdateWindow() // A synchronized clock already gives the time.
 	p.requireSeals()
 	p.protocols = []protocol{p.overlay, p.chain, p.transfer, p.reconciler, p.surveyor, p.witnesses, p.successors, p.checkpoints, p.heads}
-	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.heads, p.transfer, p.reconciler, (*publisher)(p), p.witnesses, p.checkpoints, p.surveyor, p.actuators}
+	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.heads, p.transfer, p.reconciler, (*publisher)(p), p.witnesses, p.checkpoints, p.surveyor, p.actuators, p.system}
+	p.startCell(now)
 	if config.Interceptor != nil {
 		p.timers = append(p.timers, config.Interceptor)
 		config.Interceptor.Attach(now, p)
@@ -197,7 +208,9 @@ func (p *Peer) isResuming(now time.Duration) bool { return now < p.resumedUntil 
 func (p *Peer) HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte) {
 	p.setTime(now)
 	wasInOutage := p.chain.BeginPacket(now, p.isResuming(now))
-	p.endpoint.HandleDatagram(now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), datagram)
+	if from = netip.AddrPortFrom(from.Addr().Unmap(), from.Port()); p.filterCellPacket(now, from, datagram) {
+		p.endpoint.HandleDatagram(now, from, datagram)
+	}
 	if wasInOutage && !p.chain.IsInOutage(now, p.isResuming(now)) {
 		p.endpoint.HandleOutageEnded(now)
 		p.chain.HandleOutageEnded(now)
@@ -248,6 +261,7 @@ func (p *Peer) HandleStateWritten(now time.Duration, name string, err error) {
 		p.config.Logger.Warn("state was not saved", "name", name, "error", err)
 	}
 	p.chain.HandleSaved(now, name, err)
+	p.system.HandleSaved(now, name, err)
 	p.witnesses.Wake(now)
 	p.retryPublications(now)
 }

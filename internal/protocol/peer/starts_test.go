@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -57,19 +59,55 @@ func TestDigestsCloseAFenceOnlyIfNoHeadIsMissing(t *testing.T) {
 	})
 }
 
-// The stations before it have used up the witnesses' invitations.
+// deferComparisons uses up the invitations of a witness before each request, as the other stations of a mass recovery do.
+func (s *site) deferComparisons(w *testPeer) {
+	w.dropsRequest = func(uint32, *starts.Request) bool {
+		for verdict := heads.VerdictDifferent; verdict == heads.VerdictDifferent; {
+			verdict, _, _ = w.heads.CompareDigest(s.Now(), s.relay.config.Certificate, heads.Digest{}, 0)
+		}
+		return false
+	}
+}
+
+// The station gets no order. Only a head of the last minute, or a postdated one, could outrank a new order.
+// Either wait runs out with an open fence, which is a timeout.
+func TestDeferredStartIsProlongedOnlyWithoutARecentHead(t *testing.T) {
+	for age, lacksRecentHead := range map[time.Duration]bool{5 * time.Minute: false, 0: true} {
+		t.Run(age.String(), func(t *testing.T) {
+			runSite(t, func(t *testing.T, s *site) {
+				s.publishSetpoint("open")
+				s.Run(age)
+				for _, w := range s.witnesses {
+					s.deferComparisons(w)
+				}
+				s.Filter = func(_, to *virtualnet.Host, datagram []byte) bool {
+					return to != s.station.host || session.IsSignal(datagram, byte(starts.KindAnswer)) || session.IsSignal(datagram, byte(starts.KindEscalation))
+				}
+				s.wipeStation()
+				s.Run(fence.MaxWaitTime)
+				isProlonged := s.getEvidence().IsStartAwaited
+				s.Run(fence.MaxBusyWaitTime - fence.MaxWaitTime + time.Second)
+				count, evidence := s.station.Status(s.Now()).Witnesses.StartTimeoutCount, s.getEvidence()
+				if isProlonged != lacksRecentHead || !evidence.IsFenceOpen || !evidence.IsConfirmed {
+					t.Errorf("prolonged %t and evidence %+v, expected %t and an open fence", isProlonged, evidence, lacksRecentHead)
+				}
+				var violation error
+				if count > 0 {
+					violation = fmt.Errorf("%d starts timed out, expected none", count)
+				}
+				knownbug.ExpectFailure(t, "R263", violation)
+			})
+		})
+	}
+}
+
 func TestDeferredStationGetsOnlyItsOlderHeadsFromAWitness(t *testing.T) {
 	runSite(t, func(t *testing.T, s *site) {
 		s.publishAt(s.signOrder("auto", record.Header{Subject: "mode", IssuedAt: -year.Milliseconds()}), s.witnesses[0])
 		s.publishSetpoint("open")
 		s.Run(2 * time.Minute)
 		for _, w := range s.witnesses {
-			w.dropsRequest = func(uint32, *starts.Request) bool {
-				for verdict := heads.VerdictDifferent; verdict == heads.VerdictDifferent; {
-					verdict, _ = w.heads.CompareDigest(s.Now(), s.relay.config.Certificate, heads.Digest{}, 0)
-				}
-				return false
-			}
+			s.deferComparisons(w)
 			w.filterOutgoing = func(l *link.Link, message *link.Message) bool {
 				page, _ := heads.DecodePage(message.Body)
 				if message.Kind == heads.KindPage && l.Certificate().Serial == s.station.getSerial() && len(page.Heads) > 1 {

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/cell"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -12,6 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/system"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
@@ -40,6 +42,8 @@ type Status struct {
 	CloneReporters []string
 	// OverdueOrders are in force at this device, but only their headers have arrived.
 	OverdueOrders []record.OrderID
+	// UnappliedSystemOrders are due at this device, and have not taken effect.
+	UnappliedSystemOrders []system.Unapplied
 	// ArePagesOverdue means that no neighbor supplies the missing pages of a rotation.
 	ArePagesOverdue bool
 
@@ -50,6 +54,7 @@ type Status struct {
 	CatchUp    reconcile.Status
 	Witnesses  witness.Status
 	Checkpoint checkpoint.Status
+	Cell       cell.Status
 	Sessions   session.Counters
 	Surveys    survey.Counters
 	Counters   Counters
@@ -88,7 +93,7 @@ func (p *Peer) Status(now time.Duration) Status {
 	}
 	status.Access, status.NAT, status.CloneReporters = p.endpoint.GetAccessStatus(), p.overlay.GetNATKind(), p.overlay.ListCloneReporters(now)
 	for l := range p.endpoint.Links() {
-		if !p.overlay.IsNeighbor(l) {
+		if !p.isNeighbor(l) {
 			continue
 		}
 		status.Neighbors = append(status.Neighbors, NeighborStatus{
@@ -100,8 +105,13 @@ func (p *Peer) Status(now time.Duration) Status {
 		}
 	}
 	status.ExcessiveClients = p.transfer.ListExcessiveClients(now)
+	status.UnappliedSystemOrders = p.system.ListUnapplied()
 	status.ArePagesOverdue = p.chain.ArePagesOverdue(now)
 	status.IsConfinedToLAN = p.overlay.HasOnlyDiscoveredLANNeighbors()
+	if p.cell.role != nil {
+		status.Cell = p.cell.role.GetStatus(now)
+		status.IsConfinedToLAN = status.IsConfinedToLAN && !status.Cell.Base.IsValid()
+	}
 	status.Checkpoint = p.checkpoints.GetStatus(now)
 	status.Synchronized = status.Checkpoint.IsCurrent && status.NeighborCount > 0 && status.CatchUp.Synchronized && p.isChainCurrent(now) && !p.IsRecovering()
 	return status

@@ -53,16 +53,28 @@ func (p *Peer) buildSurveyConfig(random *rand.Rand) survey.Config {
 		VerifyCertificate: p.chain.VerifyCertificate, IsRevoked: p.chain.IsRevoked, FindResult: p.actuators.GetReceipt, GetAlarms: p.getAlarms,
 		Version: cmp.Or(p.config.Version, "unknown"), GetSavedChain: p.chain.GetSavedChain,
 		GetOfferRate: p.transfer.GetOfferRate, GetWallTime: p.getSurveyWallTime, ListAbandonedOrders: p.chain.ListAbandonedOrders,
-		MayBeOnlyPath: p.transfer.MayBeOnlyPath, ListHeads: p.listOwnHeads,
+		MayBeOnlyPath: p.transfer.MayBeOnlyPath, ListHeads: p.listOwnHeads, Channel: p.describeSurveyChannel(),
 		IsBootstrapPeer: func(l *link.Link) bool {
 			bootstrap, _ := p.overlay.ListContacts()
 			return slices.ContainsFunc(bootstrap, func(contact overlay.Contact) bool { return contact.Link == l })
 		},
 		IsNeighbor: func(l *link.Link) bool {
-			return l.Purpose()&overlay.PurposeNeighbor != 0 && !p.chain.IsChainOnly(l)
+			return (l.Purpose()&overlay.PurposeNeighbor != 0 || p.isCellLink(l)) && !p.chain.IsChainOnly(l)
 		},
 		IsWitnessLink: func(l *link.Link) bool { return p.isWitnessing(p.now, l) && !p.chain.IsChainOnly(l) },
 	}
+}
+
+func (p *Peer) describeSurveyChannel() (channel survey.Channel) {
+	if p.config.Cell.IsBase() {
+		channel.ComputeExchangeTime = func(requestSize, replySize int) time.Duration {
+			return p.cell.base.ComputeExchangeTime(requestSize, replySize)
+		}
+	}
+	if p.config.Cell.IsBase() || p.config.Cell.IsStation() {
+		channel.IsCellLink = p.isCellLink
+	}
+	return channel
 }
 
 func (p *Peer) listOwnHeads(now time.Duration) (heads []survey.Head) {
@@ -76,6 +88,7 @@ func (p *Peer) listOwnHeads(now time.Duration) (heads []survey.Head) {
 			head := survey.Head{Rank: order.Rank()}
 			if p.orderSet.IsDurable(order.ID) {
 				head.State, head.Reason = p.actuators.GetReceipt(now, order.ID)
+				head.Value = p.actuators.GetValue(order.ID)
 			}
 			if heads = append(heads, head); !order.OneShot {
 				break

@@ -28,6 +28,9 @@ const (
 
 // Table holds the latest token of each serial number that uses this peer as a witness.
 type Table struct {
+	// GetWrappedKey, unless it is nil, returns the bytes that are saved with the token of a serial number, for FindCertificate.
+	GetWrappedKey func(serial uint32) []byte
+
 	authority    Authority
 	writeJournal wire.JournalWriter
 	entries      []*entry // ascending by serial number
@@ -36,6 +39,13 @@ type Table struct {
 	batchAt   time.Duration
 	isWriting bool
 	hasFailed bool
+	// unchecked lists the entries that may have a previous token. The next is checked at checkAt.
+	unchecked  []*entry
+	checkAt    time.Duration
+	checkCount int
+	// handovers is indexed by the serial number of the witness that has handed over its table.
+	handovers        map[uint32]record.OrderID
+	unsavedHandovers []wire.JournalWrite
 }
 
 type entry struct {
@@ -43,14 +53,19 @@ type entry struct {
 	// isUnsaved means that the entry is in Table.unsaved, and isSynced that token is on disk.
 	isUnsaved, isSynced bool
 	token               Token
-	budget              wire.Budget
+	// previous is empty unless the signature of token is unchecked. It has the tokens before that, from the latest checked one on,
+	// without their certificate, which is the same. isListed means that the entry is in Table.unchecked.
+	previous   []Token
+	isListed   bool
+	wrappedKey []byte // as of the start
+	budget     wire.Budget
 	// onSynced answers the latest request to store token.
 	onSynced func(Status)
 }
 
 // NewTable loads the tokens of journal. It ignores unreadable ones.
-func NewTable(authority Authority, journal map[string][]byte, writeJournal wire.JournalWriter) *Table {
-	t := &Table{authority: authority, writeJournal: writeJournal, batchAt: wire.Past}
+func NewTable(now time.Duration, authority Authority, journal map[string][]byte, writeJournal wire.JournalWriter) *Table {
+	t := &Table{authority: authority, writeJournal: writeJournal, batchAt: wire.Past, checkAt: wire.Never, handovers: loadHandovers(journal)}
 	for key, value := range journal {
 		serialText, isToken := strings.CutPrefix(key, TableKeyPrefix)
 		if !isToken {
@@ -58,11 +73,23 @@ func NewTable(authority Authority, journal map[string][]byte, writeJournal wire.
 		}
 		serial, err := strconv.ParseUint(serialText, 10, 32)
 		reader := wire.NewReader(value)
-		if token := readToken(reader); err == nil && reader.Finish() == nil {
-			t.entries = append(t.entries, &entry{serial: uint32(serial), isSynced: true, token: token, budget: newStoreBudget()})
+		e := &entry{serial: uint32(serial), isSynced: true, token: readToken(reader), budget: newStoreBudget()}
+		if reader.Len() > 0 {
+			e.wrappedKey = reader.LengthPrefixed()
+		}
+		for reader.Len() > 0 {
+			e.previous = append(e.previous, readToken(reader))
+		}
+		if err == nil && reader.Finish() == nil {
+			t.entries = append(t.entries, e)
 		}
 	}
 	slices.SortFunc(t.entries, func(a, b *entry) int { return cmp.Compare(a.serial, b.serial) })
+	for _, e := range t.entries {
+		if len(e.previous) > 0 {
+			t.deferCheck(now, e)
+		}
+	}
 	return t
 }
 
@@ -80,12 +107,12 @@ func (t *Table) findEntry(serial uint32) *entry {
 	return &entry{serial: serial, budget: newStoreBudget()}
 }
 
-// FindCertificate returns the encoded certificate of the token of a serial number, or nil.
-func (t *Table) FindCertificate(serial uint32) []byte {
+// FindCertificate returns the encoded certificate of the token of a serial number, or nil, and the key that the journal had with it.
+func (t *Table) FindCertificate(serial uint32) (certificate, wrappedKey []byte) {
 	if index, isFound := t.findIndex(serial); isFound {
-		return t.entries[index].token.Certificate
+		return t.entries[index].token.Certificate, t.entries[index].wrappedKey
 	}
-	return nil
+	return nil, nil
 }
 
 // setToken returns false if the table is full.
@@ -96,7 +123,11 @@ func (t *Table) setToken(e *entry, token Token) bool {
 		}
 		t.entries = slices.Insert(t.entries, index, e)
 	}
-	e.token, e.isSynced, e.onSynced = Token{token.Value, bytes.Clone(token.Note), bytes.Clone(token.Signature), bytes.Clone(token.Certificate)}, false, nil
+	certificate := e.token.Certificate
+	if !bytes.Equal(certificate, token.Certificate) {
+		certificate = bytes.Clone(token.Certificate)
+	}
+	e.token, e.isSynced, e.onSynced = Token{token.Value, bytes.Clone(token.Note), bytes.Clone(token.Signature), certificate}, false, nil
 	t.markUnsaved(e)
 	return true
 }
@@ -108,12 +139,22 @@ func (t *Table) markUnsaved(e *entry) {
 }
 
 // HandleRequest answers a device whose certificate is valid. It calls reply at most once, and for a new token only
-// after the sync. Its error is proof of misbehavior.
-func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, request *Request, reply func(Answer)) error {
+// after the sync. isBusy defers the check of a signature. Its error is proof of misbehavior.
+func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, request *Request, isBusy bool, reply func(Answer)) error {
 	e := t.findEntry(sender.Serial)
-	replyStatus := func(status Status) { reply(Answer{Status: status}) }
-	isStore := request.Token != nil
-	isHeld := isStore && e.token.Value == request.Token.Value && bytes.Equal(e.token.Signature, request.Token.Signature)
+	replyStatus := func(status Status) { reply(Answer{Status: status, Handovers: t.findHandovers(request.Handovers)}) }
+	isStore, isSameSender := request.Token != nil, bytes.Equal(e.token.Certificate, sender.Encode())
+	if !isSameSender { // An unchecked token may decide only the answers to its own sender.
+		t.checkToken(e)
+	}
+	isHeld := isStore && e.token.Value == request.Token.Value && bytes.Equal(e.token.Note, request.Token.Note) &&
+		bytes.Equal(e.token.Signature, request.Token.Signature)
+	isDeferred := isStore && isBusy && isSameSender
+	mayFollow := isDeferred && request.Token.Value > e.token.Value && len(e.previous) < maxPreviousCount
+	if !isHeld && (isStore && !mayFollow || e.token.Value > request.Floor && e.token.Value != request.Seen) {
+		t.checkToken(e)
+	}
+	previous := Token{Value: e.token.Value, Note: e.token.Note, Signature: e.token.Signature}
 	isUnseen := e.token.Value > request.Floor && e.token.Value != request.Seen && t.isVerifiable(e.token, sender)
 	switch {
 	case isHeld && e.isSynced:
@@ -126,16 +167,19 @@ func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, req
 		replyStatus(StatusRead)
 	case isUnseen || e.token.Value >= request.Token.Value && !t.isExcluded(e.token):
 		later := e.token
-		if bytes.Equal(later.Certificate, sender.Encode()) {
+		if isSameSender {
 			later.Certificate = nil
 		}
-		reply(Answer{Status: StatusRead, Later: &later})
+		reply(Answer{Status: StatusRead, Later: &later, Handovers: t.findHandovers(request.Handovers)})
 	case !e.budget.Take(now, 1): // The replay of an earlier request has ended above, so it takes nothing from the budget.
 		replyStatus(StatusUnavailable)
-	case !t.authority.isSignedBy(sender, *request.Token):
+	case !isDeferred && !t.isSignedBy(sender, *request.Token):
 		return fmt.Errorf("%w: token %d has no signature of its sender", wire.ErrMisbehavior, request.Token.Value)
 	case t.setToken(e, Token{request.Token.Value, request.Token.Note, request.Token.Signature, sender.Encode()}):
-		e.onSynced = replyStatus
+		if e.onSynced = replyStatus; isDeferred {
+			e.previous = append(e.previous, previous)
+			t.deferCheck(now, e)
+		}
 	default:
 		replyStatus(StatusUnavailable)
 	}
@@ -156,9 +200,11 @@ func (t *Table) isExcluded(token Token) bool {
 	return isExcluded || err != nil
 }
 
-// NextDeadline returns the time at which WriteBatch must be called.
-func (t *Table) NextDeadline() time.Duration {
-	if t.isWriting || len(t.unsaved) == 0 {
+// NextDeadline returns the time at which WriteBatch and CheckDeferred must be called.
+func (t *Table) NextDeadline() time.Duration { return min(t.getBatchTime(), t.checkAt) }
+
+func (t *Table) getBatchTime() time.Duration {
+	if t.isWriting || len(t.unsaved)+len(t.unsavedHandovers) == 0 {
 		return wire.Never
 	}
 	return t.batchAt
@@ -166,16 +212,32 @@ func (t *Table) NextDeadline() time.Duration {
 
 // WriteBatch writes all new tokens with one sync, if that is due.
 func (t *Table) WriteBatch(now time.Duration) {
-	if now < t.NextDeadline() {
+	if now < t.getBatchTime() {
 		return
 	}
 	batch, writes := t.unsaved, make([]wire.JournalWrite, len(t.unsaved))
 	for index, e := range batch {
 		e.isUnsaved = false
-		writes[index] = wire.JournalWrite{Key: TableKeyPrefix + strconv.FormatUint(uint64(e.serial), 10), Value: e.token.appendTo(nil)}
+		writes[index] = wire.JournalWrite{Key: TableKeyPrefix + strconv.FormatUint(uint64(e.serial), 10), Value: t.encodeEntry(e)}
 	}
-	t.unsaved, t.isWriting, t.batchAt = nil, true, now+minBatchInterval
+	writes = append(writes, t.unsavedHandovers...)
+	t.unsaved, t.unsavedHandovers, t.isWriting, t.batchAt = nil, nil, true, now+minBatchInterval
 	t.writeJournal(func(now time.Duration, err error) { t.finishBatch(now, batch, err) }, writes...)
+}
+
+func (t *Table) encodeEntry(e *entry) []byte {
+	var wrappedKey []byte
+	if t.GetWrappedKey != nil {
+		wrappedKey = t.GetWrappedKey(e.serial)
+	}
+	if wrappedKey == nil {
+		wrappedKey = e.wrappedKey
+	}
+	encoded := wire.AppendLengthPrefixed(e.token.appendTo(nil), wrappedKey)
+	for _, previous := range e.previous {
+		encoded = previous.appendTo(encoded)
+	}
+	return encoded
 }
 
 func (t *Table) finishBatch(now time.Duration, batch []*entry, err error) {
@@ -205,6 +267,7 @@ func (t *Table) BuildPage(request Page) Page {
 	page, size := Page{FirstSerial: request.FirstSerial}, 0
 	index, _ := t.findIndex(request.FirstSerial)
 	for _, e := range t.entries[index:] {
+		t.checkToken(e)
 		if size += len(e.token.Note) + len(e.token.Signature) + len(e.token.Certificate); size > request.SizeLimit && len(page.Tokens) > 0 {
 			page.NextSerial = e.serial
 			return page
@@ -222,7 +285,8 @@ func (t *Table) MergePage(page Page) {
 		if err != nil {
 			continue
 		}
-		if e := t.findEntry(claimed.Serial); token.Value > e.token.Value {
+		e := t.findEntry(claimed.Serial)
+		if t.checkToken(e); token.Value > e.token.Value {
 			signer, _, err := t.authority.VerifyCertificate(token.Certificate)
 			if err == nil && t.authority.isSignedBy(signer, token) {
 				t.setToken(e, token)

@@ -93,7 +93,7 @@ type Answer struct {
 	Tag Tag
 	// RetryAfter, unless it is 0, means that the request is queued for about that time. Nothing else is set.
 	RetryAfter time.Duration
-	// IsBusy means that the next request would be queued too.
+	// IsBusy means that the next request would be queued too, or that its digest would be deferred.
 	IsBusy bool
 	// WallTime is the witness's clock in Unix milliseconds, at least HeldFor after the arrival of the request.
 	WallTime uint64
@@ -101,6 +101,8 @@ type Answer struct {
 	// UnverifiedFor, unless it is 0, is the time since the witness has started with a clock that nothing synchronizes.
 	UnverifiedFor time.Duration
 	Heads         heads.Verdict
+	// RecentHeads is the fingerprint that goes with heads.VerdictDeferred.
+	RecentHeads uint64
 	// Head is an encoded chain.Head, and Checkpoint an encoded checkpoint.Answer.
 	Head, Checkpoint []byte
 	Token            *registration.Answer
@@ -123,6 +125,9 @@ func (a *Answer) Encode() []byte {
 	if a.Token != nil {
 		encoded = a.Token.Append(encoded)
 	}
+	if a.Heads == heads.VerdictDeferred {
+		encoded = binary.BigEndian.AppendUint64(encoded, a.RecentHeads)
+	}
 	return encoded
 }
 
@@ -142,6 +147,9 @@ func DecodeAnswer(body []byte) (a Answer, err error) {
 	}
 	if hasToken {
 		a.Token = new(registration.ReadAnswer(reader))
+	}
+	if a.Heads == heads.VerdictDeferred {
+		a.RecentHeads = reader.Uint64()
 	}
 	return a, reader.Err()
 }

@@ -82,15 +82,26 @@ func (r *Receipt) setHeads(heads []Head) {
 	for stated.Results = stated.Results[:min(len(stated.Results), baseReceiptSize)]; !r.fitsLimit(); {
 		stated.Results = stated.Results[:len(stated.Results)*3/4]
 	}
+	r.addValues(heads)
+}
+
+// addValues fills the remaining room with the values of drifted heads, and then with the others.
+func (r *Receipt) addValues(heads []Head) {
+	var drifted, others []Value
 	for index, head := range heads {
-		if head.Value == "" || len(head.Value) > MaxValueSize {
-			continue
+		if isStated := head.Value != "" && len(head.Value) <= MaxValueSize; isStated && head.Reason == FaultDrifted {
+			drifted = append(drifted, Value{index, head.Value})
+		} else if isStated {
+			others = append(others, Value{index, head.Value})
 		}
-		if stated.Values = append(stated.Values, Value{index, head.Value}); !r.fitsLimit() {
-			stated.Values = stated.Values[:len(stated.Values)-1]
+	}
+	for _, value := range append(drifted, others...) {
+		if r.Heads.Values = append(r.Heads.Values, value); !r.fitsLimit() {
+			r.Heads.Values = r.Heads.Values[:len(r.Heads.Values)-1]
 			break
 		}
 	}
+	slices.SortFunc(r.Heads.Values, func(a, b Value) int { return a.Index - b.Index })
 }
 
 func (h *Heads) append(encoded []byte) []byte {

@@ -125,6 +125,9 @@ func (t *Transfer) exposeLiars(now time.Duration, order *record.VerifiedOrder, b
 	}
 	var liars []*neighbor
 	for _, suspect := range body.suspects {
+		if suspect.sender.link.WasBanned() {
+			continue
+		}
 		if !bytes.HasPrefix(shards[suspect.index], suspect.data) && !slices.Contains(liars, suspect.sender) {
 			liars = append(liars, suspect.sender)
 			t.config.Observer.HandleMisbehavior(now, suspect.sender.link, fmt.Errorf("%w: order %s: %w: index %d",

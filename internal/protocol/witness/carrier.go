@@ -9,7 +9,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/fence"
-	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
@@ -130,7 +129,7 @@ func (s *Service) sendQuestion(now time.Duration, w *contact) {
 		Nonce: s.config.Random.Uint64() ^ uint64(st.clock.ReadWallClock(now)), IsNamed: !s.contacts.usesNeighbors(),
 		IsUrgent:        s.config.Endpoint.GetAccessEstimate().IsSlow() || s.config.IsOrderWaiting(),
 		NeedsHead:       needsDigest || !hasLink && (s.config.Chain.IsComparing() || q.needsTime || token.Token == nil),
-		NeedsCheckpoint: !hasLink && s.config.NeedsCheckpoint(now, w.Address),
+		NeedsCheckpoint: !hasLink && (!needsToken || token.Token != nil || !s.mayBeOverloaded(now, w)) && s.config.NeedsCheckpoint(now, w.Address),
 	}}
 	if needsToken {
 		sent.Token = &token
@@ -168,6 +167,10 @@ func (s *Service) recordSilence(now time.Duration, w *contact) {
 // takeDatagramTurn reports whether a datagram is due, and visits a witness that cannot be asked by one.
 func (s *Service) takeDatagramTurn(now time.Duration, w *contact) bool {
 	e, access := &w.exchange, s.config.Endpoint.GetAccessEstimate()
+	if airTime := s.config.Overlay.GetAirTime(now); airTime > now {
+		s.wakeAt(airTime)
+		return false
+	}
 	if e.needsLink || s.contacts.usesNeighbors() {
 		s.visit(now, w, s.start.maxRetryDelay)
 		return false
@@ -178,7 +181,7 @@ func (s *Service) takeDatagramTurn(now time.Duration, w *contact) bool {
 	switch {
 	case isDue:
 		silenceLimit := registeredSilenceCount
-		if !s.start.registrar.HasToken() {
+		if !s.start.registrar.HasToken() && !s.config.Overlay.IsConfined() {
 			silenceLimit = unregisteredSilenceCount
 		}
 		if e.silenceCount++; e.silenceCount > silenceLimit && !s.areWitnessesBusy(now) {
@@ -243,17 +246,32 @@ func (s *Service) sendDatagram(now time.Duration, w *contact, sent *sentRequest)
 	} else {
 		s.config.Overlay.SendSignal(w.Address, signal)
 	}
-	if sent.NeedsCheckpoint && e.silenceCount <= registeredSilenceCount/2 && e.answeredAt == 0 {
+	if (sent.NeedsCheckpoint || s.isUnanswered()) && e.silenceCount <= registeredSilenceCount/2 && e.answeredAt == 0 {
 		s.start.quietUntil = now + 2*maxStartRetryDelay
 	}
+}
+
+// isUnanswered reports whether no witness has answered since the program has started.
+func (s *Service) isUnanswered() bool {
+	return !slices.ContainsFunc(s.contacts.list, func(w *contact) bool { return w.exchange.answeredAt != 0 })
+}
+
+// mayBeOverloaded includes a witness whose downlink may be too full for a request to get through.
+func (s *Service) mayBeOverloaded(now time.Duration, w *contact) bool {
+	return s.areWitnessesBusy(now) || w.exchange.silenceCount > 1 && s.isUnanswered()
 }
 
 // GetQuietTime returns until when other packages should spare the witnesses their queries: while a start's datagrams,
 // which ask for a checkpoint too, may be on their way, and while the witnesses are busy.
 func (s *Service) GetQuietTime() time.Duration { return max(s.start.busyUntil, s.start.quietUntil) }
 
-// GetBusyTime returns until when the witnesses count as busy with starts.
-func (s *Service) GetBusyTime() time.Duration { return s.start.busyUntil }
+// GetBusyTime returns until when the witnesses count as busy with starts. A start that none has answered yet presumes that.
+func (s *Service) GetBusyTime() time.Duration {
+	if !s.start.wasUnregistered && s.isUnanswered() {
+		return s.GetQuietTime()
+	}
+	return s.start.busyUntil
+}
 
 func (s *Service) areWitnessesBusy(now time.Duration) bool { return now < s.start.busyUntil }
 
@@ -325,8 +343,11 @@ func (s *Service) handleEscalation(now time.Duration, e *exchange, sent *sentReq
 
 func (s *Service) handleLinkAnswer(now time.Duration, l *link.Link, body []byte) error {
 	answer, err := starts.DecodeAnswer(body)
+	if err != nil {
+		return err
+	}
 	w := s.contacts.findByLink(l)
-	if err != nil || w == nil {
+	if isHandled, err := s.handleCandidateAnswer(now, l, &answer); isHandled || w == nil {
 		return err
 	}
 	if index := w.exchange.findSent(answer.Tag); index >= 0 {
@@ -370,11 +391,7 @@ func (s *Service) handleAnswer(now time.Duration, w *contact, sent *sentRequest,
 		e.lacksCertificate = e.lacksCertificate && answer.Token.Status != registration.StatusStored
 	}
 	if sent.Heads != nil {
-		verdict := answer.Heads
-		if verdict == heads.VerdictEqual && (!hasHead || !s.config.Chain.HasAllOf(head)) { // Its chain may void some of those heads, or adopt others.
-			verdict = heads.VerdictDifferent
-		}
-		s.handleVerdict(now, w, sent, verdict)
+		s.handleVerdict(now, w, sent, answer, hasHead && s.config.Chain.HasAllOf(head))
 	}
 	if answer.Checkpoint != nil {
 		s.config.OnCheckpoint(now, w.Address, w.certificate, readAt, answer.Checkpoint)

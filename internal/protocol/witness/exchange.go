@@ -75,7 +75,7 @@ func (e *exchange) resetBackoff() {
 // getMaxRetryDelay returns how long the device may leave a witness alone.
 func (s *Service) getMaxRetryDelay(needsHeads bool) time.Duration {
 	switch {
-	case s.start.tracker.IsStartAwaited() || s.needsHead():
+	case s.start.tracker.IsStartAwaited() || s.needsHead() || s.move != nil && s.move.isOldListAwaited:
 		return maxStartRetryDelay
 	case needsHeads || s.config.IsOrderWaiting():
 		return maxUrgentRetryDelay
@@ -143,7 +143,7 @@ func (s *Service) askForTokens(now time.Duration, count int, progressAt time.Dur
 	if s.areWitnessesBusy(now) && len(slices.DeleteFunc(slices.Clone(distinct), func(w *contact) bool { return !isStoring(w) })) >= count {
 		hasQuestion = isStoring
 		s.wakeAt(st.busyUntil)
-	} else if st.maxRetryDelay < maxIdleRetryDelay {
+	} else if st.maxRetryDelay < maxIdleRetryDelay && !s.config.Overlay.IsConfined() {
 		count++
 	}
 	s.selectForQuestion(now, demand{count, progressAt, st.maxRetryDelay, hasQuestion})

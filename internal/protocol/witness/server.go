@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/starts"
@@ -25,9 +26,9 @@ const (
 
 // server is the state of a peer as a witness.
 type server struct {
-	starts     *starts.Server
-	tokens     *registration.Table
-	pageBudget wire.Budget
+	starts                     *starts.Server
+	tokens                     *registration.Table
+	pageBudget, handoverBudget wire.Budget
 	// refusedName is the latest station that the disk cap has kept this peer from serving.
 	refusedName string
 	refusedAt   time.Duration
@@ -35,7 +36,7 @@ type server struct {
 
 func (s *Service) newServer(tokens *registration.Table) server {
 	endpoint, chain := s.config.Endpoint, s.config.Chain
-	return server{tokens: tokens, refusedAt: wire.Past, starts: starts.NewServer(starts.Config{
+	startServer := starts.NewServer(starts.Config{
 		PublicKeyCost: cmp.Or(s.config.PublicKeyCost, defaultPublicKeyCost), IsWitness: s.IsNamed, FindCertificate: tokens.FindCertificate,
 		Certificate: s.config.Certificate,
 		GetUplink:   func() link.Rate { return endpoint.GetAccessEstimate().Uplink },
@@ -48,12 +49,15 @@ func (s *Service) newServer(tokens *registration.Table) server {
 		DeriveKey: func(station *record.Certificate) (starts.Key, error) {
 			return endpoint.Sessions().DeriveSharedKey(station, station.Signature)
 		},
+		WrapKey: endpoint.Sessions().WrapKey, UnwrapKey: endpoint.Sessions().UnwrapKey,
 		DeriveAnswerKey: func(sharedKey starts.Key, ephemeralKey [32]byte) (starts.Key, error) {
 			return endpoint.Sessions().MixRemoteEphemeralKey(sharedKey, ephemeralKey)
 		},
 		// The overlay must not take a reply for a contact: the sender's next packet is its proof that this peer is public.
 		Serve: s.serveStart, SendSignal: endpoint.SendSignal,
-	})}
+	})
+	tokens.GetWrappedKey = startServer.WrapClientKey
+	return server{tokens: tokens, refusedAt: wire.Past, starts: startServer}
 }
 
 // CanServe reports whether the peer may answer a registration or a request for heads.
@@ -87,9 +91,11 @@ func (s *Service) serveStart(now time.Duration, sender *record.Certificate, requ
 		s.wakeAt(now)
 	}
 	if request.Heads != nil {
-		verdict, headCount := s.config.Heads.CompareDigest(now, sender, *request.Heads, request.GetSalt())
-		answer.Heads, operationCount = verdict, float64(headCount)/headsPerOperation
+		var headCount int
+		answer.Heads, answer.RecentHeads, headCount = s.config.Heads.CompareDigest(now, sender, *request.Heads, request.GetSalt())
+		operationCount = float64(headCount) / headsPerOperation
 	}
+	answer.IsBusy = answer.Heads != heads.VerdictDifferent && s.config.Heads.IsDeferring(now)
 	replyWithToken := func(token registration.Answer) {
 		answer.Token = &token
 		reply(answer)
@@ -105,12 +111,11 @@ func (s *Service) serveStart(now time.Duration, sender *record.Certificate, requ
 	case s.isDiskUnchecked() && !slices.ContainsFunc(s.contacts.list, isOwnWitness): // The station repeats its request.
 		reply(answer)
 	default:
-		if request.Token.Token != nil {
-			operationCount++
-		}
-		if err := s.server.tokens.HandleRequest(now, sender, request.Token, replyWithToken); err != nil {
+		checkCount := s.server.tokens.GetCheckCount()
+		if err := s.server.tokens.HandleRequest(now, sender, request.Token, s.server.starts.IsBusy(), replyWithToken); err != nil {
 			s.config.Logger.Debug("token refused", "device", sender.Name, "error", err)
 		}
+		operationCount += float64(s.server.tokens.GetCheckCount() - checkCount)
 	}
 	return operationCount
 }

@@ -54,10 +54,12 @@ type start struct {
 	isRoutineDue bool
 	// busyUntil is busyTime after the latest answer of a busy witness.
 	busyUntil time.Duration
-	// quietUntil follows the latest datagram that has asked for a checkpoint.
+	// quietUntil follows the latest datagram that has asked for a checkpoint, or that has preceded every answer.
 	quietUntil time.Duration
 	// The latest answers to the registration and to the requests for heads came at these times.
 	tokenProgressAt, headsProgressAt time.Duration
+	// commandAt is the time of the latest RepeatRegistration.
+	commandAt time.Duration
 	// maxRetryDelay is the latest result of getMaxRetryDelay.
 	maxRetryDelay time.Duration
 	// isActive means that a question is open, isComparing that a comparison of heads is, needsHeads that a fence or a copy
@@ -89,7 +91,8 @@ func (s *Service) restoreStart(now time.Duration, journal map[string][]byte) {
 		st.hasOldOrder = st.hasOldOrder || write.Origin == orderset.OriginCatchUp
 		s.probeForCommand(now, write.Order.Header())
 	})
-	st.busyUntil, st.quietUntil, s.server = wire.Past, wire.Past, s.newServer(registration.NewTable(authority, journal, s.writeTokens))
+	st.busyUntil, st.quietUntil, st.commandAt = wire.Past, wire.Past, wire.Past
+	s.server = s.newServer(registration.NewTable(now, authority, journal, s.writeTokens))
 }
 
 // writeTokens is the wire.JournalWriter of the table. A copy of the tokens ends only once they are on disk.
@@ -220,6 +223,8 @@ func (s *Service) RepeatRegistration(now time.Duration) {
 		delay = costlyRepeatDelay
 	}
 	s.start.registrar.Repeat(now, delay)
+	s.start.commandAt = now
+	s.hastenMove(now)
 	s.wakeAt(now + delay)
 }
 
@@ -250,12 +255,14 @@ func (s *Service) advanceStart(now time.Duration) {
 	st.clock.SetWitnesses(now, knowntime.Witnesses{
 		Count: s.contacts.count(), AreNeighbors: witnesses.AreNeighbors, AreCostly: s.isLinkCostly(),
 	})
+	s.advanceMove(now, fence.CountMajority(witnesses.Count), distinct)
 	st.registrar.RetainAnswers(func(key linkKey) bool {
 		return slices.ContainsFunc(distinct, func(w *contact) bool { return w.key == key })
 	})
 	s.wakeAt(st.registrar.Advance(now, fence.CountMajority(witnesses.Count), st.tracker.GetMinToken(st.clock.GetTime(now))))
 	s.advanceFence(now, witnesses, distinct)
 	s.askWitnesses(now, witnesses, distinct)
+	s.askCandidates(now)
 	s.advanceProbe(now)
 	if st.tracker.GetState() != st.savedState || now >= st.saveAt {
 		s.writeWithFence(nil)
@@ -271,21 +278,21 @@ func (s *Service) advanceFence(now time.Duration, witnesses fence.Witnesses, dis
 	isTimeDisputed := st.clock.IsDisputed(now, st.registrar.CountAnswers()) ||
 		isAsking && st.tracker.IsDating() && len(st.clock.ListWrongClocks(now)) > 0
 	st.tracker.DateFence(now, witnesses, st.registrar.CountAnswers(), isTimeDisputed)
-	if st.clock.IsUnanimous(now) {
-		st.tracker.LowerFutureFence(now)
-	}
+	s.lowerFutureFence(now)
 	s.applyScope(now)
 	// A supplement may adopt an order that outranks the sealed ones.
 	areAmendmentsAwaited := s.config.Chain.IsAwaitingAmendments(now) && s.config.Chain.HasUnsealedOrders()
 	inputs := fence.Inputs{
 		Witnesses: witnesses, IsConfirmed: s.isConfirmed(), IsTimeDisputed: isTimeDisputed,
 		IsChainAwaited: s.config.Chain.IsDeliveryHeld() || areAmendmentsAwaited,
+		RecentRank:     s.config.Heads.GetRecentRank(st.scope.Before),
 		WaitTime:       fence.MinWaitTime + s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(startWaitBytes),
 	}
 	for _, w := range distinct {
 		if answer, hasAnswered := s.updateAnswer(now, w); hasAnswered {
 			inputs.Answers = append(inputs.Answers, answer)
 		}
+		inputs.IsDeferred = inputs.IsDeferred || w.exchange.isDeferred()
 	}
 	wasRecovering := st.tracker.IsRecovering()
 	if state := st.tracker.GetState(); state.IsRecovering || st.tracker.IsCopying() {

@@ -1,0 +1,207 @@
+package peer
+
+import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/actuator"
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/system"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// GetCertificate returns a copy of the device's certificate, which a system order can replace.
+func (p *Peer) GetCertificate() *record.Certificate { return new(*p.config.Certificate) }
+
+// GetWitnessLists is system.Service.GetWitnessLists.
+func (p *Peer) GetWitnessLists() (current, next system.WitnessList) {
+	return p.system.GetWitnessLists()
+}
+
+func (p *Peer) startSystemOrders(now time.Duration, state map[string][]byte) {
+	p.system = system.New(now, system.Config{
+		Device: actuatorDevice{p}, Network: p.Chain().NetworkID(), Certificate: p.config.Certificate, State: state, Logger: p.config.Logger,
+		SaveState: p.saveState, ReadOrder: p.orderSet.Read, FetchBody: p.fetchPrunedOrder, VerifyCertificate: p.chain.VerifyCertificate,
+		DescribeListWait: p.witnesses.DescribeMove, OnListsChanged: p.handleListsChanged, OnCertificate: p.replaceCertificate,
+		GetEvidence: p.GetEvidence, OnHoldEnded: p.handleEvidenceChanged, CheckList: p.checkWitnessList, IterateLists: p.iterateWitnessLists,
+		ListOtherLists: p.listOtherWitnessLists,
+	})
+	if current, _ := p.system.GetWitnessLists(); current != nil {
+		p.updateContacts(now)
+	}
+}
+
+// iterateWitnessLists is system.Config.IterateLists.
+func (p *Peer) iterateWitnessLists(yield func(decision.Order) bool) {
+	index, targets := p.orderSet.Index(), p.config.Certificate.ListTargets()
+	entries := index.ListCurrent(orderset.NewSubject(record.WitnessesSubject), targets, record.MaxRank, p.chain.GetValidity)
+	for len(entries) > 0 {
+		highest := entries[len(entries)-1:]
+		if !yield(p.describeOrders(highest)[0].ToDecisionOrder()) {
+			return
+		}
+		entries = index.ListLower(highest[0], targets, 0, p.chain.GetValidity)
+	}
+}
+
+// listOtherWitnessLists is system.Config.ListOtherLists.
+func (p *Peer) listOtherWitnessLists() (orders []decision.Order) {
+	if !p.heads.NeedsFleetHeads() {
+		return nil
+	}
+	scope := orderset.Scope{IsAll: true, Subjects: []string{record.WitnessesSubject}}
+	for _, order := range p.describeOrders(p.orderSet.Index().ListHeads(scope, orderset.AnyTime, p.chain.GetValidity)) {
+		orders = append(orders, order.ToDecisionOrder())
+	}
+	for own := range p.iterateWitnessLists { // The move to the highest one includes a handover.
+		return slices.DeleteFunc(orders, func(order decision.Order) bool { return order.Rank == own.Rank })
+	}
+	return orders
+}
+
+// GetHandoverRecipients is system.Service.GetRecipients.
+func (p *Peer) GetHandoverRecipients() system.WitnessList { return p.system.GetRecipients() }
+
+// HasUnverifiedMove is witness.Service.HasUnverifiedMove.
+func (p *Peer) HasUnverifiedMove(now time.Duration) bool { return p.witnesses.HasUnverifiedMove(now) }
+
+// checkWitnessList applies the rules of a radio cell.
+func (p *Peer) checkWitnessList(list system.WitnessList) error {
+	addresses := make([]netip.AddrPort, len(list))
+	for index, w := range list {
+		addresses[index], _ = netip.ParseAddrPort(w.Address) // A host name is not the address of a base.
+	}
+	return p.config.Cell.Validate(addresses)
+}
+
+func (p *Peer) wakeSystemOrders() {
+	if p.system != nil { // New creates the other packages first.
+		p.system.Wake()
+	}
+}
+
+// GetEvidence prolongs the start's wait while a certificate is about to change the groups.
+func (d actuatorDevice) GetEvidence(now time.Duration) decision.Evidence {
+	evidence := d.Peer.GetEvidence(now)
+	evidence.IsStartAwaited = evidence.IsStartAwaited || d.system != nil && d.system.IsHoldingOrders()
+	return evidence
+}
+
+func (p *Peer) getSystemReceipt(now time.Duration, order *actuator.Order) (survey.State, string) {
+	return p.system.GetReceipt(now, order)
+}
+
+func (p *Peer) handleListsChanged(now time.Duration, isReplaced bool) {
+	if p.updateContacts(now); isReplaced {
+		p.witnesses.HandleWitnessesReplaced(now)
+		p.overlay.HandleBootstrapReplaced(now)
+	}
+	if p.config.OnWitnessListsChanged != nil {
+		p.config.OnWitnessListsChanged()
+	}
+}
+
+// GetContactEntries returns the configured addresses, of which an ordered list replaces the bootstrap ones, and the devices of the next list
+// and of the handovers.
+func (p *Peer) GetContactEntries() (witness.Entries, []witness.Candidate) {
+	entries, candidates, recipients := p.resolveContacts()
+	return entries, append(candidates, recipients...)
+}
+
+func (p *Peer) resolveContacts() (entries witness.Entries, candidates, recipients []witness.Candidate) {
+	entries = p.config.ContactEntries
+	if entries.Bootstrap == nil && entries.Pinned == nil {
+		entries.Bootstrap, entries.Pinned = slices.Collect(slices.Chunk(p.config.Bootstrap, 1)), slices.Collect(slices.Chunk(p.config.Pinned, 1))
+	}
+	hostNames := map[netip.AddrPort]string{}
+	resolveAddress := func(text string) []netip.AddrPort {
+		if address, err := netip.ParseAddrPort(text); err == nil {
+			return []netip.AddrPort{address}
+		}
+		for _, address := range entries.Lookups[text] {
+			hostNames[address] = cmp.Or(hostNames[address], text)
+		}
+		return entries.Lookups[text]
+	}
+	current, next := p.system.GetWitnessLists()
+	if current != nil {
+		entries.Bootstrap = nil
+		for _, text := range current.ListAddresses() {
+			entries.Bootstrap = append(entries.Bootstrap, resolveAddress(text))
+		}
+	}
+	resolveList := func(list system.WitnessList) (devices []witness.Candidate) {
+		for _, w := range list {
+			index := slices.IndexFunc(devices, func(c witness.Candidate) bool { return c.Fingerprint == w.Fingerprint })
+			if index < 0 {
+				index, devices = len(devices), append(devices, witness.Candidate{Name: w.Name, Fingerprint: w.Fingerprint})
+			}
+			devices[index].Addresses = append(devices[index].Addresses, resolveAddress(w.Address)...)
+		}
+		return devices
+	}
+	candidates, recipients = resolveList(next), resolveList(p.system.GetRecipients())
+	maps.Copy(hostNames, entries.HostNames)
+	entries.HostNames = hostNames
+	return entries, candidates, recipients
+}
+
+// updateContacts must follow each change of GetContactEntries.
+func (p *Peer) updateContacts(now time.Duration) {
+	entries, candidates, recipients := p.resolveContacts()
+	bootstrap, own := slices.Concat(entries.Bootstrap...), p.config.Certificate.ComputeFingerprint()
+	for _, c := range slices.Concat(candidates, recipients) {
+		if c.Fingerprint != own {
+			bootstrap = append(bootstrap, c.Addresses...)
+		}
+	}
+	p.overlay.SetBootstrap(now, bootstrap, slices.Concat(entries.Pinned...))
+	p.witnesses.SetEntries(entries)
+	if current, _ := p.system.GetWitnessLists(); current != nil {
+		pins := current.ListFingerprints()
+		if len(pins) == 1 && pins[0] == own { // The only witness asks its pinned peers or its neighbors.
+			pins = nil
+		}
+		p.witnesses.SetPins(pins)
+		var ownAddresses []netip.AddrPort
+		for index, text := range current.ListAddresses() {
+			if !slices.ContainsFunc(current, func(w system.Witness) bool { return w.Address == text && w.Fingerprint != own }) {
+				ownAddresses = append(ownAddresses, entries.Bootstrap[index]...)
+			}
+		}
+		p.overlay.SetOwnAddresses(ownAddresses)
+	}
+	orderID, isSuperseded := p.system.GetNextOrder()
+	p.witnesses.SetCandidates(now, candidates, orderID, isSuperseded)
+	p.witnesses.SetRecipients(now, recipients)
+	p.checkpoints.HandleContactsChanged(now)
+}
+
+// replaceCertificate overwrites the certificate that all packages share. Only a handshake presents one, so it closes the links.
+func (p *Peer) replaceCertificate(now time.Duration, certificate *record.Certificate) {
+	*p.config.Certificate = *certificate
+	p.actuators.SetTargets(now, certificate.ListTargets())
+	p.heads.SetTargets(certificate.ListTargets())
+	p.transfer.ForgetRefusals() // It has refused the old heads of the new groups.
+	p.requireSeals()
+	for _, l := range slices.Collect(p.endpoint.Links()) {
+		l.Close(link.ReasonReplaced)
+	}
+	p.witnesses.HandleOwnCertificateChanged(now)
+}
+
+// offerWitnessList offers a new neighbor its list of witnesses if that has left the retention window. Only a witness would
+// supply it otherwise, and a device that lacks it may know none that still runs.
+func (p *Peer) offerWitnessList(now time.Duration, l *link.Link) {
+	orders := p.ListSubjectOrders(record.WitnessesSubject, l.Certificate().ListTargets(), record.MaxRank)
+	if last := len(orders) - 1; last >= 0 && orders[last].IsComplete && orders[last].IssuedAt < p.orderSet.WindowStart() {
+		p.transfer.Offer(now, l, orders[last].ID)
+	}
+}

@@ -26,8 +26,8 @@ const (
 	maxTagAge   = time.Minute
 	maxTagCount = 4096
 
-	// channelShare of the air time is for broadcasts. The rest is for requests and for questions to witnesses.
-	channelShare = 0.88
+	// channelShare of the air time is for broadcasts. The rest is for requests, and questions to witnesses yield.
+	channelShare = 0.96
 	// unicastWeight is the part of the air time of the stations' links that broadcasts yield.
 	unicastWeight = 0.5
 	maxAirDebt    = time.Second
@@ -39,8 +39,8 @@ const (
 	// comparisonDuration after a station's last digest, the base sends it no more.
 	comparisonDuration = 30 * time.Second
 
-	// For announcementDuration after its start, a base sends beacons even without a link, so that its stations dial again.
-	announcementDuration = 3 * beaconInterval
+	// standbyInterval separates the beacons of a base without links, which tell the stations that it runs.
+	standbyInterval = 4 * beaconInterval
 	// A checkpoint is in its first fullProofCount beacons, and then in one of each fullProofPeriod. The others have a tick.
 	fullProofCount  = 3
 	fullProofPeriod = 4
@@ -62,7 +62,7 @@ type sentTag struct {
 	sentAt time.Duration
 }
 
-// Base broadcasts orders and checkpoints to the stations that have joined it. Without any, it is silent.
+// Base broadcasts orders and checkpoints to the stations that have joined it. Without any, it sends only rare beacons.
 type Base struct {
 	alarm
 	config       Config
@@ -265,7 +265,7 @@ func (b *Base) ObserveDatagram(now time.Duration, address netip.AddrPort, datagr
 // HandleTimer sends the next packet once the channel is free.
 func (b *Base) HandleTimer(now time.Duration) {
 	b.deadline = wire.Never
-	if b.members.Len() == 0 && now > b.startedAt+announcementDuration || !b.isDue(now, b.freeAt) {
+	if !b.isDue(now, b.freeAt) {
 		return
 	}
 	if now > b.keyedAt+keyLifetime {
@@ -283,7 +283,9 @@ func (b *Base) HandleTimer(now time.Duration) {
 		}
 	}
 	if b.isDue(now, b.beaconAt) {
-		b.beaconAt = now + beaconInterval
+		if b.beaconAt = now + beaconInterval; b.members.Len() == 0 && now > b.startedAt+standbyInterval {
+			b.beaconAt = now + standbyInterval
+		}
 		b.sendFrame(now, b.buildBeacon(now))
 	} else if !isPaused {
 		b.sendNextShard(now)
@@ -293,7 +295,7 @@ func (b *Base) HandleTimer(now time.Duration) {
 func (b *Base) buildBeacon(now time.Duration) *frame {
 	beacon := &frame{isBeacon: true, number: b.blocks.getOldestNumber()}
 	proof, hasProof := b.config.Checkpoints.SelectBroadcastProof(now)
-	if !hasProof {
+	if !hasProof || b.stationCount == 0 {
 		return beacon
 	}
 	if proof.GetTag() != b.proofTag {

@@ -20,7 +20,7 @@ const (
 	// The first dial is within minDialWindow. Each failure quadruples the window, up to maxDialWindow or twice the
 	// time that the cell needs to join.
 	minDialWindow = 3 * time.Second
-	maxDialWindow = 90 * time.Second
+	maxDialWindow = 5 * time.Minute
 	// A base that is heard is at fault after maxFailureCount dials or joins in vain.
 	maxFailureCount = 6
 	// A fault makes a base the last choice for minSuspicion, and each further one for twice as long.
@@ -44,7 +44,9 @@ type baseEntry struct {
 	suspectUntil, suspicion time.Duration
 }
 
-func (b *baseEntry) isHeard(now time.Duration) bool { return now < b.heardAt+deadSilence }
+func (b *baseEntry) isHeard(now time.Duration) bool {
+	return now < b.heardAt+deadSilence || b.stationCount == 0 && now < b.heardAt+standbySilence
+}
 
 func (b *baseEntry) recordFault(now time.Duration) {
 	b.suspicion = min(max(2*b.suspicion, minSuspicion), maxSuspicion)
@@ -65,13 +67,15 @@ type dialer struct {
 func (s *Station) selectBase(now time.Duration) *baseEntry {
 	getRank := func(b *baseEntry) (rank int) {
 		switch {
-		case now < b.suspectUntil && s.link != nil && b == s.base:
+		case now < b.suspectUntil && s.hasLiveBase(now) && b == s.base:
 			return 1
 		case now < b.suspectUntil && b.isHeard(now):
 			return 2
 		case now < b.suspectUntil:
 			return 3
-		case b.isHeard(now) || s.link != nil && b == s.base:
+		case s.hasLiveBase(now) && b == s.base:
+			return -1 - max(b.stationCount, 1)
+		case b.isHeard(now):
 			return -1 - b.stationCount
 		}
 		return 0
@@ -112,7 +116,7 @@ func (s *Station) dialBase(now time.Duration) {
 	switch {
 	case d.isDialing || s.applicant != nil:
 		return
-	case s.link != nil && best == s.base:
+	case s.link != nil && best == s.base && (s.hasLiveBase(now) || len(d.bases) == 1):
 		d.dialAt = wire.Never
 		return
 	case d.dialAt == wire.Never:

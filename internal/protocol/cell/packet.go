@@ -22,6 +22,8 @@ const (
 	// sealOverhead is what a packet adds to its frame.
 	sealOverhead = headerSize + tagSize + ed25519.SignatureSize
 
+	maxEmptyBeaconSize = 8
+
 	// maxBlockSize holds the largest order with its names.
 	maxBlockSize = record.MaxPayloadSize + record.MaxEnvelopeSize + 8*maxNameCount + 16
 	// maxBlockCount blocks can be repaired, and are tracked by a station.

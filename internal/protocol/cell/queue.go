@@ -15,9 +15,9 @@ const (
 	maxQueuedCount = 8192
 	maxReplayCount = 1024
 	// The orders that have waited together share a block of up to maxBlockAirTime and maxBlockItemCount. A longer block needs
-	// less redundancy, but delays its first order.
-	maxBlockAirTime   = 4 * time.Second
-	maxBlockItemCount = 32
+	// less redundancy, but delays its first order. So the limit grows with the class.
+	maxBlockAirTime   = 5 * time.Second
+	maxBlockItemCount = 128
 	// A replay waits until no station has joined for replayDelay, up to maxReplayDelay, so that a whole cell shares it.
 	replayDelay    = 4 * time.Second
 	maxReplayDelay = 30 * time.Second
@@ -175,7 +175,7 @@ func (b *Base) buildBlock(now time.Duration, limit class) {
 		return
 	}
 	d, waiting := &draft{lane: lanes[index]}, q.orders[lanes[index]]
-	sizeLimit := min(b.rate.ComputeBytesIn(maxBlockAirTime), maxBlockSize/4)
+	sizeLimit := min(b.rate.ComputeBytesIn(maxBlockAirTime*time.Duration(1+2*min(d.class, 2))), maxBlockSize/2)
 	for size := 0; d.unreadCount < min(len(waiting), maxBlockItemCount); d.unreadCount++ {
 		if size += waiting[d.unreadCount].size; size > sizeLimit && d.unreadCount > 0 {
 			break

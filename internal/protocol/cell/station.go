@@ -14,11 +14,12 @@ import (
 )
 
 const (
-	// After probeSilence without a broadcast, a station tests its link. It leaves the base after deadSilence if that
-	// test has failed, and after maxSilence in any case. At 20% loss, chance causes the latter once in 10⁸ beacons.
+	// After probeSilence without a broadcast, a station tests its link. After deadSilence, and if that test has failed,
+	// it looks for another base.
 	probeSilence = 3*beaconInterval + time.Second
 	deadSilence  = 5*beaconInterval + time.Second
-	maxSilence   = 12*beaconInterval + time.Second
+	// standbySilence is deadSilence for a base without stations.
+	standbySilence = 3*standbyInterval + time.Second
 	// joinTimeout ends a link on which no welcome has come. A join is repeated after joinInterval.
 	joinTimeout  = 40 * time.Second
 	joinInterval = 10 * time.Second
@@ -77,14 +78,14 @@ func NewStation(now time.Duration, config Config) *Station {
 	s := &Station{
 		alarm: alarm{now}, config: config, rate: min(config.Endpoint.GetAccessEstimate().Downlink, link.ConvertKbit(maxKbit)),
 		heardAt: now, shardAt: wire.Past, probedAt: wire.Past, comparedAt: wire.Past, trustedUntil: now + firstTrust,
-		completeUntil: config.OrderSet.NewestIssuedAt(), budget: airBudget{startedAt: now},
+		completeUntil: config.OrderSet.NewestIssuedAt(), budget: airBudget{startedAt: now, share: fairShare / minStationCount, askedAt: now - time.Minute, reducedAt: wire.Past},
 	}
 	for _, address := range config.Bases {
 		address = netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
 		s.dialer.bases = append(s.dialer.bases, &baseEntry{address: address, heardAt: wire.Past, dialedAt: wire.Past, suspectUntil: wire.Past})
 	}
 	s.scheduleDial(now, false)
-	s.updateBudget(now)
+	s.scaleShare(now, 1)
 	config.OrderSet.Subscribe(func(now time.Duration, write orderset.Write) {
 		s.extendTrust(now, len(write.Order.Encode()), maxTrust)
 		s.wakeHeldItems(now)
@@ -118,8 +119,9 @@ func (s *Station) HandleLinkDown(now time.Duration, l *link.Link, reason link.Cl
 			s.base.recordFault(now)
 		}
 		// Unless the base is still heard, the whole cell is about to join again.
-		isShared := now > s.heardAt+probeSilence || reason.IsRemote() && reason.Cause() == link.ReasonShutdown
-		if isShared {
+		isShutdown := reason.IsRemote() && reason.Cause() == link.ReasonShutdown
+		isShared := now > s.heardAt+beaconInterval*2 || isShutdown
+		if isShutdown {
 			s.base.heardAt = wire.Past
 		}
 		s.link, s.receiver, s.held = nil, receiver{}, heldItems{}
@@ -161,10 +163,12 @@ func (s *Station) HandleBroadcast(now time.Duration, from netip.AddrPort, packet
 		return
 	}
 	base := s.dialer.bases[index]
-	if !base.isHeard(now) {
+	queueDelay := base.observeDelay(now-computeAirTime(s.rate, len(packet)), header.number)
+	// Only a beacon without a proof is so short.
+	s.observeBroadcast(now, queueDelay, len(packet) > sealOverhead+maxEmptyBeaconSize)
+	if now > base.heardAt+2*standbySilence && queueDelay <= congestionDelay {
 		s.hastenDial(now)
 	}
-	s.observeBroadcast(now, len(packet), base.observeDelay(now, header.number))
 	base.heardAt, base.stationCount, base.packetTag = now, header.stationCount, getPacketTag(packet)
 	s.peakStationCount = max(s.peakStationCount, header.stationCount)
 	if s.wakeAt(now); s.link == nil || base != s.base {
@@ -190,7 +194,7 @@ func (s *Station) HandleBroadcast(now time.Duration, from netip.AddrPort, packet
 }
 
 func (s *Station) probeLink(now time.Duration) {
-	if now > s.probedAt+maxSilence/2 {
+	if now > s.probedAt+deadSilence {
 		s.probedAt = now
 		s.link.Probe()
 	}
@@ -199,7 +203,7 @@ func (s *Station) probeLink(now time.Duration) {
 // HandleTimer derives all work from the state.
 func (s *Station) HandleTimer(now time.Duration) {
 	s.deadline = wire.Never
-	s.updateBudget(now)
+	s.scaleShare(now, 1)
 	if s.applicant != nil && s.isDue(now, s.applicant.OpenedAt()+joinTimeout) {
 		s.config.Logger.Warn("base has not admitted this station; check that its broadcasts arrive", "base", s.applicant.Certificate().Name)
 		s.applicant.Close(link.ReasonFinished)
@@ -223,14 +227,16 @@ func (s *Station) sendJoin(now time.Duration, l *link.Link, base *baseEntry) {
 	s.wakeAt(s.joinAt)
 }
 
-// watchBase leaves a base that has become silent, and suspects one that does not keep the station current.
+// hasLiveBase reports whether the station has a base that is heard, by broadcast or on its link.
+func (s *Station) hasLiveBase(now time.Duration) bool {
+	return s.link != nil && (now < s.heardAt+deadSilence || s.link.LastHeard() >= max(s.probedAt, s.heardAt+probeSilence) || now < s.probedAt+2*beaconInterval && s.link.LastHeard() > s.heardAt+probeSilence)
+}
+
+// watchBase tests a base that has become silent, and suspects one that does not keep the station current.
 func (s *Station) watchBase(now time.Duration) {
 	if s.isDue(now, s.heardAt+probeSilence) {
 		s.probeLink(now)
-		isDead := s.isDue(now, s.heardAt+deadSilence) && s.link.LastHeard() < s.heardAt+probeSilence
-		if isDead || s.isDue(now, s.heardAt+maxSilence) {
-			s.link.Close(link.ReasonTimeout)
-		}
+		s.isDue(now, s.heardAt+deadSilence)
 	}
 	isServed := s.isServed(now)
 	if isServed {
@@ -238,6 +244,9 @@ func (s *Station) watchBase(now time.Duration) {
 		if !s.needsComparison && s.isIdle() {
 			s.completeUntil = s.config.OrderSet.NewestIssuedAt()
 		}
+	}
+	if s.config.Checkpoints.IsAwaitingAnchor(now) {
+		s.trustedUntil = max(s.trustedUntil, now+trustMargin)
 	}
 	if s.wasServed = isServed; !s.isDue(now, s.trustedUntil) {
 		return

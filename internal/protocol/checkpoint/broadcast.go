@@ -11,8 +11,14 @@ import (
 
 // In a radio cell, the base broadcasts the proofs that it has satisfied, and the stations subscribe to nothing.
 
-// maxCellPollDelay spreads the queries of a cell whose base has stopped bringing proofs.
-const maxCellPollDelay = 15 * time.Second
+const (
+	// maxCellPollDelay spreads the queries of a cell whose base has stopped bringing proofs.
+	maxCellPollDelay = 15 * time.Second
+	// After maxAnchorRoundCount queries, proofs that a station still cannot use count against its base.
+	maxAnchorRoundCount = 12
+	// cellIntroductionPause separates a station's first queries to the witnesses that its base does not follow.
+	cellIntroductionPause = 5 * time.Minute
+)
 
 // cellState is the state of a base or a station.
 type cellState struct {
@@ -20,6 +26,10 @@ type cellState struct {
 	followed *stream
 	// isInFallback lets a station fetch from its witnesses.
 	isInFallback bool
+	// lacksAnchor selects the witnesses that may have signed a proof which a station could not use at unusableAt, or is nil.
+	lacksAnchor          func(*stream) bool
+	unusableAt, anchorAt time.Duration
+	anchorRounds         rounds
 }
 
 // SelectBroadcastProof returns a recent satisfied proof of another witness. It keeps to one witness, whose ticks then suffice.
@@ -54,20 +64,34 @@ func (s *Service) HandleBroadcast(now time.Duration, base *record.Certificate, k
 	}
 	w, proof, err := resolve(body)
 	switch {
-	case w == nil && kind == KindProof: // It may be by a witness whose certificate this peer lacks.
-		if index := slices.IndexFunc(s.streams, func(w *stream) bool { return w.certificate == nil }); index >= 0 {
-			s.scheduleHintedQuery(now, s.streams[index], s.getInterval())
-		}
+	case w == nil && kind == KindProof && err == nil: // It may be by a witness whose certificate this peer lacks.
+		s.seekAnchor(now, func(w *stream) bool { return w.certificate == nil })
 	case w == nil || witness.IsSameDevice(w.certificate, base):
 	case !w.isAnchored || w.run != proof.Run || w.getIssueTime(proof) > now+SlotDuration/2:
-		s.scheduleHintedQuery(now, w, s.getInterval())
+		s.seekAnchor(now, func(other *stream) bool { return other == w })
 	default:
 		s.addProof(now, w, proof)
 		if issuedAt := min(w.getIssueTime(proof), now); issuedAt > s.feed.relayedAt {
-			s.feed.source, s.feed.relayedAt = w, issuedAt
+			s.feed.source, s.feed.relayedAt, s.cell.anchorRounds, s.cell.lacksAnchor = w, issuedAt, rounds{}, nil
 		}
 	}
 	return err
+}
+
+// seekAnchor makes a station query the witnesses that lacksAnchor selects, until a broadcast proof is of use again.
+func (s *Service) seekAnchor(now time.Duration, lacksAnchor func(*stream) bool) {
+	if c := &s.cell; slices.ContainsFunc(s.streams, lacksAnchor) {
+		if c.lacksAnchor == nil && c.anchorRounds.count == 0 {
+			c.anchorAt = now + time.Duration(s.config.Random.Int64N(int64(maxCellPollDelay/2)))
+		}
+		c.lacksAnchor, c.unusableAt = lacksAnchor, now
+		s.wakeAt(now)
+	}
+}
+
+// IsAwaitingAnchor reports whether a station cannot date the proofs of its base yet, through no fault of that base.
+func (s *Service) IsAwaitingAnchor(now time.Duration) bool {
+	return s.cell.lacksAnchor != nil && now < s.cell.unusableAt+MaxCurrentAge && s.cell.anchorRounds.count < maxAnchorRoundCount
 }
 
 // IsCurrentByBroadcast reports whether the peer is current, and its base has brought a proof that could make it so.
@@ -99,7 +123,13 @@ func (s *Service) SetCellFallback(now time.Duration, isInFallback bool) {
 // and once it is no longer current.
 func (s *Service) handleStationTimer(now time.Duration) {
 	s.isQuiet = now > s.connectedAt+dormancyDelay && !s.hasAcceptedSince(now-dormancyDelay)
-	if s.isDue(now, s.config.Overlay.GetAirTime(now)) {
+	c := &s.cell
+	if c.lacksAnchor != nil && now < c.unusableAt+MaxCurrentAge && slices.ContainsFunc(s.streams, c.lacksAnchor) {
+		if s.isDue(now, max(c.anchorAt, s.config.Overlay.GetAirTime(now))) && s.startRound(now, &c.anchorRounds, 2*SlotDuration) {
+			s.sendQuery(now, s.selectWitness(c.lacksAnchor))
+			c.lacksAnchor = func(*stream) bool { return false } // The next broadcast shows whether that has helped.
+		}
+	} else if s.isDue(now, s.config.Overlay.GetAirTime(now)) {
 		s.pollWitnesses(now)
 	}
 	if s.cell.isInFallback && s.isDue(now, s.config.Overlay.GetAirTime(now)) {

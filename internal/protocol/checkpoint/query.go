@@ -149,6 +149,9 @@ func (s *Service) auditWitness(now time.Duration) {
 	}
 	if access := s.config.Endpoint.GetAccessEstimate(); needsIntroduction(selected) || s.directory.isListed && !access.IsMetered {
 		pause = SlotDuration + min(access.Uplink, access.Downlink).ComputeTransmitTime(introductionBytes)
+		if s.config.IsCellStation {
+			pause = cellIntroductionPause
+		}
 	} else if w := s.feed.source; w != nil && now > w.queriedAt+maxAnchorAge && slices.Contains(s.streams, w) {
 		selected = w
 	}

@@ -34,12 +34,13 @@ type Link struct {
 	mtu      pathMTU
 	mtuHint  mtuHint
 
-	trainBudget     wire.Budget
-	isRestricted    bool          // see SetRestricted
-	isLocal         bool          // see MarkLocal
-	bypassesUplink  bool          // see isBesideUplink
-	isUnreachable   bool          // see MarkUnreachable
-	bodyPublishedAt time.Duration // see SetBodyPublicationTime
+	trainBudget       wire.Budget
+	isRestricted      bool          // see SetRestricted
+	isOnSharedChannel bool          // see MarkSharedChannel
+	isLocal           bool          // see MarkLocal
+	bypassesUplink    bool          // see isBesideUplink
+	isUnreachable     bool          // see MarkUnreachable
+	bodyPublishedAt   time.Duration // see SetBodyPublicationTime
 
 	heapIndex int                 // in Endpoint.timers
 	dirty     bool                // in Endpoint.dirty

@@ -63,6 +63,8 @@ func (l *Link) getKeepAliveInterval(now time.Duration) time.Duration {
 	a := &l.endpoint.access
 	timeout, linkCount, silence := a.nat.timeout, time.Duration(len(l.endpoint.bySerial)), now-l.liveness.usedAt
 	switch {
+	case l.isOnSharedChannel:
+		return sharedKeepAliveInterval
 	case l.liveness.isDormant && a.estimate.IsSlow(): // Its standby links name each order.
 		return 2 * maxKeepAliveInterval
 	case l.liveness.isDormant && timeout < maxKeepAliveInterval*3/4: // Above that, an open mapping costs little more.
@@ -92,7 +94,7 @@ func (e *Endpoint) RefreshMappings(now time.Duration) {
 		a.wakeAt(a.nat.testAt)
 	}
 	for l := range e.Links() {
-		if now-l.liveness.sentAt+l.getKeepAliveInterval(now) > a.nat.timeout {
+		if !l.isOnSharedChannel && now-l.liveness.sentAt+l.getKeepAliveInterval(now) > a.nat.timeout {
 			l.sendKeepAlive(now)
 		}
 	}
@@ -135,7 +137,7 @@ func (l *Link) computeProbeTime(now time.Duration) time.Duration {
 	switch remote := &l.claims.remote; {
 	case remote.IsPublic && l.IsInitiator():
 		return wire.Never
-	case remote.IsMetered:
+	case remote.IsMetered || l.isOnSharedChannel:
 		return now + maxMissedKeepAliveCount*maxKeepAliveInterval
 	}
 	return now + maxMissedKeepAliveCount*keepAliveInterval

@@ -393,7 +393,7 @@ func (l *Link) getLossDeadline() time.Duration {
 	// On a slow link the likely cause of a timeout is a queue, which a hasty retransmission would lengthen.
 	timeout += time.Duration(min(s.timeoutCount, 4)) * 2 * l.path.packetTime
 	if !l.IsResponsive() {
-		timeout = max(timeout*3/2, min(timeout<<min(s.timeoutCount-unresponsiveTimeoutCount+1, 10), maxBackoff))
+		timeout = max(timeout*3/2, min(timeout<<min(s.timeoutCount-unresponsiveTimeoutCount+1, 10), l.getMaxBackoff()))
 	}
 	// This link's own samples lag behind the queues that all links share.
 	timeout = max(timeout, l.path.minRoundTrip+l.endpoint.GetFadeDelay())

@@ -108,14 +108,13 @@ func (p *Peer) isCellLink(l *link.Link) bool {
 	return cell.IsCellLink(l) && (p.cell.base != nil && !l.IsInitiator() || p.cell.station != nil && l.IsInitiator())
 }
 
-// claimCellLink reports whether it has taken l. A link on a shared channel measures nothing, and seldom sends a keep-alive.
+// claimCellLink reports whether it has taken l.
 func (p *Peer) claimCellLink(now time.Duration, l *link.Link) bool {
 	isCellLink := p.isCellLink(l)
 	if isCellLink || p.cell.station != nil && p.cell.station.IsOnChannel(l) {
-		l.SetRestricted(true)
+		l.MarkSharedChannel()
 	}
 	if isCellLink {
-		l.SetDormant(true)
 		p.cell.role.HandleLinkUp(now, l)
 	}
 	return isCellLink

@@ -62,6 +62,10 @@ func (l *Link) getWeight(priority Priority, waitingCount int) float64 {
 	remote := &l.claims.remote
 	slowness := referenceDownlinkKbit / remote.Downlink.Kbit()
 	weight := remote.Uplink.Kbit() + min(referenceDownlinkKbit*slowness*slowness, maxSlownessWeight)
+	if f := l.sender.queues[priority].peek(); priority == PriorityOrder && f != nil {
+		if !remote.IsHub && remote.Downlink.Kbit() < 2000 { weight *= kSlow }
+		if f.started && f.number == 0 { weight /= kRepeat }
+	}
 	switch class := l.getServiceClass(priority); {
 	case class == servicePublicRelay && l.IsInitiator():
 		return dialedRelayFactor * weight

@@ -234,7 +234,7 @@ func (l *Link) finishMTUSearch(now time.Duration) {
 // recordSizeAcknowledged refutes the losses of packets of at most size bytes.
 func (l *Link) recordSizeAcknowledged(size int32) {
 	if m := &l.mtu; size > baseMTU {
-		m.timeoutCount, m.lostSizes = 0, slices.DeleteFunc(m.lostSizes, func(lost int32) bool { return lost <= size })
+		m.timeoutCount, m.lostSizes = 0, slices.DeleteFunc(m.lostSizes, func(lost int32) bool { return lost <= size+int32(kTol) })
 	}
 }
 
@@ -259,11 +259,13 @@ func (l *Link) checkPathMTU(now time.Duration, a *acknowledgement, largestSize i
 	m, oldSize := &l.mtu, l.path.packetSize
 	claimedSize := min(l.endpoint.access.estimate.MTU, l.claims.remote.MTU)
 	lossLimit, isCongested := blackHoleLossCount, l.path.peakRoundTrip > 3*l.path.minRoundTrip+minStandingDelay
+	if !l.endpoint.isSlow() && !l.claims.remote.IsSlow() { lossLimit = int(kHole) }
 	if isCongested {
 		lossLimit = congestedBlackHoleLossCount
 	}
 	switch {
 	case len(m.lostSizes) >= lossLimit:
+		l.endpoint.logDebug("black hole", "sizes", m.lostSizes)
 		*m = pathMTU{reducedSize: baseMTU}
 		m.raiseAt = now
 		if l.applyEstimates(now); isCongested { // probes would be slow, and chance does not explain so many losses

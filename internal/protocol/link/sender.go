@@ -57,6 +57,7 @@ type sentPacket struct {
 
 // sender is the sending half of a link.
 type sender struct {
+untracked int
 	framesByKey map[uint64][]*frame // nil, or all unfinished frames whose key is not 0
 
 	// barrier is the frame of the latest Message.IsBarrier, or nil.
@@ -176,6 +177,9 @@ func (l *Link) fillPacket(now time.Duration, plaintext []byte, lastPriority Prio
 		queue := &l.sender.queues[priority]
 		for l.hasFrameReady(now, priority) {
 			l.refreshFrame(now, queue.head)
+			if f := queue.head; kAck > 0 && priority == PriorityBody && f.number == 0 && !l.claims.remote.IsSlow() {
+				f.unacknowledged = (kAll > 0 || l.endpoint.IsUplinkOverloaded()) && l.sender.untracked < int(kAck)
+			}
 			extended := appendFrame(plaintext, queue.head)
 			if len(extended)-len(plaintext) > l.maxPlaintextSize {
 				l.splitFrame(queue)
@@ -208,12 +212,14 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 	plaintext = l.appendAcknowledgementOrTimestamp(now, plaintext)
 	number := l.sendPlaintext(now, plaintext)
 	if !isTracked && !ping {
+		if priority == PriorityBody { s.untracked++; l.path.pacer.Charge(now, float64(len(plaintext)+l.getPacketOverhead())*(1-min(l.LossRate(), maxRandomLossRate))) }
 		for _, f := range slices.Backward(frames) {
 			l.handleFrameSent(f)
 		}
 		return
 	}
 	size := len(plaintext) + l.getPacketOverhead()
+	if priority == PriorityBody { s.untracked = 0 }
 	if ping { // repeat it on a link that has started to time out
 		s.pingPending, l.mtu.needsShortPing = !l.IsResponsive() && len(s.packets) == s.lostCount, false
 	}
@@ -302,7 +308,7 @@ func (l *Link) handleAcknowledgement(now time.Duration, a *acknowledgement) {
 		default:
 			// A packet below the bitmap may have arrived, with all its acknowledgements lost.
 			if a.largest-packet.number <= uint64(8*len(a.bitmap)) {
-				if l.recordOutcome(true); packet.size > largestSize {
+				if l.recordOutcome(true); packet.size > largestSize+int32(kTol) {
 					l.recordSizeLost(packet.size)
 				}
 			}

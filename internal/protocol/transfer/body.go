@@ -100,7 +100,7 @@ func (p *pass) startBody(it *item) outcome {
 		return outcomeBlocked
 	}
 	p.isOutpaced = p.hasFasterNeighbors()
-	prefersProofs := it.isLive && p.forwardsBodies() || p.now < p.disputedUntil
+	prefersProofs := it.isLive && p.forwardsBodies() && (kProof == 0 || p.getAccess().IsPublic || slices.ContainsFunc(p.neighbors, func(n *neighbor) bool { r := n.link.GetRemoteAccess(); return !r.IsPublic || !r.IsRelay })) || p.now < p.disputedUntil
 	it.body = newPartialBody(commitment, selectForm(commitment, n.link.MaxUnfragmentedIncomingSize(), prefersProofs))
 	p.missing.partialBytes += commitment.Size
 	return outcomeCovered

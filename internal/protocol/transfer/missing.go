@@ -92,6 +92,8 @@ type item struct {
 
 // holder is what is known about one neighbor as a source of one item.
 type holder struct {
+window int
+isLate bool
 	neighbor *neighbor
 	// keptUntil is the latest request.keptUntil of its closed requests.
 	keptUntil time.Duration

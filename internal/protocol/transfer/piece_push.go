@@ -22,11 +22,11 @@ func (t *Transfer) pushPieces(now time.Duration, n *neighbor, it *item) {
 	}
 	// The factor of 2 leaves room for losses and for pushers that have no piece yet.
 	idleCount := 2 * remote.Downlink.ComputeBytesIn(roundTrip) / commitment.ShardLength()
-	count := min(commitment.DataShardCount()/pushedPieceDivisor, idleCount/minPushLinkCount)
+	count := min(commitment.DataShardCount()/pushedPieceDivisor, idleCount/minPushLinkCount)*int(kPush)/4
 	if count == 0 {
 		return
 	}
-	j := &job{neighbor: n, priority: link.PriorityBody, expiresAt: now + roundTrip}
+	j := &job{neighbor: n, priority: link.PriorityBody, expiresAt: now + roundTrip*time.Duration(kPush)/4}
 	j.Prefix, j.Form, j.Count = it.prefix, FormProvenShards, count
 	for index := range commitment.ShardCount() {
 		j.Indexes.Add(index)

@@ -178,7 +178,11 @@ func (p *pass) countNeededPieces(it *item, d demand, deviationCount float64) flo
 	margin := deviationCount * math.Sqrt((missingCount+2)*(1-p.ranking.deliveryRate))
 	if deviationCount > 0 && !p.getAccess().IsMetered {
 		// A lost request or a busy source costs a whole request, however few pieces are missing.
-		spareCount := float64(min(maxLivePieceCount, it.body.dataCount))
+		spareCount := float64(min(int(kSpare), it.body.dataCount))
+		if p.isOutpaced {
+			spareCount = float64(min(int(kOSpare), it.body.dataCount))
+		}
+		if kLargest > 0 && p.isOutpaced { spareCount = max(spareCount, it.computeLargestExpectedCount()) }
 		copyTime := p.getAccess().Downlink.ComputeTransmitTime(it.body.shardLength)
 		margin += min(spareCount, max(p.GetAttemptTime()/spareMarginDivisor, minSpareMargin).Seconds()/copyTime.Seconds())
 	}
@@ -190,7 +194,7 @@ func (p *pass) countNeededPieces(it *item, d demand, deviationCount float64) flo
 
 func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {
 	body, isRelay := it.body, p.forwardsBodies()
-	cutThroughRoom := cutThroughFactor*body.getMissingCount() + 1 - d.cutThroughCount
+	cutThroughRoom := int(kCut*float64(body.getMissingCount())) + 1 - d.cutThroughCount
 	c := p.selectSource(p.now, it, p.buildBodySelection(it, cutThroughRoom > 0))
 	n := c.neighbor
 	if n == nil || c.probability < minHedgeProbability && d.expectedCount > 0.5 {
@@ -210,7 +214,8 @@ func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {
 	r.count = min(int(math.Ceil(neededCount/p.ranking.deliveryRate)), math.MaxUint8,
 		divideRoundingUp(p.computeRoom(p.now, n), r.packetSize), 1+creditBytes/r.getPacketCredit())
 	if it.isLive {
-		r.count = min(r.count, maxLivePieceCount)
+		r.count = min(r.count, int(kMax))
+		if h := it.findHolder(n); h != nil { r.count = min(r.count, p.computePieceRoom(it, h)) }
 	} else {
 		r.count = min(r.count, int(neededCount))
 	}
@@ -253,4 +258,14 @@ func (it *item) computeConcentration(n *neighbor) (share float64) {
 		}
 	}
 	return share
+}
+
+func (t *Transfer) computePieceRoom(it *item, h *holder) int {
+	if kFirst == 0 || it.stage != stageLiveBody || it.body == nil || t.getAccess().IsSlow() || t.getAccess().IsHub { return 255 }
+	room := h.window + int(kLate)
+	if !h.isLate { room = h.window + max(int(kFirst), 2*it.body.dataCount/max(len(t.ranking.candidates),1)) }
+	for _, r := range it.requests {
+		if r.source == h.neighbor && !(r.isCutThrough) { room -= r.getOpenCount() }
+	}
+	return room
 }

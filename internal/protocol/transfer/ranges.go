@@ -19,10 +19,12 @@ const (
 func (t *Transfer) hasFasterNeighbors() bool {
 	fasterCount, minRate := 0, fasterDownlinkFactor*t.getAccess().Downlink
 	for _, n := range t.neighbors {
-		if n.link.GetRemoteAccess().Downlink > minRate {
+		if remote := n.link.GetRemoteAccess(); remote.Downlink > minRate || kOut >= 2 && !t.getAccess().IsPublic && remote.IsPublic && remote.IsRelay {
 			fasterCount++
 		}
 	}
+	if kOut > 0 && t.getAccess().IsPublic { return 2*fasterCount >= len(t.neighbors) }
+	if kOut >= 2 && t.getAccess().Downlink > 200000 { return fasterCount == len(t.neighbors) }
 	return 4*fasterCount >= 3*len(t.neighbors)
 }
 
@@ -40,9 +42,9 @@ func (t *Transfer) assignIndexes(r *request) {
 	switch isRelay := t.forwardsBodies(); {
 	case it.body.form == FormCompactShards, !it.isLive && !r.isCutThrough:
 	case r.isCutThrough && !isRelay:
-		start, choice = it.computeRangeStart(remote.Certificate().Serial), leafIndexChoice
+		start, choice = it.computeRangeStart(remote.Certificate().Serial), int(kChoice)
 	case r.isCutThrough && remote.GetRemoteAccess().Uplink <= fasterUplinkFactor*t.getAccess().Uplink:
-		start, choice = it.computeRangeStart(remote.Certificate().Serial), relayIndexChoice
+		start, choice = it.computeRangeStart(remote.Certificate().Serial), int(kRelayChoice)
 	case isRelay:
 		start = it.computeRangeStart(t.config.Serial)
 	}

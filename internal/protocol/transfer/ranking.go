@@ -213,7 +213,7 @@ func planPushes(access link.AccessEstimate, timeout time.Duration, lossRate floa
 		copyCount = max(linkCount, min(countCopies(link.ComputeDeadlineMissTarget(timeout, liveDeadline)), affordableCount))
 		return min(copyCount, minPushLinkCount), copyCount
 	}
-	linkCount = min(max(minPushLinkCount, int(3*math.Sqrt(access.Uplink.Kbit()/1000))), maxCandidateCount, affordableCount)
+	linkCount = min(max(int(kLinks), int(3*math.Sqrt(access.Uplink.Kbit()/1000))), maxCandidateCount, affordableCount)
 	return linkCount, min(max(countCopies(pushMissTarget), linkCount), affordableCount)
 }
 

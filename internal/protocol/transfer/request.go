@@ -130,6 +130,10 @@ func (t *Transfer) startRequest(now time.Duration, r *request) {
 	if r.isDistant {
 		r.closeAt = max(r.closeAt, now+min(n.link.RetransmitTimeout()+uplinkTime, MaxLifetime))
 	}
+	if r.getPriority() == link.PriorityBody && !t.getAccess().IsSlow() {
+		if kDist > 0 && n.link.MinRoundTrip() <= t.GetTimeout() && n.link.GetRemoteAccess().IsHub { r.isDistant = false }
+		r.closeAt = max(r.closeAt, now+min(scaleDuration(now-r.item.addedAt, kAge), time.Second))
+	}
 	if r.isCutThrough {
 		r.closeAt += cutThroughLifetime
 	}
@@ -144,7 +148,7 @@ func (t *Transfer) startRequest(now time.Duration, r *request) {
 func (t *Transfer) restartRequests(now time.Duration, it *item, n *neighbor) {
 	for _, r := range it.requests {
 		if r.source == n && r.isCutThrough {
-			r.keptUntil = r.closeAt
+			r.keptUntil = max(r.keptUntil,r.closeAt)
 			t.returnCredit(r, r.getOpenCount())
 			r.isCutThrough = false
 			if r.isOverdue { // Otherwise its first reservation still covers it.
@@ -165,6 +169,12 @@ func (t *Transfer) sendRequests(now time.Duration) {
 			if t.mayCopyRequest(now, unsent[0]) {
 				sent.Copies = n.link.ComputeCopies(len(sent.Body))
 			}
+			if kStop > 0 {
+				for _, r := range unsent[:len(message.Items)] {
+					if r.getPriority() == link.PriorityBody { r.keptUntil = now + message.Lifetime+ n.link.MinRoundTrip() }
+				}
+			}
+			if unsent[0].getPriority() == link.PriorityBody { sent.Copies = min(sent.Copies, int(kCopies)) }
 			n.link.ExpectResponse()
 			n.link.Send(sent)
 			t.chargeUplink(now, len(sent.Body)+sent.Copies*n.link.ComputeWireSize(len(sent.Body)))
@@ -263,6 +273,7 @@ func (t *Transfer) recordArrival(now time.Duration, it *item, n *neighbor, tag u
 	isFirst := r.arrivedCount == 0
 	if !r.isOverdue {
 		t.window.accountedBytes += int64(r.packetSize)
+		it.findHolder(n).window += int(kGrow)
 	}
 	t.returnCredit(r, sequence+1-r.settledCount)
 	r.settledCount = sequence + 1
@@ -398,6 +409,7 @@ func (t *Transfer) advanceRequest(now time.Duration, r *request) bool {
 		}
 		t.returnCredit(r, r.getOpenCount())
 		r.isOverdue = true
+		if h := r.item.findHolder(r.source); !r.isCutThrough && !r.isLost && 2*r.settledCount < r.count { h.window, h.isLate = 0, true }
 		t.wakeAt(now)
 	}
 	if n := r.source; !r.isLost { // A source that is still answering earlier requests has not failed.

@@ -160,10 +160,15 @@ func (t *Transfer) serveIncomplete(now time.Duration, j *job, it *item) {
 		return
 	}
 	jobCount := 0
-	it.jobs = slices.DeleteFunc(it.jobs, func(other *job) bool { return other.isFinished(now) })
+	it.jobs = slices.DeleteFunc(it.jobs, func(other *job) bool { return other.isFinished(now) && other.tag != 0 })
 	for _, other := range it.jobs {
 		if other.neighbor == j.neighbor {
 			jobCount++
+			if kSame > 0 && other.tag == 0 {
+				for index := range j.Indexes.all() {
+					if !other.Indexes.contains(index) { j.Indexes.remove(index) }
+				}
+			}
 		}
 	}
 	if jobCount >= maxCutThroughJobs || !it.isLive {
@@ -191,6 +196,8 @@ func (t *Transfer) forwardPiece(now time.Duration, it *item, index int) {
 		if j.Indexes.contains(index) && !j.isFinished(now) && !slices.Contains(receivers, j.neighbor) {
 			receivers = append(receivers, j.neighbor)
 			t.forwardPieceTo(now, j, it.body, index)
+		} else if kSame > 0 && slices.Contains(receivers, j.neighbor) {
+			j.Indexes.remove(index)
 		}
 	}
 }

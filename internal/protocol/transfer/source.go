@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"math"
+"os"
 	"math/bits"
 	"slices"
 	"time"
@@ -222,6 +223,7 @@ func (t *Transfer) selectSource(now time.Duration, it *item, allowed selection) 
 		if allowed.isDiverse {
 			c.cost *= 1 + concentrationFactor*it.computeConcentration(h.neighbor)
 		}
+		if t.config.Serial == 3 && h.neighbor.link.Certificate().Serial < 3 && os.Getenv("DBG") != "" { println(now.String(), h.neighbor.link.Certificate().Serial, c.cost, c.probability, t.isEligible(now, it, h, allowed), h.claim, h.isPartial) }
 		if c.cost < best.cost && t.isEligible(now, it, h, allowed) {
 			best = c
 		}
@@ -308,6 +310,8 @@ func (t *Transfer) isEligible(now time.Duration, it *item, h *holder, allowed se
 	case h.claim == claimNone && !allowed.mayPresume, h.isPartial && !allowed.mayUsePartial:
 		return false
 	case t.isOnProbation(now, it, n) && slices.ContainsFunc(n.requests, (*request).isAwaitingPieces):
+		return false
+	case t.computePieceRoom(it, h) < 5:
 		return false
 	case it.needsProbe(n) && it.isRequestedFrom(n):
 		return false

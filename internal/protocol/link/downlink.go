@@ -38,6 +38,8 @@ type downlinkMeter struct {
 	drainedAt time.Duration
 	// largeArrivedAt is the arrival of the last packet above three quarters of the MTU.
 	largeArrivedAt time.Duration
+	transmitTime   time.Duration // of the last packet
+	filter         waitFilter
 }
 
 func (m *downlinkMeter) setRate(now time.Duration, access AccessEstimate) {
@@ -65,7 +67,7 @@ func (e *Endpoint) chargeArrival(size int) {
 	if m.arrivedAt = e.now; size > e.access.mtu.size*3/4 {
 		m.largeArrivedAt = e.now
 	}
-	m.byteCount += int64(size)
+	m.byteCount, m.transmitTime = m.byteCount+int64(size), transmitTime
 	e.chargeDownlink(&m.urgent, size)
 	e.chargeDownlink(&m.bulk, size)
 	e.chargeDownlink(&m.busy, size)

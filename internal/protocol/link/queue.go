@@ -242,6 +242,7 @@ func (e *Endpoint) recordQueueDelay(now time.Duration, m *rateMeter, l *Link, de
 	if m.direction == directionDown {
 		// The requests for earlier packets may have waited as long in the uplink, since a fade hits both directions.
 		e.downlink.drainedAt = max(e.downlink.drainedAt, now-2*delay)
+		e.downlink.recordQueueWait(delay)
 		e.detectSharing(now, delay)
 	}
 	q := &m.queue

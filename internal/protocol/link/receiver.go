@@ -100,12 +100,16 @@ func (l *Link) handlePacket(now time.Duration, packetNumber uint64, plaintext []
 		// an earlier packet may have been on its way, or in a queue
 		l.sender.unansweredSince = wire.Never
 	}
+	if len(plaintext) > 2*r.stride { // The remote end has raised its path MTU again.
+		r.stride = 0
+	}
 	l.handleRemoteActivity(now)
 	l.markDirty()
 	if l.isRepresentative() {
 		l.endpoint.recordArrival(now, len(plaintext)+l.getPacketOverhead())
 	}
 	if packetNumber > r.packets.largest {
+		l.endpoint.downlink.filter.recordGap(min(packetNumber-r.packets.largest, maxCountedGap) - 1)
 		for gap := min(packetNumber-r.packets.largest, maxCountedGap); gap > 0; gap-- {
 			l.endpoint.recordLoss(now, &l.endpoint.access.downlink, l, gap > 1)
 		}

@@ -125,6 +125,9 @@ func (t *Transfer) handleAccepted(now time.Duration, write orderset.Write) {
 	it := t.missing.byPrefix[prefix]
 	if it != nil {
 		body := it.body
+		if kY > 0 && body != nil && t.getAccess().IsSlow() {
+			println("DL", t.config.Serial, now/time.Millisecond, it.publishedAt/time.Millisecond, it.order.Header().PayloadSize, it.isLive, it.deadline/time.Millisecond, t.getBodyDeadline(it)/time.Millisecond, int(t.getAccess().Downlink))
+		}
 		t.stopSources(now, it)
 		t.removeItem(it)
 		t.exposeLiars(now, write.Order, body, write.Payload)

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -104,7 +105,7 @@ func (p *pass) requestHeader(it *item) outcome {
 // computeReadyAt prolongs the wait for the push of it while other pushes follow each other, since it may be next.
 func (t *Transfer) computeReadyAt(it *item) time.Duration {
 	nextPushAt := t.window.pushedAt + t.getAccess().Downlink.ComputeTransmitTime(typicalEnvelopeSize*3/2)
-	if nextPushAt <= it.readyAt {
+	if nextPushAt <= it.readyAt || kE < 0 {
 		return it.readyAt
 	}
 	return min(nextPushAt, it.readyAt+t.GetAttemptTime())
@@ -141,8 +142,14 @@ func (p *pass) computeHeaderMissTarget(it *item, copyTime time.Duration) float64
 		deadline = min(deadline, it.addedAt+repairAttemptCount*attemptTime)
 		return link.ComputeMissTarget(copyTime, attemptTime, deadline-p.now)
 	}
+	if kN > 0 && p.urgency > 0 && it.failureCount+len(it.requests) == it.countDueRequests() {
+		deadline += time.Duration(kN) * time.Second
+	}
 	target := link.ComputeMissTarget(copyTime, attemptTime, deadline-p.now)
 	hasFailed := it.failureCount > 0 || len(it.requests) > it.countDueRequests()
+	if failed := it.failureCount+len(it.requests)-it.countDueRequests(); kR > 0 && failed >= 2 && !it.isOther {
+return min(target, math.Pow(kR, float64(min(failed, 3))))
+}
 	if hasFailed && !it.isOther && p.isMostlyOther() {
 		return min(target, retryMissTarget)
 	}
@@ -161,6 +168,9 @@ func (p *pass) computeMaxRequestCount(it *item) int {
 	}
 	countCopiesIn := func(duration time.Duration) int {
 		return p.getAvailableRate().ComputeBytesIn(duration) / max(missingBytes, typicalEnvelopeSize)
+	}
+	if kX > 0 && p.isForecast() && p.urgency > 0.5 {
+		return min(int(kX)+2*it.failureCount, max(countCopiesIn(p.getHedgeBurst()), min(it.failureCount, maxFailureHedgeCount)))
 	}
 	budgetCount := max(countCopiesIn(p.getHedgeBurst()-p.window.hedges.getDebt(p.now)), minHedgedCount*(1+it.failureCount))
 	return max(min(countCopiesIn(p.getHedgeBurst()), budgetCount), min(it.failureCount, maxFailureHedgeCount))

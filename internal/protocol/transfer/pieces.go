@@ -52,7 +52,11 @@ func (it *item) isRequestedFrom(n *neighbor) bool {
 func (it *item) computeDemand() (d demand) {
 	for _, r := range it.requests {
 		if !r.isOverdue {
-			d.expectedCount += r.probability * float64(r.getOpenCount())
+			probability := r.probability
+if kD > 0 {
+probability = r.arrivalRate
+}
+			d.expectedCount += probability * float64(r.getOpenCount())
 		}
 		if r.isCutThrough {
 			d.cutThroughCount += r.getOpenCount()
@@ -85,6 +89,9 @@ func (p *pass) requestBody(it *item) outcome {
 	}
 	if p.getBodyDeadline(it) != p.missing.getBacklog(it).endsAt && p.isInLastAttempts(it) {
 		return p.hedgeBody(it)
+	}
+	if kB < 0 && p.isForecast() && p.isInLastAttempts(it) && it.body.getMissingCount() <= 2 {
+		return p.requestPieces(it, 1.5)
 	}
 	return p.requestPieces(it, 0)
 }
@@ -143,6 +150,11 @@ func (p *pass) hedgeBody(it *item) outcome {
 	if timeLeft < 0 {
 		timeLeft = wire.Never
 	}
+	if kM > 0 && p.isForecast() && !p.isDueWithin(it, scaleDuration(p.GetAttemptTime(), kM)) {
+		urgency := p.urgency
+		p.urgency = 0
+		defer func() { p.urgency = urgency }()
+	}
 	target := max(link.ComputeMissTarget(copyTime, p.GetAttemptTime(), timeLeft-p.getQueueTarget()), minMissTarget)
 	return p.requestPieces(it, max(math.Sqrt2*math.Erfcinv(2*target), 0))
 }
@@ -174,6 +186,13 @@ func (p *pass) countNeededPieces(it *item, d demand, deviationCount float64) flo
 	if !it.isLive { // Catch-up asks for each data shard once, which spares both ends the coding.
 		return float64(it.countUnrequested())
 	}
+	if kF > 0 && p.isForecast() && deviationCount == 0 && len(p.missing.queues[stageLiveBody]) > 1 {
+		count := float64(it.body.getMissingCount()) - 0.5
+		for _, r := range it.requests {
+			count -= min(r.arrivalRate/p.ranking.deliveryRate, 1) * float64(r.getOpenCount())
+		}
+		return count * p.ranking.deliveryRate
+	}
 	missingCount := float64(it.body.getMissingCount())
 	margin := deviationCount * math.Sqrt((missingCount+2)*(1-p.ranking.deliveryRate))
 	if deviationCount > 0 && !p.getAccess().IsMetered {
@@ -203,7 +222,7 @@ func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {
 	r := &request{item: it, source: n, isCutThrough: c.isPartial, probability: p.estimateYield(c)}
 	r.form = p.selectRequestForm(p.now, it, n)
 	if !c.isPartial && it.isRequestedFrom(n) { // Whether the source answers at all has been counted.
-		r.probability = p.ranking.deliveryRate
+		r.probability = p.ranking.deliveryRate * p.estimateLiveness(n)
 	}
 	r.packetSize = n.link.ComputeWireSize(dataHeaderSize + computePieceLength(it.order.Header().Body, r.form))
 	creditBytes := p.getCreditBytes()

@@ -13,6 +13,32 @@ func (t *Transfer) estimatePresence(now time.Duration, n *neighbor) float64 {
 		return unresponsiveShare
 	}
 	silenceCount, maxCount := n.link.CountSilentTimeouts(), len(presenceBySilence)-1
+	if kU > 0 && t.isForecast() {
+		heardAt := n.link.LastHeard()
+		enqueuedUntil, _ := t.config.Endpoint.GetDownlinkProgress()
+		period := ComputeOfferPeriod(t.getAccess().Downlink)
+		dueUntil := enqueuedUntil - period/2 - t.ranking.getResponseTime()/2
+		for index := range t.recent.orders {
+			order := &t.recent.orders[index]
+			if order.verifiedAt <= heardAt || silenceCount >= maxCount {
+				break
+			}
+			if !order.isOwn && order.publishedAt > heardAt-t.ranking.roundTrip/2 && order.publishedAt < dueUntil {
+				silenceCount++
+			}
+		}
+		if kU > 1 {
+			if n.silentRoundCount > 0 && heardAt < n.silentAt-t.ranking.getResponseTime()/2 {
+				silenceCount++
+			}
+			for _, r := range n.requests {
+				if !r.isCutThrough && heardAt < r.startedAt+t.ranking.roundTrip && t.computePendingShare(r) < 0.25 {
+					silenceCount++
+				}
+			}
+		}
+		return presenceBySilence[min(silenceCount, maxCount)]
+	}
 	for index := range t.recent.orders {
 		order := &t.recent.orders[index]
 		if order.publishedAt <= n.link.LastHeard() || silenceCount >= maxCount {

@@ -40,6 +40,7 @@ type request struct {
 	packetSize                        int
 	// probability is that of the arrival of each packet.
 	probability float64
+	arrivalRate float64
 
 	isCutThrough bool // the source is still receiving the body, so a delay is not its fault
 	hasChoice    bool // it names more indexes than pieces
@@ -98,6 +99,16 @@ func (t *Transfer) addRequest(now time.Duration, r *request) {
 		t.unsentSources = append(t.unsentSources, n)
 		t.chargeUplink(now, n.link.ComputeWireSize(0))
 	}
+	if kZ > 0 && t.getAccess().IsSlow() && now > 0 {
+		eu, _ := t.config.Endpoint.GetDownlinkProgress()
+		pend := 0.0
+		for _, o := range n.requests {
+			if n.link.LastHeard() < o.startedAt+t.ranking.roundTrip {
+				pend += min(max(float64(eu-o.startedAt-t.ranking.roundTrip)/float64(t.GetTimeout()-t.ranking.roundTrip), 0), 1)
+			}
+		}
+		println("REQ", t.config.Serial, n.link.Certificate().Name, r.tag, now/time.Millisecond, r.form.IsBody(), r.count, int(100*r.probability), n.silentRoundCount, int(100*n.getScore(now)), int(100*t.estimatePresence(now, n)), (now-n.link.LastHeard())/time.Millisecond, int(100*pend), r.isPresumed, n.hasDelivered, t.GetTimeout()/time.Millisecond, t.ranking.roundTrip/time.Millisecond, t.getExcessDelay(n)/time.Millisecond, r.isCutThrough, len(n.requests))
+	}
 	n.unsentCount++
 	n.requests, it.requests = append(n.requests, r), append(it.requests, r)
 	t.paceRequest(now, r)
@@ -123,6 +134,10 @@ func (t *Transfer) startRequest(now time.Duration, r *request) {
 	uplinkTime := n.link.GetRemoteAccess().Uplink.ComputeTransmitTime(n.countOpenBytes())
 	r.sentAt, r.isOverdue, r.isJudged = now, false, false
 	r.overdueAt = now + t.computeTimeout(n) + max(waitTime+transmitTime, min(uplinkTime, t.GetTimeout()))
+	r.arrivalRate = r.probability
+	if kA > 0 && t.isForecast() && !r.form.IsBody() {
+		r.overdueAt += t.ranking.getResponseTime() + t.getResponseSpread() - t.GetTimeout()
+	}
 	r.queuedAt = r.overdueAt - transmitTime/time.Duration(r.getOpenCount())
 	r.graceUntil = r.overdueAt + graceAttemptCount*t.GetAttemptTime()
 	r.closeAt = r.overdueAt
@@ -308,7 +323,9 @@ func (t *Transfer) judgeRequest(now time.Duration, r *request) {
 	case r.isPresumed && r.item.order == nil: // The order may not exist; see recordHeader.
 	case r.item.isStalled && !r.item.findHolder(n).claimsWholeBody(): // Perhaps nobody has the body.
 	default:
-		if n.silentRoundCount == 0 {
+		if kB > 0 && t.isForecast() && n.silentRoundCount <= 1 {
+t.ranking.addDeliverySamples(0, r.count)
+} else if n.silentRoundCount == 0 {
 			t.ranking.addDeliverySamples(0, 1)
 		}
 		if r.sentAt > n.penalizedSentAt {

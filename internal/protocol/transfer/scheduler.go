@@ -51,6 +51,7 @@ type pass struct {
 	// isOther selects the orders that do not target this peer.
 	isOther bool
 	headers headerLoad
+	urgency float64
 }
 
 // schedule derives all requests from the missing set. Every live header gets one source before any gets a second.
@@ -70,6 +71,7 @@ func (t *Transfer) schedule(now time.Duration) {
 	target := t.getQueueTarget()
 
 	p := pass{Transfer: t, now: now, queueLimit: headerCreditFactor * target, isUrgent: true, headers: t.measureHeaderLoad(now)}
+	p.updateForecast()
 	p.updatePushSuspension()
 	p.serveChainItems()
 	p.serveQueue(stageLiveHeader, p.requestEvidentHeader)
@@ -133,6 +135,12 @@ func (p *pass) serveOtherOrders() {
 // While an envelope is missing and no body is at risk, it also requires a short queue, which lengthens each attempt.
 func (p *pass) hasBulkCredit() bool {
 	halfTarget := p.getQueueTarget() / 2
+	if p.isForecast() {
+		if p.isQuiet() {
+			return p.getCreditBytes() >= p.getCreditRate().ComputeBytesIn(halfTarget)
+		}
+		return (kI == 0 || p.headers.missingBytes == 0 || p.urgency > 0) && p.hasCredit() && p.window.queue.getDebt(p.now) <= halfTarget
+	}
 	return p.getCreditBytes() >= p.getCreditRate().ComputeBytesIn(halfTarget) &&
 		(p.headers.missingBytes == 0 || p.isDue && p.window.isBodyAtRisk || p.estimateQueueDelay(p.now, 0) < halfTarget)
 }
@@ -242,5 +250,5 @@ func (t *Transfer) estimateVerificationTime() time.Duration {
 // samples, so it only lowers the rate that all sources achieve. If all scores are low, the cause is probably
 // an overloaded downlink, which more requests would make worse.
 func (p *pass) estimateYield(c choice) float64 {
-	return p.ranking.deliveryRate * min(c.probability/min(max(p.ranking.bestScore, minScore), fullYieldScore), 1)
+	return p.estimateLiveness(c.neighbor) * p.ranking.deliveryRate * min(c.probability/min(max(p.ranking.bestScore, minScore), fullYieldScore), 1)
 }

@@ -213,7 +213,15 @@ type selection struct {
 // selectSource returns the cheapest source that may be asked for it now. Its neighbor is nil if there is none.
 func (t *Transfer) selectSource(now time.Duration, it *item, allowed selection) choice {
 	best := choice{cost: math.Inf(1)}
+	hasPrompt := kV > 0 && t.isForecast() && slices.ContainsFunc(t.neighbors, func(n *neighbor) bool {
+		h := it.findHolder(n)
+		mayHold := h != nil && h.claim != claimNone && h.failureCount < 2 || h == nil && allowed.mayPresume && n.getOfferRate() > 0.5
+		return mayHold && n.hasDelivered && n.silentRoundCount < 2 && !t.isTardy(n) && t.estimatePresence(now, n) > 0.5
+	})
 	consider := func(h *holder) {
+		if hasPrompt && t.isTardy(h.neighbor) {
+			return
+		}
 		if now < h.retryAt || !it.isLive && h.neighbor.paysForUpload() && t.hasFreeSource(now, it, h.neighbor, allowed) ||
 			allowed.isSpeculative && h.neighbor.speculation.getDebt(now) > 0 {
 			return
@@ -271,6 +279,7 @@ func (t *Transfer) evaluateSource(now time.Duration, it *item, h *holder) choice
 		probability = 0
 	}
 	c := choice{neighbor: n, probability: probability, isPartial: h.isPartial && it.order != nil}
+	probability *= t.estimateLiveness(n)
 	c.cost = t.estimateCost(n, n.awaitedBytes, probability)
 	if it.stage == stageLiveHeader { // A failure costs an attempt, which is far longer than a response on a full downlink.
 		attemptTime := t.GetAttemptTime() + t.config.Endpoint.GetDownlinkQueueDelay()

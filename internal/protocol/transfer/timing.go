@@ -47,6 +47,10 @@ func (t *Transfer) timeResponse(now time.Duration, r *request) {
 
 // timeLateResponse follows any packet with the given tag. It may be useless or false, so it counts only against n.
 func (t *Transfer) timeLateResponse(now time.Duration, n *neighbor, tag uint16) {
+	if kZ > 0 && t.getAccess().IsSlow() && tag != 0 {
+		eu, _ := t.config.Endpoint.GetDownlinkProgress()
+		println("ARR", t.config.Serial, n.link.Certificate().Name, tag, now/time.Millisecond, eu/time.Millisecond)
+	}
 	startedAt := &n.responses.startTimes[tag%timedRequestCount]
 	if tag == 0 || n.lastTag-tag >= timedRequestCount || *startedAt == wire.Never {
 		return

@@ -56,6 +56,7 @@ type window struct {
 	backlogUntil time.Duration
 	// isBodyAtRisk is pass.isBodyAtRisk as of the last pass.
 	isBodyAtRisk bool
+	urgency float64
 	// hedges limits the requests for live envelopes that are already being requested.
 	hedges timeBudget
 	// uplink limits the requests themselves, which would otherwise time out in this peer's own queue.
@@ -72,6 +73,9 @@ func (t *Transfer) getQueueTarget() time.Duration {
 func (t *Transfer) getCreditRate() link.Rate {
 	hasLiveOrders := len(t.missing.queues[stageLiveHeader])+len(t.missing.queues[stageLiveBody]) > 0
 	gain := probeGain
+	if t.isForecast() {
+ gain = kG
+}
 	if t.window.isBodyAtRisk {
 		gain *= atRiskFactor
 	}
@@ -97,6 +101,10 @@ func (t *Transfer) getAvailableRate() link.Rate {
 // estimateQueueDelay returns how long the packet that is now arriving may have been in the queue of the downlink.
 // Timestamps understate that by up to allowance.
 func (t *Transfer) estimateQueueDelay(now, allowance time.Duration) time.Duration {
+	if kQ > 0 && t.getAccess().IsSlow() {
+		enqueuedUntil, _ := t.config.Endpoint.GetDownlinkProgress()
+		return now - min(max(enqueuedUntil, t.window.drainedUntil), now)
+	}
 	drainedUntil := min(max(t.config.Endpoint.GetDownlinkIdleAt(), t.window.drainedUntil), now)
 	return min(now-drainedUntil, t.config.Endpoint.GetDownlinkQueueDelay()+allowance)
 }
@@ -149,6 +157,13 @@ func (p *pass) getCreditBytes() int {
 	if p.isUrgent {
 		duration := scaleDuration(responseTime+p.getQueueTarget(), windowFactor)
 		return p.getAccess().Downlink.ComputeBytesIn(duration) - p.headers.awaitedBytes
+	}
+	if p.isForecast() {
+		byteLimit := p.forecastRoom(scaleDuration(p.getResponseSpread(), kT*float64(p.queueLimit)/float64(p.getQueueTarget()))+scaleDuration(max(p.getResponseSpread(), p.getQueueTarget()*2/3), p.urgency*kTR))
+		if p.now-p.config.Endpoint.GetDownlinkIdleAt() > p.queueLimit || p.window.awaitedBytes > p.headers.awaitedBytes {
+			byteLimit -= int(kH*float64(p.headers.missingBytes))
+		}
+		return min(byteLimit, p.getCreditRate().ComputeBytesIn(p.queueLimit-p.window.queue.getDebt(p.now)))
 	}
 	byteLimit := p.getAvailableRate().ComputeBytesIn(scaleDuration(responseTime+p.queueLimit, windowFactor))
 	if p.isDue && p.estimateQueueDelay(p.now, 0) < p.getQueueTarget() {

@@ -120,3 +120,39 @@ The counts above follow seven corrections of the checker, each after a run had f
 | Another such setpoint | It was signed before the wipe, and its fast clock dated it within the start's first 2 s |
 
 A busy console uses up its peer's limit of surveys, so each `coverage` there took 10 to 40 s. The final surveys therefore run at the second desk.
+
+### Seeds 501 and 502: six late orders at stations without UDP
+
+Real processes, the long form, with the program of a726673f (built before that commit's rebase). **Harsh 502 failed.** No run had a wrong action or a case outside the assumptions.
+
+| Run | Faults | Targeted deliveries | By the console | Changes of groups | Modbus writes | `overtaken` (signed after the command had run) | Worst live, catch-up | Late | Other violations |
+|---|---|---|---|---|---|---|---|---|---|
+| Ordinary 501 | 34 | 6,035 | 103 | 11 | 812 | 0 | 4.5 s, 10.1 s | 0 | 0 |
+| Harsh 501 | 114 | 10,026 | 103 | 32 | 742 | 61 (46) | 20.4 s, 99.5 s | 0 | 0 |
+| Ordinary 502 | 34 | 6,036 | 103 | 11 | 898 | 0 | 5.0 s, 5.1 s | 0 | 0 |
+| Harsh 502 | 116 | 11,158 | 95 | 33 | 878 | 41 (33) | 43.8 s, 85.2 s | 6 | 0 |
+
+All six were at the two tunneled stations, 6 and 13, whose only paths are TCP connections to the three witnesses 0, 1 and 2. The first peers with UDP had each order within 0.5 s. Times are seconds of the run.
+
+| Order, bytes | Peer | Published | Took | Faults | Where the time went |
+|---|---|---|---|---|---|
+| d7353411, 57,345 | 13 | 45.2 | over 34.8 s | A desk returned from a partition at 42.7 with four orders of 55 to 66 kB. Witness 1 was killed at 51.7, and witness 2 at 62.3 | The intact station got 42 other orders in the 30 s, ten of them above 50 kB, at 24 kB/s. Several were newer |
+| b64fd2cf, 64,917 | 6 | 148.9 | 33.3 s | A start on an empty disk at 142.7. Witness 1 was down until 167.4 and partitioned from 173.4; witness 2 was down from 167.4 | It caught up at 18 kB/s, and had no neighbor at 157.7 and at 171.4. The order came in one batch of 16, 9 s after the next link |
+| 157c061d, 65,536 | 13 | 171.2 | 33.6 s | A start on an empty disk at 167.9. Witness 1 was partitioned from 173.4 to 184.5, and killed at 196.8. Witness 2 was down until 184.9, and from 187.5 to 201.9. A rotation at 189.6 | It changed to tunnels at 172.5, and reported `no_neighbors` until 180.9. Only 75 kB were delivered by 197, and then 808 kB in 12 s |
+| 0441cfa0, 65,536 | 13 | 174.2 | 34.9 s | The same | The same. Its header was there by 185.9, when the command was reported as `fenced` |
+| 85106af6, 57,454 | 13 | 175.8 | 32.8 s | The same | The same |
+| 5d9b2e15, 25,398 | 13 | 293.0 | 43.8 s to the actuator | A start with a damaged log at 292.2, before the recovery from the empty disk had ended. Witness 1 was down until 331.0 | It was in the log after 5.2 s. As a setpoint backdated by 15 days it waited for the fence, which closed at about 337, after 1.5 MB at 36 kB/s. Setpoints with a current date ran from 305.2 |
+
+**The order that "never arrived" was late, not lost.** The check says that of one disk, and wiped this one at 80.0, 4.8 s after the deadline. The station had reported since 75.3 that it was not `synchronized`.
+A higher order of the subject had reached it at 59.6. Witness 0 had the late order throughout, and the station delivered it at 322.4, after a second wipe and a restart.
+
+The common cause is R131: a lossy tunnel carries little, and the faults left one or two of three. That row now covers bursts at an intact station, and the wait for the fence. The product and the check are unchanged.
+Simulated on 4G at 20% loss, seeds 0 to 2: of 12 orders of 64 KiB, 6 to 10 are late with one listener, 0 to 1 with two, and none with three. Of 6 during a catch-up of 200 orders, 3 to 5 are late with one listener, and none with more.
+`TestStationWithOneTunnelGetsNewLargeOrdersInTime` has both cases as expected failures, and requires that each passes with UDP.
+
+The logs have no packets, so these points are open:
+
+- Why the scheduler served newer large orders before d7353411, also before it was superseded.
+- Why peer 6 lost all links while witness 0 was up. Its batch of 16 fits the bounded wait after an outage, so that wait may have held a body that had arrived in time.
+- Why peer 13 delivered only 3 kB/s until 197. Partial bodies are not logged.
+- That the backlog delayed the fence is inferred from the times. No test reproduces that case.

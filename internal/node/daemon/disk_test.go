@@ -256,14 +256,12 @@ func TestDiskThatIsFullFromFirstStartShowsInStatus(t *testing.T) {
 
 func TestWriteThatNeverReturnsShowsInStatus(t *testing.T) {
 	t.Parallel()
-	blocked, released := make(chan struct{}), make(chan struct{})
+	released := make(chan struct{})
 	defer close(released)
 	var isStarted atomic.Bool
-	signalBlocked := sync.OnceFunc(func() { close(blocked) })
 	station := enrollPeer(t, 1)
 	station.FileSystem = &hookedFileSystem{beforeSync: func() error {
 		if isStarted.Load() {
-			signalBlocked()
 			<-released
 		}
 		return nil
@@ -271,12 +269,21 @@ func TestWriteThatNeverReturnsShowsInStatus(t *testing.T) {
 	station.start()
 	isStarted.Store(true)
 	station.Call(func(now time.Duration, core *peer.Peer) { core.Publish(now, 0, newOrder("intake", 0, nil).File) })
-	<-blocked
+	// The journal's writer syncs too, so a blocked sync does not prove that the disk writer has begun.
+	station.waitForStatus("the start of the write", func(client.Status) bool { return station.writer.busySince.Load() != nil })
 	if status := station.GetStatus(); hasProblem(status, client.ProblemDiskWriteFailed) {
 		t.Errorf("a write that has just begun is reported: %v", status.Problems)
 	}
-	station.writer.busySince.Store(new(station.writer.busySince.Load().Add(-diskStallTimeout)))
-	if status := station.GetStatus(); !hasProblem(status, client.ProblemDiskWriteFailed) {
+	var status client.Status
+	station.waitForStatus("work that outlasts a status request", func(client.Status) bool {
+		startTime, stalledSince := station.writer.busySince.Load(), new(time.Now().Add(-diskStallTimeout))
+		if startTime == nil || !station.writer.busySince.CompareAndSwap(startTime, stalledSince) {
+			return false
+		}
+		status = station.GetStatus()
+		return station.writer.busySince.Load() == stalledSince
+	})
+	if !hasProblem(status, client.ProblemDiskWriteFailed) {
 		t.Errorf("problems %v, expected the stalled disk", status.Problems)
 	}
 }

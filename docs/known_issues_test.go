@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	knownIssuePattern      = regexp.MustCompile(`(?m)^\| ([A-Z]\d+) \|`)
+	knownIssuePattern      = regexp.MustCompile(`(?m)^\| ([A-Z]\d+(?:, [A-Z]\d+)*) \|`)
 	expectedFailurePattern = regexp.MustCompile(`knownbug\.\w+\([\w.]+, "([A-Z]\d+)"`)
 )
 
@@ -27,8 +27,10 @@ func findSubmatches(t *testing.T, path string, pattern *regexp.Regexp) (submatch
 }
 
 func TestKnownIssuesAreThoseWithExpectedFailures(t *testing.T) {
-	listed := findSubmatches(t, "known-issues.md", knownIssuePattern)
-	var tested []string
+	var listed, tested []string
+	for _, rowIDs := range findSubmatches(t, "known-issues.md", knownIssuePattern) {
+		listed = append(listed, strings.Split(rowIDs, ", ")...)
+	}
 	err := filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
 		if strings.HasSuffix(path, "_test.go") {
 			tested = append(tested, findSubmatches(t, path, expectedFailurePattern)...)

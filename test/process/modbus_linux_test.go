@@ -363,12 +363,15 @@ func TestConsoleAndSignerCheckPayloadsAgainstTheMap(t *testing.T) {
 	}
 }
 
-// TestModbusPageWorks runs the shell blocks of the page as one script, on unused ports.
+// TestModbusPageWorks runs the setup of getting-started.md and the shell blocks of the page as one script, on unused ports.
 func TestModbusPageWorks(t *testing.T) {
 	t.Parallel()
 	requirePymodbus(t)
 	page, err := os.ReadFile("../../docs/modbus.md")
 	requireSuccess(t, err)
+	firstPage, err := os.ReadFile("../../docs/getting-started.md")
+	requireSuccess(t, err)
+	setup, _, _ := strings.Cut(string(firstPage), "## Issue an order")
 	clone, err := filepath.Abs("../..")
 	requireSuccess(t, err)
 	const waitForDaemons = "for serial in 1 14; do until quorumcast status --data fleet/$serial &> /dev/null; do sleep 0.1; done; done"
@@ -376,7 +379,7 @@ func TestModbusPageWorks(t *testing.T) {
 	script := strings.NewReplacer("CLONE", clone, "127.0.0.1:5020", "127.0.0.1:"+port, "sleep 2", waitForDaemons,
 		"sleep 3", "until (: > /dev/tcp/127.0.0.1/"+port+") 2> /dev/null; do sleep 0.1; done",
 		"sleep 5", "until grep -q 'not at its setpoint' bridge.log; do sleep 0.1; done",
-	).Replace(strings.Join(listCodeBlocks(string(page), "sh"), ""))
+	).Replace(strings.Join(listCodeBlocks(setup+string(page), "sh"), ""))
 	output := runManualScript(t, script)
 	for _, pattern := range []string{`intake-14 +14 +north +applied`, `"40" +applied .* reports 40\n`, `"40" +applied .* reports [\d.]+; drifted`} {
 		if !regexp.MustCompile(pattern).MatchString(output) {

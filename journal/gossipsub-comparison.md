@@ -65,7 +65,7 @@ A star marks a run in which the emulator was over 2.5 ms late (p99), because the
 
 ## Five seeds for both systems
 
-The manual's figures are these runs, all at `05e41a3`. None was repeated or omitted. Each Quorumcast run at 20% loss was followed
+These runs are all at `05e41a3`. None was repeated or omitted. Each Quorumcast run at 20% loss was followed
 by gossipsub's on the same seed. The scenarios' own seeds ran on one virtual machine, and seeds 11 to 14 on a second, whose host
 was busier: its CPUs waited 118 to 322 s in total during each seed's eight runs. Time allowed only seven runs at 0% loss.
 
@@ -129,3 +129,27 @@ In `compare-burst` on seed 13 the three slowest orders were the fourth to the si
 | idle CPU, % | 0.016 | 0.013 | 0.014 |
 | Mbit/s and sender's CPU in %, 0% loss | 94.2, 20.0 | 94.2, 19.9 | 94.2, 20.1 |
 | the same, 20% loss | 94.7, 17.5 | 94.9, 17.5 | 95.2, 17.5 |
+
+## 50d1a2a8 against 4abc533
+
+The manual has the worst orders of these runs. The median order, in seconds:
+
+| scenario | Quorumcast | 4abc533 | gossipsub |
+|---|---|---|---|
+| `compare-small` | 0.117, 0.112, 0.123 | 0.131, 0.112, 0.115 | 0.111, 0.110, 0.109 |
+| `compare-large` | 0.93, 0.93, 0.92 | 0.95, 0.94, 0.93 | 3.25, 3.30, 3.20 |
+| `compare-burst` | 0.91, 0.92, 0.87 | 1.14, 1.42, 1.05 | 16 to 25 |
+
+Only the burst differs between the two versions by more than their spread. It keeps over half of the cores busy, and the first two runs of 4abc533 also waited for their host.
+
+Without loss, 7e0646a took 0.127, 1.02 and 1.30 s, and gossipsub 0.119, 2.04 and 3.44 s (one run each, on a busy machine).
+
+## Footprint of the first release
+
+Three runs on loopback, of `go test ./test/process -run NONE -benchtime 1x -count 3 -bench 'Footprint/9000_|Uplink'`.
+
+| figure | target | measured |
+|---|---|---|
+| peak RSS through a burst, with 9,000 stored orders | 32 MiB | 24.0 to 24.7 MiB |
+| idle CPU | 0.2% | 0.013 to 0.016% |
+| sending on a 100 Mbit/s uplink, at 0% and 20% loss | one core | 94 to 95 Mbit/s on 17 to 20% of a core |

@@ -9,7 +9,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -29,6 +31,9 @@ const (
 	catchUpDeadline = 2 * time.Minute
 	// programVariable makes the test binary act as the quorumcast program.
 	programVariable = "QUORUMCAST_TEST_PROGRAM"
+	// These bound the default of -parallel. The tests wait for timers for about 40 minutes in all, so two cores need
+	// minParallelCount to stay within the timeout of go test. Beyond maxParallelCount, other packages end last.
+	minParallelCount, maxParallelCount = 8, 16
 )
 
 var executable string
@@ -46,7 +51,7 @@ func TestMain(m *testing.M) {
 			panic(err)
 		}
 	}
-	_ = flag.Set("test.parallel", "6") // The tests mostly wait for timers.
+	_ = flag.Set("test.parallel", strconv.Itoa(min(max(runtime.GOMAXPROCS(0), minParallelCount), maxParallelCount)))
 	os.Exit(runWithTemporaryAccount(m))
 }
 

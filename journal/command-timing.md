@@ -44,6 +44,15 @@ keeps `sync(2)`, because it writes five files and directories for each device.
 - `sign` still checks each earlier signature five times. A cache in `record.File` would save under 1 ms for each record,
   and put state into the one place that decides validity.
 
+## Remaining gaps
+
+| Remaining gap | Limit |
+|---|---|
+| Publishing many records | Orders go 50 at a time, and other records alone. A large one is also hashed and erasure-coded |
+| Reading a whole log | About 20 µs for each entry, in opening its segment and in JSON. The text form transfers whole payloads too |
+| `run`, `doctor`, `rotation create`, a repeated export | They load the whole index of the log |
+| Commands that take a roster | They parse all of it, and enrollment rewrites it. Enroll many devices with `--from`, not in a loop |
+
 ## All commands, at the first release
 
 Real processes on four cores of a shared AMD EPYC virtual machine, with ext4 and a warm page cache. Each cell is the median

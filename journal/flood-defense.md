@@ -48,6 +48,28 @@ the Go scheduler about 25%. The variants below ran alternately with their baseli
 Dropping a flooding link's packets before decryption would save about a third. It was rejected on paper: an honest neighbor that is late in a burst can exceed
 the same budget, and would then lose its pieces and acknowledgements too.
 
+### The first release, and 32730106
+
+Real processes of the first release (1d30abd), `--executable` with a static build, on otherwise idle 8-core AMD EPYC virtual machines.
+Each cell is the range of three runs, on three machines.
+
+| envelopes a second | source | CPU | CPU in the first second | resident MB, middle and end | slowest real order |
+|---|---|---|---|---|---|
+| 20,000 | `outsiders` | 10.8–13.7% | 29–39% | 16.7–17.2 | 54–64 ms |
+| 20,000 | `enrolled` | 6.6–10.3% | 30–34% | 16.8–17.2 | 52–58 ms |
+| 20,000 | `evasive` | 10.6–14.1% | 26–34% | 19.8–20.2 | 57–70 ms |
+| 20,000 | `duplicate` | 10.0–12.3% | 31–34% | 20.2–20.5 | 55–69 ms |
+| 200,000 | `outsiders` | 37–39% | 51–61% | 16.9–17.4 | 49–61 ms |
+| 200,000 | `enrolled` | 21–28% | 36–43% | 16.9–17.0 | 42–58 ms |
+| 200,000 | `evasive` | 55–59% | 76–78% | 19.8–21.1 | 53–87 ms |
+| 200,000 | `duplicate` | 50–58% | 76–78% | 20.0–21.1 | 55–75 ms |
+
+The target at 20,000 is 15%; a busy host has reached 18%. No run logged more than three lines.
+Verifying every envelope would cost 73 to 93 µs each, or 1.45 to 1.85 cores at 20,000 a second.
+
+The manual has three runs of 32730106, on a Xeon at a load of 47 to 82. CPU time is no higher, but a peer takes 9 to 12 MB more, and under `evasive` and `duplicate`
+the slowest real order takes 0.4 to 0.7 s. The other two sources stay near 55 ms on the same machine, so the load alone does not explain that. The cause was not traced.
+
 ## Controllers
 
 Simulated: `forged-flood` with 1,000 forgers at 10,000 envelopes a second against 50 controllers, in a fleet of 2,858. That keeps the full scenario's

@@ -35,7 +35,7 @@ A compaction writes the whole snapshot twice, so that one batch is slower in pro
 
 ## Pruning
 
-`DECISION.md` says both that a station keeps its heads with their bodies, and that a cap drops what no actuator needs. In A103, 7 MB of heads meet a disk of 4 MiB, so the cap must win: a second pass drops the heads that are not due. It keeps those that an MQTT bridge repeats, which would otherwise never reach a restarted broker.
+The design says both that a station keeps its heads with their bodies, and that a cap drops what no actuator needs. In A103, 7 MB of heads meet a disk of 4 MiB, so the cap must win: a second pass drops the heads that are not due. It keeps those that an MQTT bridge repeats, which would otherwise never reach a restarted broker.
 A segment that consists mostly of heads is examined again only when the window moves. Otherwise each append at a witness would ask the core about every old head.
 
 S20 remains for a stopped consumer. Freeing such a segment would mean moving records within one file, which the index format does not allow.

@@ -21,7 +21,7 @@ A link fades from 10 Mbit/s to 50 kbit/s, with a 25 s buffer, as 64 KiB is publi
 | Variant | Simulated misses, 8 peers | Real, slowest order |
 |---|---|---|
 | Before | 65 on 8 seeds | 35, 38, 38 s |
-| A window of one packet after timeouts (941ecea) | | 33 s |
+| A window of one packet after timeouts | | 33 s |
 | The bound at 112 KiB, for 4 s | 7 on 8 seeds | |
 | 96 KiB, and a few windows at the estimated rate | 3 on 24 seeds | 23, 25, 33 s |
 | **Twice the delay counts, since requests wait in the faded uplink too; live bodies only** | 3 on 48 seeds | 21, 23, 24, 25 s |

@@ -97,7 +97,7 @@ Seeds 401 to 420 at df5a115: 2 pass, with 105 `deadline` and 14 `arrival`, none 
 | Commit | Short | Long | Slow | `deadline` a slow run | Other violations |
 |---|---|---|---|---|---|
 | df5a115 | | | 2 of 20 | 5.3 | 14 `arrival`; the error of the check |
-| d0ea357 | 80 of 80 | 8 of 8 | 1 of 20 | 4.3 | 8 `arrival`; defects 2 to 5 |
+| d0ea357, which was not kept | 80 of 80 | 8 of 8 | 1 of 20 | 4.3 | 8 `arrival`; defects 2 to 5 |
 | e9eaba3, and a slightly later one for the fast runs | 60 of 60 | 7 of 8 | 10 of the first 29 | 3.2 | The gap of seed 2508 |
 | a72c05f, fresh seeds | 39 of 40 | 4 of 4 | 11 of 30 | 2.1 | 1 `skipped` |
 | 8c50aea, 4 saturated cores | 117 of 120 | | | | Defect 11; 2 aborts |

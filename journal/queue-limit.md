@@ -35,7 +35,7 @@ The option that met the target of 15 s nearly tripled the misses. Deadlines rank
 | the candidate, with the rule for retries | 10.6 / 17.6 | 10.5 / 16.7 | 13 |
 | the rule for retries alone | 10.2 / 16.8 | 10.8 / 17.3 | 11 |
 
-Its fall from 26 misses to 10 came from choosing among a dozen settings on the same six seeds. So the old factors stay, and the branches 4917840c and a394b3a0 have the options.
+Its fall from 26 misses to 10 came from choosing among a dozen settings on the same six seeds. So the old factors stay, and the commits 4917840c and a394b3a0 have the options.
 The rule for retries gains 0.6 to 0.8 s in the 99th percentile on UHF, for under 1% more bytes, and nothing in the last delivery.
 In the fleet of 400 peers it gained nothing (12.2 / 22.2 on UHF), and it made a small order late in the seeded fault schedules. So it applies only to own orders among mostly other ones, which yield to its copies.
 

@@ -28,7 +28,7 @@ An independent reviewer (a model) wrote this by reading the journal and parts of
 | C15 | holds | None. It is reported. |
 | Q8 | does not hold | The bytes are ambiguous, but a refusal loses nothing, and `Parse` already refuses another ambiguous layout. **Without a roster, let `checkNotes` refuse a row whose cell after the targets is one word that could be a target, and ask for `--roster` or another sequence of columns.** A `notes` column has the same fault (confirmed). |
 | Z5 † | holds | None. |
-| K9 † | holds | None within the brief's 30 days. The gap is reported. |
+| K9 † | holds | None within the promised 30 days. The gap is reported. |
 | J11 † | holds | None that is simple. Relaying without delivering would need a new state of an order. |
 | L4 | holds in part | The proof covers the station, not the silent `publish`. Where three clocks agree, `CheckIssueTime` could warn of a lead of over 5 minutes. |
 | K1 † | holds | None. The table omits the row's second case, but the same argument applies. |

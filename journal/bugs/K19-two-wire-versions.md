@@ -7,9 +7,9 @@
 **Cause.** The versions derive different session keys and have different messages. Device targets are newer than the first release.
 
 **Named devices: no fix is possible.** The first release's program decides whether it is targeted, from the signed header and its certificate. No newer peer can change either.
-It still verifies the order and logs it once, which is all that the brief's delivery means.
+It still verifies the order and logs it once, which is all that the promise of delivery means.
 
-**Two wire versions: within the brief's promises.** Authenticity and single delivery hold on both versions. The 30 s apply to peers that are connected through honest paths, and the two parts have no link.
+**Two wire versions: within the promises.** Authenticity and single delivery hold on both versions. The 30 s apply to peers that are connected through honest paths, and the two parts have no link.
 An upgraded station catches up like any returning peer. It stays a known issue because a confirmation covers only its own part.
 
 **Options.** Accepting the old session keys alone would open links that carry no order, since the messages differ too; a working link needs the first release's session, link, overlay, broadcast,
@@ -18,7 +18,7 @@ This release has the wire version of the second, so that upgrade is not affected
 
 **Test.** `TestPeerWithTheKeysOfWireVersion1GetsASession`, an expected failure. It has the first release's key derivation, not its messages.
 
-**Verdict** of an independent judge (a model), by reading, which overrules "within the brief's promises" above. The split **breaks a promise**: that an order reaches every online peer.
+**Verdict** of an independent judge (a model), by reading, which overrules "within the promises" above. The split **breaks a promise**: that an order reaches every online peer.
 The peers are honest and the network between them works; only the programs refuse the link, so the condition of honest paths does not excuse it. Named devices break none:
 the order is verified and logged once, and the manual promises exactly that the first release does not act on it.
 

@@ -17,5 +17,5 @@ Failed attempt: at a flooded address, each claimed serial number got three hands
 | 5,000 | 17 | 7 | 19 |
 | 20,000 | 19 | 12 | 19 |
 
-It was reverted. Reading an initiation alone exhausts the share at the brief's rate, the victim's certificate is visible behind its NAT, and invented serial numbers avoid the count.
+It was reverted. Reading an initiation alone exhausts the share at the required rate, the victim's certificate is visible behind its NAT, and invented serial numbers avoid the count.
 An initiation proves nothing before a signature check, so a fix needs the CPU that orders need, or a secret that a station which has never met the relay does not have.

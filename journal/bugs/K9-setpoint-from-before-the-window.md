@@ -17,4 +17,4 @@ Status 503 was rejected: every device that joins an old network has a gap for go
 
 Proof: a wiped station is offered a genuine setpoint of 35 days ago. In one history it is current. In another, a successor of 34 days ago exists, every honest peer has
 pruned both orders' signatures, and a hostile neighbor replays the first. What the station can verify is the same in both. The first demands the action, and the second is a
-replay, which the brief forbids. Only a promise to keep every subject's last order for good at honest peers would separate them, and the brief asks for 30 days.
+replay, which the promises forbid. Only a promise to keep every subject's last order for good at honest peers would separate them, and the requirement is 30 days.

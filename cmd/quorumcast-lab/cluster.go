@@ -28,7 +28,7 @@ type clusterFlags struct {
 	directory, recordPath, startTime string
 	hosts                            []string
 	shareIndex, powerCutShareCount   int
-	isResumed                        bool
+	isResumed, hasWitnessShares      bool
 	linger                           time.Duration
 }
 
@@ -56,6 +56,8 @@ func newClusterCommand() *cobra.Command {
 	command.Flags().DurationVar(&flags.linger, "linger", checker.CatchUpTimeout, "with --hosts, go on for `DURATION` after the scenario's end")
 	command.Flags().IntVar(&flags.powerCutShareCount, "power-cut-shares", 0,
 		"put the peers of the first power_loss on the last `N` hosts, where the command exits at that time for a real power cut")
+	command.Flags().BoolVar(&flags.hasWitnessShares, "witness-shares", false,
+		"with --hosts, run each witness alone on a host: the first of --power-cut-shares if it loses power, otherwise the first of the others")
 	command.Flags().BoolVar(&flags.isResumed, "resume", false, "continue this share after its power cut, from --record and --directory")
 	command.MarkFlagsRequiredTogether("hosts", "share", "start", "record")
 	command.MarkFlagsMutuallyExclusive("hosts", "html")
@@ -132,7 +134,7 @@ func (f *clusterFlags) buildShare() (*cluster.Share, error) {
 	if f.linger < 0 {
 		return nil, fmt.Errorf("--linger is %v, expected 0 or more", f.linger)
 	}
-	share := &cluster.Share{Index: f.shareIndex, Linger: f.linger, PowerCutShareCount: f.powerCutShareCount}
+	share := &cluster.Share{Index: f.shareIndex, Linger: f.linger, PowerCutShareCount: f.powerCutShareCount, HasWitnessShares: f.hasWitnessShares}
 	var err error
 	if share.StartTime, err = parseStartTime(f.startTime); err != nil {
 		return nil, err

@@ -58,6 +58,9 @@ type Share struct {
 	// whose machines really lose power. There Run returns just after it has killed them, with their unsynced
 	// writes in the kernel's cache. The caller then cuts the power, and calls Run again with Interrupted.
 	PowerCutShareCount int
+	// HasWitnessShares gives each witness a share without other peers: the first of the shares that lose power if
+	// the witness does, and otherwise the first of the others.
+	HasWitnessShares bool
 	// Interrupted is the record that Run returned before the power cut. Options.Directory is the same as then.
 	Interrupted *Record
 }

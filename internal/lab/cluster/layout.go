@@ -17,8 +17,9 @@ type layout struct {
 	Hosts []netip.AddrPort
 	// Ports, if not nil, holds each peer's port instead.
 	Ports []uint16
-	// PowerCutShareCount is Share.PowerCutShareCount.
+	// PowerCutShareCount and HasWitnessShares are those of Share.
 	PowerCutShareCount int
+	HasWitnessShares   bool
 
 	peerAssignments []assignment
 	// powerCutAt is the time of the plan's first power loss, if PowerCutShareCount is not 0.
@@ -31,7 +32,8 @@ type layout struct {
 type assignment struct{ shareIndex, portOffset int32 }
 
 // assignPeers distributes the peers of the plan's first power loss round-robin over the last PowerCutShareCount
-// shares, and all other peers over the other shares.
+// shares, and all other peers over the other shares. With HasWitnessShares, each witness first takes a share of its
+// range for itself.
 func (l *layout) assignPeers(plan *scenario.Plan) error {
 	isCut, steadyCount := make([]bool, len(plan.Peers)), len(l.Hosts)-l.PowerCutShareCount
 	if l.PowerCutShareCount < 0 || steadyCount < 1 {
@@ -51,15 +53,29 @@ func (l *layout) assignPeers(plan *scenario.Plan) error {
 		}
 	}
 	l.peerAssignments = make([]assignment, len(plan.Peers))
-	var steadyPeerCount, cutPeerCount int
+	type shareRange struct{ firstShare, shareCount, peerCount int }
+	rangesByCut := map[bool]*shareRange{false: {0, steadyCount, 0}, true: {steadyCount, l.PowerCutShareCount, 0}}
+	var isolatedPeers, otherPeers []int
 	for index := range plan.Peers {
-		firstShare, shareCount, assignedCount := 0, steadyCount, &steadyPeerCount
-		if isCut[index] {
-			firstShare, shareCount, assignedCount = steadyCount, l.PowerCutShareCount, &cutPeerCount
+		if l.HasWitnessShares && slices.Contains(plan.BootstrapPeers, index) {
+			isolatedPeers = append(isolatedPeers, index)
+		} else {
+			otherPeers = append(otherPeers, index)
 		}
-		l.peerAssignments[index] = assignment{int32(firstShare + *assignedCount%shareCount), int32(*assignedCount / shareCount)}
-		l.portCount = max(l.portCount, *assignedCount/shareCount+1)
-		*assignedCount++
+	}
+	for position, index := range slices.Concat(isolatedPeers, otherPeers) {
+		shares := rangesByCut[isCut[index]]
+		if shares.shareCount == 0 {
+			return fmt.Errorf("no share is left for peer %d, because each of the %d witnesses takes one; add hosts", index, len(isolatedPeers))
+		}
+		portOffset := shares.peerCount / shares.shareCount
+		l.peerAssignments[index] = assignment{int32(shares.firstShare + shares.peerCount%shares.shareCount), int32(portOffset)}
+		l.portCount = max(l.portCount, portOffset+1)
+		if position < len(isolatedPeers) {
+			shares.firstShare, shares.shareCount = shares.firstShare+1, shares.shareCount-1
+		} else {
+			shares.peerCount++
+		}
 	}
 	return nil
 }

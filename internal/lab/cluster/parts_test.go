@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -155,4 +156,27 @@ func FuzzMerge(f *testing.F) {
 			t.Errorf("a record of %d of 3 peers passed", len(record.Peers))
 		}
 	})
+}
+
+func TestWitnessSharesHoldNoOtherPeer(t *testing.T) {
+	description := buildScenario(5, "stations")
+	description.Groups[0].Count, description.Groups[0].SeedCount, description.Groups[1].Count = 4, 2, 3
+	addRestart(description, "core", 1, 2, scenario.StopPowerLoss, scenario.DiskKept)
+	plan, err := scenario.Expand(description)
+	requireNoError(t, err)
+	for _, test := range []struct {
+		hostCount, powerCutShareCount int
+		expected                      []assignment // nil for an error
+	}{
+		{4, 0, []assignment{{0, 0}, {1, 0}, {2, 0}, {3, 0}, {2, 1}, {3, 1}, {2, 2}}},
+		{4, 3, []assignment{{1, 0}, {2, 0}, {3, 0}, {3, 1}, {0, 0}, {0, 1}, {0, 2}}},
+		{2, 0, nil},
+		{4, 2, nil},
+	} {
+		fleet := layout{Hosts: make([]netip.AddrPort, test.hostCount), PowerCutShareCount: test.powerCutShareCount, HasWitnessShares: true}
+		err := fleet.assignPeers(plan)
+		if (err != nil) != (test.expected == nil) || err == nil && !slices.Equal(fleet.peerAssignments, test.expected) {
+			t.Errorf("%+v: got assignments %v and error %v", test, fleet.peerAssignments, err)
+		}
+	}
 }

@@ -121,7 +121,7 @@ func (r *runner) buildLayout() error {
 	if share.Index < 0 || share.Index >= len(share.Hosts) {
 		return fmt.Errorf("share index %d is outside the list of %d hosts", share.Index, len(share.Hosts))
 	}
-	r.layout, r.shareIndex = layout{Hosts: share.Hosts, PowerCutShareCount: share.PowerCutShareCount}, share.Index
+	r.layout, r.shareIndex = layout{Hosts: share.Hosts, PowerCutShareCount: share.PowerCutShareCount, HasWitnessShares: share.HasWitnessShares}, share.Index
 	if err := r.layout.assignPeers(r.plan); err != nil {
 		return err
 	}
@@ -134,7 +134,7 @@ func (r *runner) buildLayout() error {
 			return fmt.Errorf("host %s needs %d consecutive ports between 1 and 65535; choose another first port", host, portCount)
 		}
 	}
-	identity, err := json.Marshal([]any{r.plan.Scenario, len(share.Hosts), share.StartTime.UnixMilli(), share.Linger, share.PowerCutShareCount})
+	identity, err := json.Marshal([]any{r.plan.Scenario, len(share.Hosts), share.StartTime.UnixMilli(), share.Linger, share.PowerCutShareCount, share.HasWitnessShares})
 	digest := sha256.Sum256(identity)
 	r.layout.RunID = binary.BigEndian.Uint32(digest[:])
 	return err

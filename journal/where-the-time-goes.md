@@ -236,3 +236,8 @@ The witnesses were not profiled, so whether they waited for a shared core or for
 | 4 | The last LTE-M peer asks faulty sources | 8.6 s | 2.5 | 1.4 s | Nothing was changed for it, so the difference may be chance |
 | 5 | The last settled 4G peer | 0.7 to 1.2 s | 1.0 to 1.2 | 0.4 s | Behind NAT, `held` is now its largest share. The [reordering window](reordering-window.md) of commands explains at most 0.25 s of that |
 | 6 | The first 4G hop waits in its sender | 21% | 23% | | It is the hub's full uplink. Four other sequences of its packets gained nothing |
+
+## A power cut of the whole fleet
+
+The question, set before the run: do real witnesses, sockets and disks agree with the simulator when all 20,000 peers lose power and return during a burst?
+One machine cannot answer it, since it gives honest latencies for about 600 processes, and cannot cut its own power.

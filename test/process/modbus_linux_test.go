@@ -92,6 +92,7 @@ func (p *plc) runCommand(line string) {
 // requireWrites compares all write requests since the start, such as "holding 0 400".
 func (p *plc) requireWrites(expected ...string) {
 	p.t.Helper()
+	p.runCommand("noop") // Its answer follows every earlier line through the pipe.
 	var writes []string
 	for _, match := range regexp.MustCompile(`(?m)^write (.*)$`).FindAllStringSubmatch(p.output.String(), -1) {
 		writes = append(writes, match[1])

@@ -13,6 +13,7 @@ A line of standard input is "set TABLE ADDRESS VALUE", or "FAULT ADDRESS" for th
 "delay-read ADDRESS" makes the reply to the next read of that input take 1.5 s. "recovered" is printed 20 reads later.
 "stray VALUE" sends an unrequested reply with that input on the serial line, and prints "recovered" likewise.
 "busy 1" answers every request with exception 6 and ignores writes, until "busy 0".
+"noop" has no effect. Every line is answered with "done".
 """
 import asyncio
 import os
@@ -85,7 +86,7 @@ class FaultyUnit(ModbusSlaveContext):
             elif verb == "stray":
                 os.write(self.controller, ModbusRtuFramer(None).buildPacket(ReadInputRegistersResponse([int(arguments[0])], unit=1)))
                 self.reads_until_recovery = 20
-            else:
+            elif verb != "noop":
                 self.faults[int(arguments[0])] = verb
             print("done", flush=True)
 

@@ -183,7 +183,7 @@ func (c *Consumer) Next(ctx context.Context) (Delivery, error) {
 func (c *Consumer) PollNext(ctx context.Context, waitTime time.Duration, busySubjects ...string) (Delivery, bool, error) {
 	extended, cancel := graceful.ExtendContext(ctx, handoutTimeout)
 	defer cancel()
-	for returnedID := ""; ; {
+	for checked := new(Order); ; {
 		var delivery Delivery
 		startTime, err := time.Now(), ctx.Err()
 		if err == nil {
@@ -199,13 +199,11 @@ func (c *Consumer) PollNext(ctx context.Context, waitTime time.Duration, busySub
 		} else if delivery.Attempt == 0 {
 			return Delivery{}, false, ctx.Err()
 		}
-		// The log's flags ignore ConsumerOptions.Groups, so an order that is handed out again is accepted.
 		mayBeStale := time.Since(startTime) > maxUncheckedAge
-		isOutdated := mayBeStale && (delivery.ID != returnedID && c.isOutdated(extended, delivery) || c.isReplaced(extended))
+		isOutdated := mayBeStale && (c.isOutdated(extended, delivery, checked) || c.isReplaced(extended))
 		if !isOutdated && !errors.Is(ctx.Err(), context.Canceled) {
 			return delivery, true, nil
 		}
-		returnedID = delivery.ID
 		_ = c.Acknowledge(extended, Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: ResultUnstarted}) // After a failure, the attempt counts.
 	}
 }
@@ -215,14 +213,19 @@ func (c *Consumer) isReplaced(ctx context.Context) bool {
 	return HasCode(c.CheckEpoch(ctx), CodeConsumerReplaced)
 }
 
-// isOutdated reports whether the order's flags may have changed since the daemon sent it.
-func (c *Consumer) isOutdated(ctx context.Context, delivery Delivery) bool {
+// isOutdated reports whether the order's flags may have changed since the daemon sent it, and stores them in checked.
+// They ignore ConsumerOptions.Groups and the cursor, so those that were already in checked do not count for a repeated handout.
+func (c *Consumer) isOutdated(ctx context.Context, delivery Delivery, checked *Order) bool {
 	var order Order
 	err := c.client.retryWhileUnavailable(ctx, func() (err error) {
 		order, err = c.client.GetOrder(ctx, delivery.ID)
 		return err
 	})
-	return err != nil || order.Expired && !delivery.Expired || order.Superseded && !delivery.Superseded || order.Held != ""
+	isRepeated := checked.ID == delivery.ID
+	isChanged := !isRepeated || order.Superseded != checked.Superseded || order.Held != checked.Held
+	*checked, checked.ID = order, delivery.ID
+	return order.Expired && !delivery.Expired || order.ExpiryUnknown && !delivery.ExpiryUnknown ||
+		isChanged && (err != nil || order.Superseded && !delivery.Superseded || order.Held != "")
 }
 
 // requestDelivery sends the queued results in a request that does not wait, so that their confirmation does not either.

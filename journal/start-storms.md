@@ -39,6 +39,16 @@ The real benchmark measured these only together, in three alternating runs on an
 | new devices | 37.7, 31.0, 33.1 | 34.1, 32.4, 34.1 | 430 to 540, then 398 to 457 | 588 to 625, then 0 to 3 |
 
 In the second row, each store still checked the deferred token of the round before. A token may now follow up to two unchecked ones. On a loaded Xeon that took 21.5 s and 233 µs, beside 20.6 s and 193 µs for known stations (one run).
+
+A later benchmark alternated a9fb0169 with that change, on an idle EPYC. No run lost a confirmed token in the kill. The first two rows overlap, so it shows no gain there, and the 29.6 s above were probably the host's.
+
+| 60,000 starts, last, s | a9fb0169 | 32730106 |
+|---|---|---|
+| known stations | 19.4, 17.0, 21.5 | 18.1, 18.7, 15.0 |
+| after the witness's restart | 19.9, 18.1, 16.8 | 19.6, 20.5, 17.5 |
+| under a flood | 21.5, 22.6, 22.9 | 18.4, 17.7, 20.0 |
+| new devices | 35.2, 35.3, 37.4 | 34.5, 31.4, 27.7 |
+
 What remains above 20 s is the 5 to 7 s of repetitions after the 99th percentile. Second copies of the short answers, or a new backoff after a named delay, were not tried.
 
 Below is `fleet-restart` with 3,000 stations, and witnesses with a twentieth of the CPU and of both link rates (simulated, seed 1). Each row adds to the one before it. Seeds differ by about 1 s.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
@@ -97,7 +98,9 @@ func TestPeerWithoutUDPUsesTunnelsAndReturns(t *testing.T) {
 }
 
 // startInspectingProxy serves CONNECT to hosts, a map from names to addresses. It ends TLS with a certificate of its own.
-func startInspectingProxy(t *testing.T, address string, hosts map[string]string) {
+// busyCount counts the connections that have brought more from a listener than its answer to the upgrade.
+func startInspectingProxy(t *testing.T, address string, hosts map[string]string) (busyCount *atomic.Int32) {
+	busyCount = new(atomic.Int32)
 	tlsConfig, err := tunnel.NewTLSConfig("", "")
 	requireSuccess(t, err)
 	listener, err := net.Listen("tcp", address)
@@ -118,7 +121,13 @@ func startInspectingProxy(t *testing.T, address string, hosts map[string]string)
 		defer func() { _ = upstream.Close() }()
 		fmt.Fprint(connection, "HTTP/1.1 200 OK\r\n\r\n")
 		inspected := tls.Server(connection, tlsConfig)
-		goroutines.Go(func() { _, _ = io.Copy(inspected, upstream) })
+		goroutines.Go(func() {
+			if _, err := io.CopyN(inspected, upstream, 2000); err == nil {
+				busyCount.Add(1)
+				_, _ = io.Copy(inspected, upstream)
+			}
+			_ = inspected.Close()
+		})
 		_, _ = io.Copy(upstream, inspected)
 	}
 	goroutines.Go(func() {
@@ -126,6 +135,7 @@ func startInspectingProxy(t *testing.T, address string, hosts map[string]string)
 			goroutines.Go(func() { relay(connection) })
 		}
 	})
+	return busyCount
 }
 
 func TestPeerWithoutRouteOrDNSUsesAnInspectingProxy(t *testing.T) {
@@ -133,11 +143,16 @@ func TestPeerWithoutRouteOrDNSUsesAnInspectingProxy(t *testing.T) {
 		return
 	}
 	runShell(t, "ip address add 10.0.0.100/24 dev lan; ip address add 10.9.0.1/24 dev lan")
-	startInspectingProxy(t, "10.9.0.1:3128", map[string]string{"a.test:443": "10.0.0.1:443", "b.test:443": "10.0.0.2:443", "c.test:443": "10.0.0.3:443"})
+	busyCount := startInspectingProxy(t, "10.9.0.1:3128", map[string]string{"a.test:443": "10.0.0.1:443", "b.test:443": "10.0.0.2:443", "c.test:443": "10.0.0.3:443"})
 	requireSuccess(t, os.Setenv("HTTPS_PROXY", "http://10.9.0.1:3128")) // This process runs no other test.
 	c := enrollCluster(t, 1+tunnelListenerCount)
 	c.startTunnelListeners()
 	c.startHost(0, withoutLANDiscovery+`bootstrap = ["a.test:7450", "b.test:7450", "c.test:7450"]`, "10.9.0.10/24")
 	c.waitForPath(client.PathTCP)
 	c.requireStartAndPublication(newRandomPayload(60_000))
+	waitUntil(t, "the tunnels have used more than two connections each", func() bool {
+		c.publishOrder(c.Peers[1], c.newOrder("gate", newRandomPayload(60_000)))
+		c.waitForConvergence(liveDeadline)
+		return busyCount.Load() > 2*tunnelListenerCount
+	})
 }

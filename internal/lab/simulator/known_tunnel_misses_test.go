@@ -34,9 +34,9 @@ func runWipeWithoutUDP(t *testing.T, stationCount, orderCount int) *report.Repor
 	return finishRun(t, newSimulation(t, description, Options{WorkerCount: 1}))
 }
 
-func TestWipedStationWithoutUDPFetchesALongBacklogInTime(t *testing.T) {
+func TestWipedStationWithoutUDPFetchesAVeryLongBacklogInTime(t *testing.T) {
 	t.Parallel()
-	result := runWipeWithoutUDP(t, 1, 2000)
+	result := runWipeWithoutUDP(t, 1, 5000)
 	lateCount := result.Misses[checker.MissCatchUpAfterReturn.String()].Count
 	if result.Violations != (checker.Violations{}) || lateCount != result.Groups[1].Missed || result.Groups[0].Missed > 0 {
 		requirePass(t, result)
@@ -46,39 +46,6 @@ func TestWipedStationWithoutUDPFetchesALongBacklogInTime(t *testing.T) {
 		violation = fmt.Errorf("%d deliveries missed the catch-up deadline", lateCount)
 	}
 	knownbug.ExpectFailure(t, "R131", violation)
-}
-
-func TestStationWithOneTunnelGetsNewLargeOrdersInTime(t *testing.T) {
-	t.Parallel()
-	for _, testCase := range []struct {
-		name     string
-		events   []scenario.Event
-		history  *scenario.History
-		missKind checker.MissKind
-	}{
-		{"burst", []scenario.Event{newBurst(10, 12, 65536)}, nil, checker.MissLarge},
-		{
-			"catch-up", append(newRestart(0, 5, scenario.StopKill, scenario.DiskEmpty), newBurst(8, 6, 65536)),
-			&scenario.History{Stream: scenario.NewStream(200, 128, 128, 512, 4096, 16384), Days: 3}, checker.MissLargeAfterReturn,
-		},
-	} {
-		t.Run(testCase.name, func(t *testing.T) {
-			description := buildFleet(1, 1, testCase.events...)
-			description.WarmupSeconds, description.History = 120, testCase.history
-			requirePass(t, finishRun(t, newSimulation(t, description, Options{WorkerCount: 1}))) // The link suffices with UDP.
-
-			description.Groups[1].UDPBlocked = true
-			result := finishRun(t, newSimulation(t, description, Options{WorkerCount: 1}))
-			if result.Violations != (checker.Violations{}) || result.Groups[0].Missed > 0 {
-				requirePass(t, result)
-			}
-			var violation error
-			if lateCount := result.Misses[testCase.missKind.String()].Count; lateCount > 0 {
-				violation = fmt.Errorf("%d new orders of 64 KiB missed the live deadline, expected none", lateCount)
-			}
-			knownbug.ExpectFailure(t, "R131", violation)
-		})
-	}
 }
 
 func TestWipedStationsWithoutUDPStartAndCatchUpInTime(t *testing.T) {

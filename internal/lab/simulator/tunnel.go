@@ -27,21 +27,22 @@ var handshakeSizes = [...]int{300, 750, 330, 300}
 // segment is the TCP part of a datagram.
 type segment struct {
 	netmodel.Segment
-	// port is the client's.
-	port                  uint16
+	// port is the client's, and tunnelPort that of the first connection of the tunnel.
+	port, tunnelPort      uint16
+	index                 int
 	isFromClient, isReset bool
 }
 
-// connection is one end of a tunnel.
+// connection is one end of a TCP connection.
 type connection struct {
-	tcp *netmodel.TCP
-	// address is the remote peer as the core knows it, and destination where its packets go.
-	address, destination netip.AddrPort
-	port                 uint16
-	isClient             bool
+	tcp                 *netmodel.TCP
+	id                  route.ConnectionID
+	destination         netip.AddrPort
+	port, tunnelPort    uint16
+	isClient, isRemoved bool
 	// flightIndex is the next element of handshakeSizes that this end receives.
 	flightIndex int
-	// expiresAt ends the handshake, and is scenario.Forever once the tunnel is open.
+	// expiresAt ends the handshake, and is scenario.Forever once the connection is open.
 	expiresAt time.Duration
 }
 
@@ -79,7 +80,7 @@ type hostileCore struct {
 func (h hostileCore) ListLinkAddresses() iter.Seq2[netip.AddrPort, bool] {
 	return func(yield func(netip.AddrPort, bool) bool) {
 		for _, c := range h.tunnels.connections {
-			if !yield(c.address, true) {
+			if !yield(c.id.Address, true) {
 				return
 			}
 		}
@@ -93,8 +94,19 @@ func (t *tunnels) getDeadline() time.Duration {
 	return t.deadline
 }
 
-func (t *tunnels) findIndex(address netip.AddrPort) int {
-	return slices.IndexFunc(t.connections, func(c *connection) bool { return c.address == address })
+// findConnection returns the first connection for which isMatch holds, or nil.
+func (t *tunnels) findConnection(isMatch func(*connection) bool) *connection {
+	if index := slices.IndexFunc(t.connections, isMatch); index >= 0 {
+		return t.connections[index]
+	}
+	return nil
+}
+
+// isRouted reports whether the router knows the connection.
+func (c *connection) isRouted() bool { return c.isClient || c.expiresAt == scenario.Forever }
+
+func (t *tunnels) getConnection(id route.ConnectionID) *connection {
+	return t.findConnection(func(c *connection) bool { return c.id == id && c.isRouted() })
 }
 
 func (t *tunnels) SendUDP(to netip.AddrPort, data []byte) {
@@ -103,36 +115,49 @@ func (t *tunnels) SendUDP(to netip.AddrPort, data []byte) {
 	}
 }
 
-func (t *tunnels) SendTunneled(to netip.AddrPort, data []byte) {
-	if c := t.connections[t.findIndex(to)]; c.tcp.CountQueuedBytes()+len(data) <= route.MaxQueuedBytes {
-		c.tcp.Write(netmodel.Message{Size: len(data) + framingSize, Data: slices.Clone(data)})
-		t.pollConnection(c)
+func (t *tunnels) SendTunneled(to route.ConnectionID, message []byte) bool {
+	c := t.getConnection(to)
+	if c.tcp.CountQueuedBytes()+len(message) > route.MaxQueuedBytes {
+		return false
 	}
+	c.tcp.Write(netmodel.Message{Size: len(message) + framingSize, Data: slices.Clone(message)})
+	t.pollConnection(c)
+	return true
 }
 
-func (t *tunnels) DialTunnel(to netip.AddrPort) {
+func (t *tunnels) DialConnection(id route.ConnectionID) {
 	t.node.tunnelCount++
-	c := t.addConnection(to, to, uint16(firstTunnelPort+t.node.tunnelCount%tunnelPortCount))
+	port := uint16(firstTunnelPort + t.node.tunnelCount%tunnelPortCount)
+	tunnelPort := port
+	if id.Index > 0 {
+		tunnelPort = t.findConnection(func(c *connection) bool { return c.id.Address == id.Address }).tunnelPort
+	}
+	c := t.addConnection(id, id.Address, port, tunnelPort)
 	c.isClient, c.flightIndex = true, 1
 	c.tcp.Write(netmodel.Message{Size: handshakeSizes[0]})
 	t.pollConnection(c)
 }
 
-func (t *tunnels) CloseTunnel(address netip.AddrPort) {
-	index := t.findIndex(address)
-	c := t.connections[index]
-	t.sendSegment(c.destination, &segment{port: c.port, isFromClient: c.isClient, isReset: true})
-	t.connections = slices.Delete(t.connections, index, index+1)
+func (t *tunnels) CloseConnection(id route.ConnectionID) { t.resetConnection(t.getConnection(id)) }
+
+func (t *tunnels) resetConnection(c *connection) {
+	t.sendSegment(c.destination, &segment{port: c.port, tunnelPort: c.tunnelPort, isFromClient: c.isClient, isReset: true})
+	t.removeConnection(c)
 }
 
-func (t *tunnels) addConnection(address, destination netip.AddrPort, port uint16) *connection {
+func (t *tunnels) removeConnection(c *connection) {
+	c.isRemoved = true
+	t.connections = slices.DeleteFunc(t.connections, func(other *connection) bool { return other == c })
+}
+
+func (t *tunnels) addConnection(id route.ConnectionID, destination netip.AddrPort, port, tunnelPort uint16) *connection {
 	n := t.node
 	mtu := n.simulation.plan.GetLink(n.index, n.now).MTU
 	if remoteIndex, isFound := netmodel.FindPeer(n.simulation.plan, destination); isFound {
 		mtu = min(mtu, n.simulation.plan.GetLink(remoteIndex, n.now).MTU)
 	}
 	c := &connection{
-		tcp: netmodel.NewTCP(mtu, route.StallTimeout), address: address, destination: destination, port: port,
+		tcp: netmodel.NewTCP(mtu, route.StallTimeout), id: id, destination: destination, port: port, tunnelPort: tunnelPort,
 		expiresAt: n.now + route.HandshakeTimeout,
 	}
 	t.connections = append(t.connections, c)
@@ -146,7 +171,7 @@ func (t *tunnels) sendSegment(to netip.AddrPort, s *segment) {
 // pollConnection leaves a failed connection to runTimers.
 func (t *tunnels) pollConnection(c *connection) (isAlive bool) {
 	isAlive = t.node.now < c.expiresAt && c.tcp.Poll(t.node.now, func(s netmodel.Segment) {
-		t.sendSegment(c.destination, &segment{Segment: s, port: c.port, isFromClient: c.isClient})
+		t.sendSegment(c.destination, &segment{Segment: s, port: c.port, tunnelPort: c.tunnelPort, index: c.id.Index, isFromClient: c.isClient})
 	})
 	t.deadline = min(t.deadline, c.tcp.NextDeadline(), c.expiresAt)
 	return isAlive
@@ -161,15 +186,16 @@ func (t *tunnels) send(now time.Duration, packet peer.Packet, w *worker) {
 func (t *tunnels) runTimers(now time.Duration, w *worker) {
 	t.worker, t.deadline = w, scenario.Forever
 	for _, c := range slices.Clone(t.connections) {
-		if !t.pollConnection(c) {
+		if !c.isRemoved && !t.pollConnection(c) {
 			t.endConnection(now, c)
 		}
 	}
 }
 
 func (t *tunnels) endConnection(now time.Duration, c *connection) {
-	t.connections = slices.DeleteFunc(t.connections, func(other *connection) bool { return other == c })
-	t.router.HandleClosed(now, c.address)
+	if t.removeConnection(c); c.isRouted() {
+		t.router.HandleClosed(now, c.id)
+	}
 }
 
 // receive passes the core what a packet carries.
@@ -181,18 +207,17 @@ func (t *tunnels) receive(now time.Duration, d *datagram, w *worker) {
 		return
 	}
 	if s.isFromClient {
-		address = netip.AddrPortFrom(d.From.Addr(), s.port)
+		address = netip.AddrPortFrom(d.From.Addr(), s.tunnelPort)
 	}
-	var c *connection
-	switch index := t.findIndex(address); {
-	case index >= 0 && t.connections[index].port == s.port:
-		c = t.connections[index]
+	c := t.findConnection(func(c *connection) bool { return c.port == s.port && c.id.Address == address })
+	switch {
+	case c != nil:
 	case s.isReset:
 		return
 	case s.isFromClient && s.Number == 1 && !t.node.group.NAT:
-		c = t.addConnection(address, d.From, s.port)
+		c = t.addConnection(route.ConnectionID{Address: address, Index: s.index}, d.From, s.port, s.tunnelPort)
 	default:
-		t.sendSegment(d.From, &segment{port: s.port, isFromClient: !s.isFromClient, isReset: true})
+		t.sendSegment(d.From, &segment{port: s.port, tunnelPort: s.tunnelPort, isFromClient: !s.isFromClient, isReset: true})
 		return
 	}
 	if c.destination = d.From; s.isReset {
@@ -201,10 +226,9 @@ func (t *tunnels) receive(now time.Duration, d *datagram, w *worker) {
 	}
 	for _, message := range c.tcp.Receive(t.node.now, s.Segment) {
 		if c.flightIndex >= len(handshakeSizes) {
-			t.router.HandleTunneled(now, address)
-			core.HandlePacket(now, address, message.Data)
+			core.HandlePacket(now, address, t.router.HandleTunneled(now, c.id, message.Data))
 		} else if !t.advanceHandshake(now, c) {
-			t.CloseTunnel(address)
+			t.resetConnection(c)
 			return
 		}
 	}
@@ -221,9 +245,11 @@ func (t *tunnels) advanceHandshake(now time.Duration, c *connection) (isAccepted
 	if c.flightIndex += 2; c.flightIndex < len(handshakeSizes) {
 		return true
 	}
-	if c.expiresAt = scenario.Forever; c.isClient {
-		t.router.HandleOpened(now, c.address)
-		return true
+	if !c.isClient && !t.router.HandleAccepted(now, c.id) {
+		return false
 	}
-	return t.router.HandleAccepted(now, c.address)
+	if c.expiresAt = scenario.Forever; c.isClient {
+		t.router.HandleOpened(now, c.id)
+	}
+	return true
 }

@@ -25,3 +25,20 @@ func TestPeersWithoutUDPPublishAndCatchUpAsLeaves(t *testing.T) {
 		})
 	}
 }
+
+func TestWipedStationWithoutUDPFetchesALongBacklogInTime(t *testing.T) {
+	t.Parallel()
+	requirePass(t, runWipeWithoutUDP(t, 1, 2000))
+}
+
+func TestStationWithOneTunnelGetsNewLargeOrdersInTime(t *testing.T) {
+	t.Parallel()
+	catchUp := buildFleet(1, 1, append(newRestart(0, 5, scenario.StopKill, scenario.DiskEmpty), newBurst(8, 6, 65536))...)
+	catchUp.History = &scenario.History{Stream: scenario.NewStream(200, 128, 128, 512, 4096, 16384), Days: 3}
+	for name, description := range map[string]*scenario.Scenario{"burst": buildFleet(1, 1, newBurst(10, 12, 65536)), "catch-up": catchUp} {
+		description.WarmupSeconds, description.Groups[1].UDPBlocked = 120, true
+		if err := findMiss(t, description, 3); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

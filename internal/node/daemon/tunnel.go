@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"net"
@@ -19,10 +20,12 @@ import (
 
 // paths is the route.Driver and the tunnel.Handler of a daemon. The mutex of the event loop guards it.
 type paths struct {
-	daemon  *Daemon
-	router  *route.Router
-	tunnels map[netip.AddrPort]*tunnel.Tunnel
-	entries witness.Entries
+	daemon      *Daemon
+	router      *route.Router
+	connections map[route.ConnectionID]*tunnel.Connection
+	// inboundAddresses holds the address of each accepted tunnel, by tunnel.Connection.Token.
+	inboundAddresses map[string]netip.AddrPort
+	entries          witness.Entries
 	// dialError is the result of the last dial to a contact.
 	dialError error
 	// listensOnLoopback confines the peer to this host.
@@ -33,7 +36,7 @@ type paths struct {
 // startPaths precedes every event of the core.
 func (d *Daemon) startPaths() error {
 	config := d.options.Config.Tunnel
-	p := &paths{daemon: d, tunnels: map[netip.AddrPort]*tunnel.Tunnel{}}
+	p := &paths{daemon: d, connections: map[route.ConnectionID]*tunnel.Connection{}, inboundAddresses: map[string]netip.AddrPort{}}
 	listen, _ := netip.ParseAddrPort(d.listenAddress) // It is invalid only for Options.Socket.
 	p.listensOnLoopback = listen.Addr().IsLoopback()
 	_, isUDP := d.options.Socket.(*net.UDPConn)
@@ -88,66 +91,99 @@ func (p *paths) SendUDP(to netip.AddrPort, data []byte) {
 	p.daemon.loop.outgoing = append(p.daemon.loop.outgoing, datagram{address: to, data: data})
 }
 
-func (p *paths) SendTunneled(to netip.AddrPort, data []byte) {
-	if !p.tunnels[to].Send(data) {
+func (p *paths) SendTunneled(to route.ConnectionID, message []byte) (isQueued bool) {
+	if isQueued = p.connections[to].Send(message); !isQueued {
 		p.daemon.loop.traffic.failedSends++
 	}
+	return isQueued
 }
 
-func (p *paths) DialTunnel(to netip.AddrPort) {
-	host, _, err := net.SplitHostPort(p.entries.HostNames[to]) // A proxy's rules may need the name.
-	if err != nil {
-		host = to.Addr().String()
+// findConnection returns any connection of the tunnel of address, or nil.
+func (p *paths) findConnection(address netip.AddrPort) *tunnel.Connection {
+	for index := range route.MaxConnectionIndex + 1 {
+		if c := p.connections[route.ConnectionID{Address: address, Index: index}]; c != nil {
+			return c
+		}
 	}
-	t, hostPort := tunnel.New(p.daemon.ctx, to), net.JoinHostPort(host, fmt.Sprint(p.daemon.options.Config.Tunnel.Port))
-	p.tunnels[to] = t
-	p.daemon.goroutines.Go(func() { t.Dial(hostPort, p) })
+	return nil
 }
 
-func (p *paths) CloseTunnel(address netip.AddrPort) {
-	p.tunnels[address].Close()
-	delete(p.tunnels, address)
+func (p *paths) DialConnection(id route.ConnectionID) {
+	host, _, err := net.SplitHostPort(p.entries.HostNames[id.Address]) // A proxy's rules may need the name.
+	if err != nil {
+		host = id.Address.Addr().String()
+	}
+	token := rand.Text()
+	if id.Index > 0 {
+		token = p.findConnection(id.Address).Token
+	}
+	c, hostPort := tunnel.New(p.daemon.ctx, id, token), net.JoinHostPort(host, fmt.Sprint(p.daemon.options.Config.Tunnel.Port))
+	p.connections[id] = c
+	p.daemon.goroutines.Go(func() { c.Dial(hostPort, p) })
 }
 
-// callIfCurrent applies an event unless the router has closed t.
-func (p *paths) callIfCurrent(t *tunnel.Tunnel, use func(now time.Duration, core *peer.Peer)) {
+func (p *paths) CloseConnection(id route.ConnectionID) {
+	c := p.connections[id]
+	c.Close()
+	if delete(p.connections, id); c.IsInbound && p.findConnection(id.Address) == nil {
+		delete(p.inboundAddresses, c.Token)
+	}
+}
+
+// callIfCurrent applies an event unless the router has closed c.
+func (p *paths) callIfCurrent(c *tunnel.Connection, use func(now time.Duration, core *peer.Peer)) {
 	p.daemon.Call(func(now time.Duration, core *peer.Peer) {
-		if p.tunnels[t.Address] == t && !p.daemon.loop.isStopped {
+		if p.connections[c.ID] == c && !p.daemon.loop.isStopped {
 			use(now, core)
 		}
 	})
 }
 
-func (p *paths) HandleOpened(t *tunnel.Tunnel) (isAccepted bool) {
-	p.daemon.Call(func(now time.Duration, _ *peer.Peer) {
-		if t.IsInbound && p.router.HandleAccepted(now, t.Address) {
-			p.tunnels[t.Address] = t
+// acceptConnection adds c to the tunnel that its token names, or with index 0, opens a tunnel.
+func (p *paths) acceptConnection(now time.Duration, c *tunnel.Connection) {
+	address, isKnown := p.inboundAddresses[c.Token]
+	if isKnown != (c.ID.Index > 0) {
+		return
+	}
+	if isKnown {
+		c.ID.Address = address
+	}
+	if p.router.HandleAccepted(now, c.ID) {
+		if p.connections[c.ID] = c; c.Token != "" {
+			p.inboundAddresses[c.Token] = c.ID.Address
 		}
-		if isAccepted = p.tunnels[t.Address] == t; isAccepted && !t.IsInbound {
+	}
+}
+
+func (p *paths) HandleOpened(c *tunnel.Connection) (isAccepted bool) {
+	p.daemon.Call(func(now time.Duration, _ *peer.Peer) {
+		if c.IsInbound {
+			p.acceptConnection(now, c)
+		}
+		if isAccepted = p.connections[c.ID] == c; isAccepted && !c.IsInbound {
 			p.dialError = nil
-			p.router.HandleOpened(now, t.Address)
+			p.router.HandleOpened(now, c.ID)
 		}
 	})
 	return isAccepted
 }
 
-func (p *paths) HandleDatagram(t *tunnel.Tunnel, data []byte) {
-	p.callIfCurrent(t, func(now time.Duration, core *peer.Peer) {
+func (p *paths) HandleMessage(c *tunnel.Connection, message []byte) {
+	p.callIfCurrent(c, func(now time.Duration, core *peer.Peer) {
 		p.daemon.loop.traffic.receivedPackets++
-		p.daemon.loop.traffic.receivedBytes += uint64(len(data))
-		p.router.HandleTunneled(now, t.Address)
-		core.HandlePacket(now, t.Address, data)
+		p.daemon.loop.traffic.receivedBytes += uint64(len(message))
+		core.HandlePacket(now, c.ID.Address, p.router.HandleTunneled(now, c.ID, message))
 	})
 }
 
-func (p *paths) HandleClosed(t *tunnel.Tunnel, err error) {
-	p.callIfCurrent(t, func(now time.Duration, _ *peer.Peer) {
-		p.daemon.options.Logger.Debug("tunnel closed", "address", t.Address, "error", err)
-		if p.router.IsContact(t.Address) {
+func (p *paths) HandleClosed(c *tunnel.Connection, err error) {
+	p.callIfCurrent(c, func(now time.Duration, _ *peer.Peer) {
+		address := c.ID.Address
+		p.daemon.options.Logger.Debug("tunnel connection closed", "address", address, "index", c.ID.Index, "error", err)
+		p.CloseConnection(c.ID)
+		if p.router.HandleClosed(now, c.ID); p.router.IsContact(address) && !p.router.HasTunnel(address) {
 			p.dialError = err
 		}
-		delete(p.tunnels, t.Address)
-		p.router.HandleClosed(now, t.Address)
 	})
 }
 

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -14,21 +15,13 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/coder/websocket"
 
 	"marrowbasin.example/quorumcast/internal/protocol/route"
-	"marrowbasin.example/quorumcast/internal/protocol/wire"
-)
-
-const (
-	// New connections per second, and their bursts. With route.HandshakeTimeout, they bound the unfinished handshakes.
-	acceptRate, acceptBurst = 100, 400
-	// The same for one IPv4 address or IPv6 prefix, which may be the proxy of many stations.
-	sourceAcceptRate, sourceAcceptBurst = 10, 128
-	sourcePrefixLength                  = 56
-	maxSourceCount                      = 4096
 )
 
 // NewTLSConfig returns the configuration of a listener. It reads the PEM files at each handshake, so a renewal needs no
@@ -64,12 +57,10 @@ func Listen(ctx context.Context, address string, config *tls.Config) (net.Listen
 	if err != nil {
 		return nil, err
 	}
-	return tls.NewListener(&limitedListener{
-		Listener: listener, origin: time.Now(), budget: wire.NewBudget(acceptRate, acceptBurst), sources: map[netip.Prefix]wire.Budget{},
-	}, config), nil
+	return tls.NewListener(&limitedListener{Listener: listener, origin: time.Now(), admission: route.NewAdmission(1)}, config), nil
 }
 
-// Serve accepts the tunnels that name udpPort, until ctx ends. They end with ctx too.
+// Serve accepts the connections that name udpPort, until ctx ends. They end with ctx too.
 func Serve(ctx context.Context, listener net.Listener, udpPort uint16, handler Handler) error {
 	server := &http.Server{
 		Handler: newUpgrader(ctx, udpPort, handler), ErrorLog: log.New(io.Discard, "", 0), // Scanners fail many handshakes.
@@ -83,50 +74,36 @@ func Serve(ctx context.Context, listener net.Listener, udpPort uint16, handler H
 func newUpgrader(ctx context.Context, udpPort uint16, handler Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		from, err := netip.ParseAddrPort(request.RemoteAddr)
-		if err != nil || request.URL.Path != fmt.Sprint(pathPrefix, udpPort) {
+		token, indexText, _ := strings.Cut(cmp.Or(request.Header.Get(connectionHeader), " 0"), " ")
+		index, indexErr := strconv.ParseUint(indexText, 10, 8)
+		if err != nil || indexErr != nil || index > route.MaxConnectionIndex || len(token) > maxTokenSize || request.URL.Path != fmt.Sprint(pathPrefix, udpPort) {
 			http.NotFound(writer, request)
 			return
 		}
-		connection, err := websocket.Accept(writer, request, nil)
+		socket, err := websocket.Accept(writer, request, nil)
 		if err != nil { // Accept has answered.
 			return
 		}
-		t := New(ctx, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()))
-		t.IsInbound = true
-		handler.HandleClosed(t, t.run(connection, handler))
+		id := route.ConnectionID{Address: netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), Index: int(index)}
+		c := New(ctx, id, strings.Clone(token))
+		c.IsInbound = true
+		handler.HandleClosed(c, c.run(socket, handler))
 	}
 }
 
 // limitedListener closes the connections that exceed the rates, before any TLS work.
 type limitedListener struct {
 	net.Listener
-	origin  time.Time
-	budget  wire.Budget
-	sources map[netip.Prefix]wire.Budget
+	origin    time.Time
+	admission route.Admission
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
 	for {
 		connection, err := l.Listener.Accept()
-		if err != nil || l.admit(time.Since(l.origin), connection.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()) {
+		if err != nil || l.admission.Admit(time.Since(l.origin), connection.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()) {
 			return connection, err
 		}
 		_ = connection.Close()
 	}
-}
-
-func (l *limitedListener) admit(now time.Duration, host netip.Addr) bool {
-	source, _ := host.Prefix(min(host.BitLen(), sourcePrefixLength)) // The length is valid for either family.
-	budget, isKnown := l.sources[source]
-	if !isKnown {
-		budget = wire.NewBudget(sourceAcceptRate, sourceAcceptBurst)
-	}
-	if !budget.Take(now, 1) || !l.budget.Take(now, 1) {
-		return false
-	}
-	if len(l.sources) == maxSourceCount {
-		clear(l.sources)
-	}
-	l.sources[source] = budget
-	return true
 }

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/netip"
 	"net/url"
 	"slices"
 	"sync"
@@ -22,29 +21,32 @@ import (
 )
 
 const (
-	// MaxDatagramSize limits a message. A longer one ends the connection.
-	MaxDatagramSize = 1500
-	maxHeaderSize   = 8 << 10
+	maxHeaderSize = 8 << 10
 	// pathPrefix precedes the UDP port of the peer, since a host may run several.
 	pathPrefix = "/quorumcast/"
+	// connectionHeader holds Connection.Token and the index, separated by a space. A proxy would log a query.
+	connectionHeader = "Quorumcast-Connection"
+	maxTokenSize     = 64
 )
 
 // curves omits the post-quantum ones, which would add 2 kB to each handshake.
 var curves = []tls.CurveID{tls.X25519, tls.CurveP256}
 
-// Handler receives the events of tunnels, each tunnel's in order. HandleClosed is the last, also after a failed dial.
+// Handler receives the events of connections, each connection's in order. HandleClosed is the last, also after a failed dial.
 type Handler interface {
-	// HandleOpened returns false to refuse the tunnel.
-	HandleOpened(t *Tunnel) bool
-	// HandleDatagram may modify datagram.
-	HandleDatagram(t *Tunnel, datagram []byte)
-	HandleClosed(t *Tunnel, err error)
+	// HandleOpened returns false to refuse the connection.
+	HandleOpened(c *Connection) bool
+	// HandleMessage may modify message.
+	HandleMessage(c *Connection, message []byte)
+	HandleClosed(c *Connection, err error)
 }
 
-// Tunnel is one connection. Its methods are safe for concurrent use, and only Dial blocks.
-type Tunnel struct {
-	// Address is the UDP address of a peer that is dialed, or the TCP address of one that has dialed.
-	Address   netip.AddrPort
+// Connection is one connection of a tunnel. Its methods are safe for concurrent use, and only Dial blocks.
+type Connection struct {
+	// ID has the connection's own TCP address if it is inbound. Handler.HandleOpened may replace that with its tunnel's.
+	ID route.ConnectionID
+	// Token is the dialing peer's random name for the tunnel. It is empty if a proxy has removed connectionHeader.
+	Token     string
 	IsInbound bool
 
 	ctx    context.Context
@@ -56,38 +58,38 @@ type Tunnel struct {
 	queuedBytes int
 }
 
-// New returns a tunnel that is not connected yet. It ends with ctx.
-func New(ctx context.Context, address netip.AddrPort) *Tunnel {
-	t := &Tunnel{Address: address, signal: make(chan struct{}, 1)}
-	t.ctx, t.cancel = context.WithCancel(ctx)
-	return t
+// New returns a connection that is not dialed yet. It ends with ctx.
+func New(ctx context.Context, id route.ConnectionID, token string) *Connection {
+	c := &Connection{ID: id, Token: token, signal: make(chan struct{}, 1)}
+	c.ctx, c.cancel = context.WithCancel(ctx)
+	return c
 }
 
-// Close ends the tunnel or its dial.
-func (t *Tunnel) Close() { t.cancel() }
+// Close ends the connection or its dial.
+func (c *Connection) Close() { c.cancel() }
 
-// Send queues a copy of datagram. It returns false if that would exceed route.MaxQueuedBytes.
-func (t *Tunnel) Send(datagram []byte) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.queuedBytes+len(datagram) > route.MaxQueuedBytes {
+// Send queues a copy of message. It returns false if that would exceed route.MaxQueuedBytes.
+func (c *Connection) Send(message []byte) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.queuedBytes+len(message) > route.MaxQueuedBytes {
 		return false
 	}
-	t.queue, t.queuedBytes = append(t.queue, slices.Clone(datagram)), t.queuedBytes+len(datagram)
-	wait.Notify(t.signal)
+	c.queue, c.queuedBytes = append(c.queue, slices.Clone(message)), c.queuedBytes+len(message)
+	wait.Notify(c.signal)
 	return true
 }
 
-func (t *Tunnel) takeDatagram() (datagram []byte, isFound bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(t.queue) == 0 {
-		t.queue = nil
+func (c *Connection) takeMessage() (message []byte, isFound bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.queue) == 0 {
+		c.queue = nil
 		return nil, false
 	}
-	datagram, t.queue = t.queue[0], t.queue[1:]
-	t.queuedBytes -= len(datagram)
-	return datagram, true
+	message, c.queue = c.queue[0], c.queue[1:]
+	c.queuedBytes -= len(message)
+	return message, true
 }
 
 // HasProxy reports whether the environment names a proxy for tunnels to hostPort.
@@ -96,9 +98,9 @@ func HasProxy(hostPort string) bool {
 	return proxy != nil
 }
 
-// Dial connects to the listener at hostPort, through the proxy in HTTPS_PROXY if there is one. It returns when the tunnel ends.
-func (t *Tunnel) Dial(hostPort string, handler Handler) {
-	defer t.cancel()
+// Dial connects to the listener at hostPort, through the proxy in HTTPS_PROXY if there is one. It returns when the connection ends.
+func (c *Connection) Dial(hostPort string, handler Handler) {
+	defer c.cancel()
 	client := &http.Client{
 		Transport: &http.Transport{
 			Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{KeepAlive: -1, Control: tuneSocket}).DialContext,
@@ -108,45 +110,46 @@ func (t *Tunnel) Dial(hostPort string, handler Handler) {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 	defer client.CloseIdleConnections() // It also cancels a dial that is still running.
-	ctx, cancel := context.WithTimeout(t.ctx, route.HandshakeTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, route.HandshakeTimeout)
 	defer cancel()
-	target := url.URL{Scheme: "wss", Host: hostPort, Path: fmt.Sprint(pathPrefix, t.Address.Port())}
-	connection, _, err := websocket.Dial(ctx, target.String(), &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // Dial closes it.
+	target := url.URL{Scheme: "wss", Host: hostPort, Path: fmt.Sprint(pathPrefix, c.ID.Address.Port())}
+	options := &websocket.DialOptions{HTTPClient: client, HTTPHeader: http.Header{connectionHeader: {fmt.Sprint(c.Token, " ", c.ID.Index)}}}
+	socket, _, err := websocket.Dial(ctx, target.String(), options) //nolint:bodyclose // Dial closes it.
 	if err == nil {
-		err = t.run(connection, handler)
+		err = c.run(socket, handler)
 	}
-	handler.HandleClosed(t, fmt.Errorf("tunnel to %s: %w", hostPort, err))
+	handler.HandleClosed(c, fmt.Errorf("tunnel to %s: %w", hostPort, err))
 }
 
-func (t *Tunnel) run(connection *websocket.Conn, handler Handler) error {
+func (c *Connection) run(socket *websocket.Conn, handler Handler) error {
 	var writer sync.WaitGroup
 	defer writer.Wait()
-	defer func() { _ = connection.CloseNow() }()
-	defer t.cancel()
-	if !handler.HandleOpened(t) {
+	defer func() { _ = socket.CloseNow() }()
+	defer c.cancel()
+	if !handler.HandleOpened(c) {
 		return net.ErrClosed
 	}
-	writer.Go(func() { t.writeQueue(connection) })
-	connection.SetReadLimit(MaxDatagramSize)
+	writer.Go(func() { c.writeQueue(socket) })
+	socket.SetReadLimit(route.MaxMessageSize) // A longer message ends the connection.
 	for {
-		_, datagram, err := connection.Read(t.ctx)
+		_, message, err := socket.Read(c.ctx)
 		if err != nil {
 			return err
 		}
-		handler.HandleDatagram(t, datagram)
+		handler.HandleMessage(c, message)
 	}
 }
 
-func (t *Tunnel) writeQueue(connection *websocket.Conn) {
-	defer t.cancel()
-	for t.ctx.Err() == nil {
-		datagram, isFound := t.takeDatagram()
+func (c *Connection) writeQueue(socket *websocket.Conn) {
+	defer c.cancel()
+	for c.ctx.Err() == nil {
+		message, isFound := c.takeMessage()
 		if !isFound {
 			select {
-			case <-t.signal:
-			case <-t.ctx.Done():
+			case <-c.signal:
+			case <-c.ctx.Done():
 			}
-		} else if connection.Write(t.ctx, websocket.MessageBinary, datagram) != nil {
+		} else if socket.Write(c.ctx, websocket.MessageBinary, message) != nil {
 			return
 		}
 	}

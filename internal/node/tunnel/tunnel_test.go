@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -23,7 +24,6 @@ import (
 	"go.uber.org/goleak"
 
 	"marrowbasin.example/quorumcast/internal/protocol/route"
-	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 const udpPort = 7450
@@ -34,18 +34,23 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 type recorder struct {
 	datagrams chan []byte
 	results   chan error
+	opened    string
 }
 
 func newRecorder() *recorder {
 	return &recorder{datagrams: make(chan []byte, 100), results: make(chan error, 100)}
 }
 
-func (r *recorder) HandleOpened(*Tunnel) bool         { return true }
-func (r *recorder) HandleClosed(_ *Tunnel, err error) { r.results <- err }
+func (r *recorder) HandleOpened(c *Connection) bool {
+	r.opened = fmt.Sprint(c.Token, " ", c.ID.Index)
+	return true
+}
 
-func (r *recorder) HandleDatagram(t *Tunnel, datagram []byte) {
-	if len(datagram) > MaxDatagramSize {
-		panic("the datagram exceeds MaxDatagramSize")
+func (r *recorder) HandleClosed(_ *Connection, err error) { r.results <- err }
+
+func (r *recorder) HandleMessage(t *Connection, datagram []byte) {
+	if len(datagram) > route.MaxMessageSize {
+		panic("the datagram exceeds route.MaxMessageSize")
 	}
 	if t.IsInbound {
 		t.Send(datagram)
@@ -62,20 +67,20 @@ func requireSuccess(t *testing.T, err error) {
 }
 
 // dialListener starts a listener, and dials it for the peer with the UDP port dialedPort.
-func dialListener(t *testing.T, dialedPort uint16) (*Tunnel, *recorder) {
+func dialListener(t *testing.T, dialedPort uint16) (*Connection, *recorder) {
 	config, err := NewTLSConfig("", "")
 	requireSuccess(t, err)
 	listener, err := Listen(t.Context(), "127.0.0.1:0", config)
 	requireSuccess(t, err)
 	go func() { _ = Serve(t.Context(), listener, udpPort, newRecorder()) }()
-	tunnel, events := New(t.Context(), netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), dialedPort)), newRecorder()
+	tunnel, events := New(t.Context(), route.ConnectionID{Address: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), dialedPort)}, "token"), newRecorder()
 	go tunnel.Dial(listener.Addr().String(), events)
 	return tunnel, events
 }
 
 func TestTunnelKeepsDatagramsAndEndsAtAnOversizedOne(t *testing.T) {
 	tunnel, events := dialListener(t, udpPort)
-	for _, size := range []int{1, MaxDatagramSize, 0, 100} {
+	for _, size := range []int{1, route.MaxMessageSize, 0, 100} {
 		expected := bytes.Repeat([]byte{byte(size)}, size)
 		tunnel.Send(expected)
 		select {
@@ -87,7 +92,7 @@ func TestTunnelKeepsDatagramsAndEndsAtAnOversizedOne(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	tunnel.Send(make([]byte, MaxDatagramSize+1))
+	tunnel.Send(make([]byte, route.MaxMessageSize+1))
 	if err := <-events.results; !strings.Contains(err.Error(), "StatusMessageTooBig") {
 		t.Errorf("error %v, expected StatusMessageTooBig", err)
 	}
@@ -101,29 +106,28 @@ func TestListenerRefusesTheTunnelOfAnotherPeerOfItsHost(t *testing.T) {
 }
 
 func TestQueueIsLimited(t *testing.T) {
-	tunnel, queuedBytes := New(t.Context(), netip.AddrPort{}), 0
+	tunnel, queuedBytes := New(t.Context(), route.ConnectionID{}, ""), 0
 	for queuedBytes <= route.MaxQueuedBytes && tunnel.Send(make([]byte, 1024)) {
 		queuedBytes += 1024
 	}
-	if tunnel.takeDatagram(); queuedBytes != route.MaxQueuedBytes || !tunnel.Send(make([]byte, 1024)) {
+	if tunnel.takeMessage(); queuedBytes != route.MaxQueuedBytes || !tunnel.Send(make([]byte, 1024)) {
 		t.Errorf("queued %d bytes, expected %d and room after one was taken", queuedBytes, route.MaxQueuedBytes)
 	}
 }
 
-func TestOneSourceCannotUseTheWholeAcceptRate(t *testing.T) {
-	l := &limitedListener{budget: wire.NewBudget(acceptRate, acceptBurst), sources: map[netip.Prefix]wire.Budget{}}
-	countAdmitted := func(getHost func(index int) netip.Addr) (count int) {
-		for index := range 1000 {
-			if l.admit(0, getHost(index)) {
-				count++
-			}
+func TestListenerGetsTheTokenAndRefusesAnInvalidIndex(t *testing.T) {
+	for header, expected := range map[string]string{
+		"": " 0", "abc 0": "abc 0", "abc 24": "abc 24", "abc 25": "", "abc -1": "", "abc": "", strings.Repeat("a", maxTokenSize+1) + " 1": "",
+	} {
+		reader, events := bufio.NewReader(strings.NewReader(upgradeRequest)), newRecorder()
+		request, err := http.ReadRequest(reader)
+		requireSuccess(t, err)
+		request.RemoteAddr = "192.0.2.1:50000"
+		request.Header.Set(connectionHeader, header)
+		newUpgrader(t.Context(), udpPort, events)(replayedConnection{ResponseRecorder: httptest.NewRecorder(), input: reader}, request)
+		if events.opened != expected {
+			t.Errorf("header %q opened the token and index %q, expected %q", header, events.opened, expected)
 		}
-		return count
-	}
-	prefixCount := countAdmitted(func(index int) netip.Addr { return netip.AddrFrom16([16]byte{0x20, 1, 0xd, 0xb8, 15: byte(index)}) })
-	otherCount := countAdmitted(func(index int) netip.Addr { return netip.AddrFrom4([4]byte{192, 0, 2, byte(index)}) })
-	if prefixCount != sourceAcceptBurst || prefixCount+otherCount != acceptBurst {
-		t.Errorf("admitted %d from one prefix and %d others, expected %d of %d", prefixCount, otherCount, sourceAcceptBurst, acceptBurst)
 	}
 }
 
@@ -199,12 +203,13 @@ func (c replayedConnection) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	return c, bufio.NewReadWriter(bufio.NewReader(c), bufio.NewWriter(c)), nil
 }
 
+const upgradeRequest = "GET /quorumcast/7450 HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n" +
+	"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nQuorumcast-Connection: abc 1\r\n\r\n"
+
 // FuzzListener passes the listener a request and the frames after it. The recorder checks each datagram.
 func FuzzListener(f *testing.F) {
-	const upgrade = "GET /quorumcast/7450 HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n" +
-		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
-	f.Add([]byte(upgrade + "\x82\x82\x00\x00\x00\x00hi\x89\x80\x00\x00\x00\x00"))
-	f.Add([]byte(upgrade + "\x82\xfe\x05\xdd\x00\x00\x00\x00" + strings.Repeat("a", MaxDatagramSize+1)))
+	f.Add([]byte(upgradeRequest + "\x82\x82\x00\x00\x00\x00hi\x89\x80\x00\x00\x00\x00"))
+	f.Add([]byte(upgradeRequest + "\x82\xfe\x05\xf9\x00\x00\x00\x00" + strings.Repeat("a", route.MaxMessageSize+1)))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		reader, events := bufio.NewReader(bytes.NewReader(input)), newRecorder()
 		request, err := http.ReadRequest(reader)

@@ -1,5 +1,5 @@
-// Package route decides whether a datagram travels by UDP or through a tunnel, a WebSocket connection, and when tunnels
-// open and close. The core knows a peer by one address on both paths.
+// Package route decides whether a datagram travels by UDP or through a tunnel of WebSocket connections, and when
+// those open and close. The core knows a peer by one address on both paths.
 //
 // A Router stands between the core and the driver's sockets. It does no I/O and has no timer, since the core repeats
 // whatever gets no answer. It is not safe for concurrent use.
@@ -19,7 +19,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
-// The limits that a Driver applies to each tunnel.
+// The limits that a Driver applies to each connection.
 const (
 	// HandshakeTimeout covers TCP, a proxy, TLS and the WebSocket upgrade.
 	HandshakeTimeout = 15 * time.Second
@@ -67,12 +67,12 @@ const (
 type Driver interface {
 	// SendUDP may retain datagram as long as the caller of Router.Send allows.
 	SendUDP(to netip.AddrPort, datagram []byte)
-	// SendTunneled must copy datagram.
-	SendTunneled(to netip.AddrPort, datagram []byte)
-	// DialTunnel is followed by Router.HandleOpened or Router.HandleClosed.
-	DialTunnel(to netip.AddrPort)
-	// CloseTunnel ends a dial or a tunnel. No event of it follows.
-	CloseTunnel(address netip.AddrPort)
+	// SendTunneled must copy message. It returns false if that would exceed MaxQueuedBytes.
+	SendTunneled(to ConnectionID, message []byte) bool
+	// DialConnection is followed by Router.HandleOpened or Router.HandleClosed.
+	DialConnection(id ConnectionID)
+	// CloseConnection ends a dial or a connection. No event of it follows.
+	CloseConnection(id ConnectionID)
 }
 
 // Core is the part of peer.Peer that a Router uses. Router.Send changes nothing in it.
@@ -94,6 +94,7 @@ const (
 
 // outbound is a tunnel that this peer dials, or the backoff of its address.
 type outbound struct {
+	bundle
 	state        state
 	failureCount int
 	// isInterrupted makes any datagram dial again, so that the link survives its connection.
@@ -103,6 +104,23 @@ type outbound struct {
 	// answerBy is StallTimeout after the first ping or initiation since the last datagram that the tunnel has brought, or 0.
 	answerBy time.Duration
 	pending  [][]byte
+
+	// dialBudget replaces Router.dialBudget for a contact of a tunneled peer, so that failing addresses cannot delay its dial.
+	dialBudget wire.Budget
+
+	idleBudget wire.Budget
+	busyUntil  time.Duration
+	// dialCount is the number of added connections that have been dialed, modulo 256.
+	dialCount uint8
+}
+
+// inbound is an accepted tunnel.
+type inbound struct {
+	bundle
+	// usedAt is when the tunnel opened or was last seen with a link.
+	usedAt           time.Duration
+	hasLink          bool
+	unusedGrantCount int
 }
 
 // Router holds the tunnels of one peer.
@@ -116,11 +134,15 @@ type Router struct {
 	// askedAt is the time of the first signal or initiation to a contact since one has answered by UDP, or wire.Never.
 	askedAt    time.Duration
 	isTunneled bool
-	dialBudget wire.Budget
+	// dialBudget limits new tunnels, and addedDialBudget their further connections.
+	dialBudget, addedDialBudget wire.Budget
 
-	outbound map[netip.AddrPort]*outbound
-	// inbound holds, for each accepted tunnel, when it opened or was last seen with a link.
-	inbound map[netip.AddrPort]time.Duration
+	outbound          map[netip.AddrPort]*outbound
+	inbound           map[netip.AddrPort]*inbound
+	grants            Admission
+	addedInboundCount int
+	// message is the buffer of sendMessage.
+	message []byte
 	sweepAt time.Duration
 
 	probeAt, probeInterval time.Duration
@@ -131,7 +153,7 @@ type Router struct {
 
 // New returns a Router that uses UDP. canDial selects the addresses to which it may dial tunnels.
 func New(core Core, driver Driver, canDial func(netip.AddrPort) bool) *Router {
-	return &Router{core: core, driver: driver, canDial: canDial, askedAt: wire.Never}
+	return &Router{core: core, driver: driver, canDial: canDial, askedAt: wire.Never, grants: NewAdmission(grantShare)}
 }
 
 // SetContacts replaces the bootstrap and pinned addresses.
@@ -157,11 +179,8 @@ func (r *Router) IsTunneled() bool { return r.isTunneled }
 
 // HasTunnel reports whether datagrams to address pass a tunnel.
 func (r *Router) HasTunnel(address netip.AddrPort) bool {
-	if _, isInbound := r.inbound[address]; isInbound {
-		return true
-	}
 	tunnel := r.outbound[address]
-	return tunnel != nil && tunnel.state == stateOpen
+	return r.inbound[address] != nil || tunnel != nil && tunnel.state == stateOpen
 }
 
 // Send passes one of the core's packets to the Driver.
@@ -172,16 +191,18 @@ func (r *Router) Send(now time.Duration, to netip.AddrPort, datagram []byte) {
 	// A proxy acknowledges what it cannot pass on, so TCP does not end a connection that has stalled beyond it.
 	if tunnel := r.outbound[to]; tunnel != nil && tunnel.state == stateOpen && to != r.probeAddress && overlay.IsDialDatagram(datagram) {
 		if tunnel.answerBy = cmp.Or(tunnel.answerBy, now+StallTimeout); now >= tunnel.answerBy {
-			r.driver.CloseTunnel(to)
-			r.HandleClosed(now, to)
+			r.failOutbound(now, to, tunnel)
 		}
 	}
 	switch {
 	case to == r.probeAddress && overlay.IsDialDatagram(datagram):
 		r.probeAddress = netip.AddrPort{}
 		r.driver.SendUDP(to, datagram)
+	case r.inbound[to] != nil:
+		r.sendMessage(now, to, &r.inbound[to].bundle, datagram)
 	case r.HasTunnel(to):
-		r.driver.SendTunneled(to, datagram)
+		r.outbound[to].recordTraffic(now, len(datagram))
+		r.sendMessage(now, to, &r.outbound[to].bundle, datagram)
 	default:
 		r.driver.SendUDP(to, datagram)
 		if r.needsTunnel(now, to, datagram) && r.canDial(to) {
@@ -215,17 +236,23 @@ func (r *Router) needsTunnel(now time.Duration, to netip.AddrPort, datagram []by
 func (r *Router) queueForDial(now time.Duration, to netip.AddrPort, datagram []byte) {
 	tunnel := r.outbound[to]
 	if tunnel == nil || tunnel.state == stateClosed {
-		if tunnel != nil && now < tunnel.retryAt || !r.hasDialRoom(to) || !r.takeDialBudget(now) {
+		if tunnel == nil {
+			tunnel = new(outbound)
+		}
+		budget := &r.dialBudget
+		if r.isTunneled && r.IsContact(to) {
+			budget = &tunnel.dialBudget
+		}
+		if now < tunnel.retryAt || !r.hasDialRoom(to) || !r.takeDialBudget(now, budget) {
 			return
 		}
-		if tunnel == nil {
-			if tunnel = new(outbound); r.outbound == nil {
-				r.outbound = map[netip.AddrPort]*outbound{}
-			}
-			r.outbound[to] = tunnel
+		if r.outbound == nil {
+			r.outbound = map[netip.AddrPort]*outbound{}
 		}
-		tunnel.state = stateDialing
-		r.driver.DialTunnel(to)
+		r.outbound[to] = tunnel
+		tunnel.state, tunnel.bundle, tunnel.dialCount = stateDialing, bundle{}, 0
+		tunnel.resetConnection(0, stateDialing)
+		r.driver.DialConnection(ConnectionID{Address: to})
 	}
 	tunnel.pending = append(slices.Delete(tunnel.pending, 0, len(tunnel.pending)/maxPendingCount), slices.Clone(datagram))
 }
@@ -243,7 +270,7 @@ func (r *Router) hasDialRoom(to netip.AddrPort) bool {
 		counts[stateDialing]+counts[stateOpen] < maxOutboundCount && (r.outbound[to] != nil || len(r.outbound) < maxEntryCount)
 }
 
-func (r *Router) takeDialBudget(now time.Duration) bool {
+func (r *Router) takeDialBudget(now time.Duration, budget *wire.Budget) bool {
 	interval, burst := outageDialInterval, outageDialBurst
 	if r.isTunneled {
 		interval, burst = tunneledDialInterval, tunneledDialBurst
@@ -251,10 +278,10 @@ func (r *Router) takeDialBudget(now time.Duration) bool {
 	if r.core.GetAccessEstimate().IsMetered {
 		interval *= meteredDialFactor
 	}
-	if limits := wire.NewBudget(1/interval.Seconds(), float64(burst)); r.dialBudget == (wire.Budget{}) {
-		r.dialBudget = limits
+	if limits := wire.NewBudget(1/interval.Seconds(), float64(burst)); *budget == (wire.Budget{}) {
+		*budget = limits
 	}
-	return r.dialBudget.Take(now, 1)
+	return budget.Take(now, 1)
 }
 
 // HandleUDP precedes the core's handling of a UDP datagram.
@@ -262,9 +289,8 @@ func (r *Router) HandleUDP(now time.Duration, from netip.AddrPort, datagram []by
 	if r.askedAt == wire.Never && len(r.outbound)+len(r.inbound) == 0 && !r.isTunneled {
 		return
 	}
-	if _, isInbound := r.inbound[from]; isInbound { // The TCP port equals a UDP port of that host, and would take its replies.
-		delete(r.inbound, from)
-		r.driver.CloseTunnel(from)
+	if r.inbound[from] != nil { // The TCP port equals a UDP port of that host, and would take its replies.
+		r.closeInbound(from)
 	}
 	switch tunnel := r.outbound[from]; {
 	case overlay.IsDialDatagram(datagram): // It shows only that the inbound direction works.
@@ -293,15 +319,21 @@ func (r *Router) setTunneled(now time.Duration, isTunneled bool) {
 
 func (r *Router) closeOutbound(address netip.AddrPort) {
 	tunnel := r.outbound[address]
-	if tunnel.state != stateClosed {
-		r.driver.CloseTunnel(address)
-	}
+	r.closeConnections(address, &tunnel.bundle, -1)
 	tunnel.state, tunnel.pending, tunnel.isInterrupted = stateClosed, nil, false
 }
 
-// HandleAccepted reports a tunnel that a remote peer has opened from its TCP address. If the result is false,
-// the driver must close it.
-func (r *Router) HandleAccepted(now time.Duration, from netip.AddrPort) bool {
+func (r *Router) closeInbound(address netip.AddrPort) {
+	r.closeConnections(address, &r.inbound[address].bundle, -1)
+	delete(r.inbound, address)
+}
+
+// HandleAccepted reports a connection that a remote peer has opened. If the result is false, the driver must close it.
+func (r *Router) HandleAccepted(now time.Duration, id ConnectionID) bool {
+	from := id.Address
+	if id.Index > 0 {
+		return r.acceptAddedConnection(id)
+	}
 	if r.HasTunnel(from) || r.outbound[from] != nil || r.IsContact(from) {
 		return false
 	}
@@ -309,9 +341,10 @@ func (r *Router) HandleAccepted(now time.Duration, from netip.AddrPort) bool {
 		return false
 	}
 	if r.inbound == nil {
-		r.inbound = map[netip.AddrPort]time.Duration{}
+		r.inbound = map[netip.AddrPort]*inbound{}
 	}
-	r.inbound[from] = now
+	r.inbound[from] = &inbound{usedAt: now}
+	r.inbound[from].resetConnection(0, stateOpen)
 	return true
 }
 
@@ -320,34 +353,49 @@ func (r *Router) evictInbound(now time.Duration) bool {
 		return true
 	}
 	oldest := slices.MinFunc(slices.Collect(maps.Keys(r.inbound)), func(a, b netip.AddrPort) int {
-		return cmp.Or(cmp.Compare(r.inbound[a], r.inbound[b]), a.Compare(b))
+		return cmp.Or(cmp.Compare(r.inbound[a].usedAt, r.inbound[b].usedAt), a.Compare(b))
 	})
-	if r.inbound[oldest] == now { // All have links.
+	if r.inbound[oldest].usedAt == now { // All have links.
 		return false
 	}
-	delete(r.inbound, oldest)
-	r.driver.CloseTunnel(oldest)
+	r.closeInbound(oldest)
 	return true
 }
 
-// HandleOpened reports the success of Driver.DialTunnel.
-func (r *Router) HandleOpened(now time.Duration, address netip.AddrPort) {
+// HandleOpened reports the success of Driver.DialConnection.
+func (r *Router) HandleOpened(now time.Duration, id ConnectionID) {
+	tunnel := r.outbound[id.Address]
+	if tunnel.resetConnection(id.Index, stateOpen); id.Index > 0 {
+		return
+	}
 	if r.countOutbound()[stateOpen] == 0 { // The failures of an outage say nothing about their addresses.
 		maps.DeleteFunc(r.outbound, func(_ netip.AddrPort, tunnel *outbound) bool { return tunnel.state == stateClosed })
 	}
-	tunnel := r.outbound[address]
 	for _, datagram := range tunnel.pending {
-		r.driver.SendTunneled(address, datagram)
+		r.sendMessage(now, id.Address, &tunnel.bundle, datagram)
 	}
 	tunnel.state, tunnel.pending, tunnel.usedAt, tunnel.answerBy = stateOpen, nil, now, 0
-	r.core.RetryAddress(now, address)
+	tunnel.idleBudget = wire.NewBudget(idleRate, idleBurst)
+	r.core.RetryAddress(now, id.Address)
 }
 
-// HandleTunneled precedes the core's handling of a datagram from a tunnel.
-func (r *Router) HandleTunneled(now time.Duration, from netip.AddrPort) {
+// HandleTunneled returns the datagram in a message of a connection, which the driver passes to the core.
+func (r *Router) HandleTunneled(now time.Duration, id ConnectionID, message []byte) (datagram []byte) {
+	from := id.Address
+	if tunnel := r.inbound[from]; tunnel != nil {
+		var requestedCount uint8
+		if datagram, requestedCount, tunnel.sendsReports = r.receiveMessage(now, id, &tunnel.bundle, message); tunnel.sendsReports {
+			r.grantConnections(now, from, tunnel, requestedCount)
+		}
+		return datagram
+	}
 	tunnel := r.outbound[from]
-	if tunnel == nil {
-		return
+	datagram, grantedCount, hasReport := r.receiveMessage(now, id, &tunnel.bundle, message)
+	if !hasReport {
+		grantedCount = tunnel.dialCount
+	}
+	if tunnel.recordTraffic(now, len(datagram)); tunnel.sendsReports {
+		r.addConnections(now, from, tunnel, grantedCount)
 	}
 	tunnel.failureCount, tunnel.answerBy = 0, 0
 	if r.setTunneled(now, true); now >= r.probeAt && len(r.contacts) > 0 {
@@ -358,15 +406,26 @@ func (r *Router) HandleTunneled(now time.Duration, from netip.AddrPort) {
 		}
 		r.core.SendProbe(now, r.probeAddress)
 	}
+	return datagram
 }
 
-// HandleClosed reports the failure of a dial, or the end of a tunnel.
-func (r *Router) HandleClosed(now time.Duration, address netip.AddrPort) {
-	delete(r.inbound, address)
-	tunnel, maxDelay := r.outbound[address], maxRetryDelay
-	if tunnel == nil {
+// HandleClosed reports the failure of a dial, or the end of a connection. A tunnel ends with its last open connection.
+func (r *Router) HandleClosed(now time.Duration, id ConnectionID) {
+	if tunnel := r.inbound[id.Address]; tunnel != nil {
+		if r.forgetConnection(id, &tunnel.bundle); tunnel.countConnections(stateOpen) == 0 {
+			delete(r.inbound, id.Address)
+		}
 		return
 	}
+	tunnel := r.outbound[id.Address]
+	if r.forgetConnection(id, &tunnel.bundle); tunnel.countConnections(stateOpen) == 0 {
+		r.failOutbound(now, id.Address, tunnel)
+	}
+}
+
+func (r *Router) failOutbound(now time.Duration, address netip.AddrPort, tunnel *outbound) {
+	r.closeConnections(address, &tunnel.bundle, -1)
+	maxDelay := maxRetryDelay
 	if r.IsContact(address) {
 		maxDelay = maxContactRetryDelay
 	}
@@ -381,27 +440,34 @@ func (r *Router) closeUnusedTunnels(now time.Duration) {
 	for address := range r.core.ListLinkAddresses() {
 		if tunnel := r.outbound[address]; tunnel != nil {
 			tunnel.usedAt = now
-		} else if _, isInbound := r.inbound[address]; isInbound {
-			r.inbound[address] = now
+		} else if tunnel := r.inbound[address]; tunnel != nil {
+			tunnel.usedAt, tunnel.hasLink = now, true
 		}
 	}
 	var unused []netip.AddrPort
 	for address, tunnel := range r.outbound {
-		if tunnel.state == stateOpen && now-tunnel.usedAt > unusedTimeout {
+		if tunnel.state == stateOpen && (now-tunnel.usedAt > unusedTimeout || tunnel.sendsReports && now > tunnel.busyUntil) {
 			unused = append(unused, address)
 		} else if tunnel.state == stateClosed && now-tunnel.retryAt > maxRetryDelay {
 			delete(r.outbound, address)
 		}
 	}
-	for address, usedAt := range r.inbound {
-		if now-usedAt > unusedTimeout+HandshakeTimeout { // The peer that dialed closes first.
+	for address, tunnel := range r.inbound {
+		if now-tunnel.usedAt > unusedTimeout+HandshakeTimeout { // The peer that dialed closes first.
 			unused = append(unused, address)
 		}
 	}
 	slices.SortFunc(unused, netip.AddrPort.Compare)
 	for _, address := range unused {
-		delete(r.outbound, address)
-		delete(r.inbound, address)
-		r.driver.CloseTunnel(address)
+		switch tunnel := r.outbound[address]; {
+		case tunnel == nil:
+			r.closeInbound(address)
+		case now-tunnel.usedAt > unusedTimeout:
+			r.closeOutbound(address)
+			delete(r.outbound, address)
+		default: // It is no longer busy.
+			r.closeConnections(address, &tunnel.bundle, tunnel.selectConnection())
+			tunnel.sendsReports = false
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"maps"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,6 +19,11 @@ var (
 	ping, pong, data = []byte{0x06, 0x01}, []byte{0x06, 0xff}, []byte{0x10, 0, 0, 1}
 )
 
+type sentMessage struct {
+	index int
+	data  []byte
+}
+
 // fixture is the Core and the Driver of its Router.
 type fixture struct {
 	*Router
@@ -25,32 +31,46 @@ type fixture struct {
 	isMetered bool
 	isLeaf    bool
 	links     map[netip.AddrPort]bool
-	// tunnels holds the dials and connections of the driver.
-	tunnels                            map[netip.AddrPort]bool
+	// connections holds the dials and connections of the driver, and tunnels those with index 0.
+	connections map[ConnectionID]bool
+	tunnels     map[netip.AddrPort]bool
+	// sent holds the messages of the connections.
+	sent                               []sentMessage
+	downlinkKbit                       float64
 	dialCount, udpCount, tunneledCount int
 	probes                             []netip.AddrPort
 }
 
 func newFixture() *fixture {
-	f := &fixture{links: map[netip.AddrPort]bool{}, tunnels: map[netip.AddrPort]bool{}}
+	f := &fixture{links: map[netip.AddrPort]bool{}, tunnels: map[netip.AddrPort]bool{}, connections: map[ConnectionID]bool{}, downlinkKbit: 8000}
 	f.Router = New(f, f, func(netip.AddrPort) bool { return true })
 	f.SetContacts([]netip.AddrPort{contact, sitePeer})
 	return f
 }
 
 func (f *fixture) GetAccessEstimate() link.AccessEstimate {
-	return link.AccessEstimate{Uplink: link.ConvertKbit(2000), IsMetered: f.isMetered}
+	return link.AccessEstimate{Uplink: link.ConvertKbit(2000), Downlink: link.ConvertKbit(f.downlinkKbit), IsMetered: f.isMetered}
 }
 func (f *fixture) ListLinkAddresses() iter.Seq2[netip.AddrPort, bool] { return maps.All(f.links) }
 func (f *fixture) SetTunneled(_ time.Duration, isTunneled bool)       { f.isLeaf = isTunneled }
 func (f *fixture) RetryAddress(time.Duration, netip.AddrPort)         {}
 func (f *fixture) SendProbe(_ time.Duration, to netip.AddrPort)       { f.probes = append(f.probes, to) }
 func (f *fixture) SendUDP(netip.AddrPort, []byte)                     { f.udpCount++ }
-func (f *fixture) SendTunneled(netip.AddrPort, []byte)                { f.tunneledCount++ }
-func (f *fixture) CloseTunnel(address netip.AddrPort)                 { delete(f.tunnels, address) }
 
-func (f *fixture) DialTunnel(to netip.AddrPort) {
-	f.tunnels[to] = true
+func (f *fixture) SendTunneled(to ConnectionID, message []byte) bool {
+	f.tunneledCount++
+	f.sent = append(f.sent, sentMessage{to.Index, slices.Clone(message)})
+	return true
+}
+
+func (f *fixture) CloseConnection(id ConnectionID) {
+	if delete(f.connections, id); id.Index == 0 {
+		delete(f.tunnels, id.Address)
+	}
+}
+
+func (f *fixture) DialConnection(id ConnectionID) {
+	f.tunnels[id.Address], f.connections[id] = true, true
 	f.dialCount++
 }
 
@@ -65,7 +85,7 @@ func (f *fixture) repeatPings(to netip.AddrPort, duration time.Duration, afterPi
 
 func (f *fixture) failDials() {
 	for address := range f.tunnels {
-		f.HandleClosed(f.now, address)
+		f.HandleClosed(f.now, ConnectionID{Address: address})
 	}
 	clear(f.tunnels)
 }
@@ -76,8 +96,8 @@ func newTunneledFixture(t *testing.T) *fixture {
 	if f.repeatPings(contact, 4*time.Second, nil); f.dialCount != 1 {
 		t.Fatalf("dial count %d after 4 s without an answer, expected 1", f.dialCount)
 	}
-	f.HandleOpened(f.now, contact)
-	f.HandleTunneled(f.now, contact)
+	f.HandleOpened(f.now, ConnectionID{Address: contact})
+	f.HandleTunneled(f.now, ConnectionID{Address: contact}, data)
 	if !f.isLeaf || !f.IsTunneled() || f.tunneledCount != 1 {
 		t.Fatalf("leaf %t, tunneled %t, %d pending datagrams sent, expected a tunneled leaf and 1", f.isLeaf, f.IsTunneled(), f.tunneledCount)
 	}
@@ -127,9 +147,9 @@ func TestOutageCausesFewDials(t *testing.T) {
 func TestPeerReturnsToUDPWhenAProbeIsAnswered(t *testing.T) {
 	f := newTunneledFixture(t)
 	f.Send(f.now, hub, ping)
-	f.HandleOpened(f.now, hub)
+	f.HandleOpened(f.now, ConnectionID{Address: hub})
 	f.now, f.udpCount = f.now+minProbeInterval, 0
-	f.HandleTunneled(f.now, hub)
+	f.HandleTunneled(f.now, ConnectionID{Address: hub}, data)
 	if f.Send(f.now, contact, ping); len(f.probes) != 1 || f.probes[0] != contact || f.udpCount != 1 {
 		t.Fatalf("probes %v, %d UDP datagrams, expected one probe of the contact by UDP", f.probes, f.udpCount)
 	}
@@ -144,8 +164,8 @@ func TestLinkSurvivesItsConnection(t *testing.T) {
 		t.Fatal("data for an address that never had a tunnel caused a dial")
 	}
 	f.Send(f.now, hub, ping)
-	f.HandleOpened(f.now, hub)
-	f.HandleTunneled(f.now, hub)
+	f.HandleOpened(f.now, ConnectionID{Address: hub})
+	f.HandleTunneled(f.now, ConnectionID{Address: hub}, data)
 	f.failDials()
 	if f.Send(f.now, hub, data); !f.tunnels[hub] {
 		t.Error("data for the address of a closed tunnel caused no dial")
@@ -157,16 +177,20 @@ func TestTunnelsAreLimitedAndUnusedOnesClose(t *testing.T) {
 	for port := range uint16(100) {
 		address := netip.AddrPortFrom(hub.Addr(), 1+port)
 		if f.Send(f.now, address, ping); f.tunnels[address] {
-			f.HandleOpened(f.now, address)
+			f.HandleOpened(f.now, ConnectionID{Address: address})
 		}
 	}
 	if len(f.tunnels) != maxOutboundCount {
 		t.Errorf("tunnel count %d, expected %d", len(f.tunnels), maxOutboundCount)
 	}
 	authenticated, anonymous := netip.MustParseAddrPort("198.51.100.1:50000"), netip.MustParseAddrPort("198.51.100.1:50001")
-	f.tunnels[authenticated], f.tunnels[anonymous] = f.HandleAccepted(f.now, authenticated), f.HandleAccepted(f.now, anonymous)
+	f.tunnels[authenticated], f.tunnels[anonymous] = f.HandleAccepted(f.now, ConnectionID{Address: authenticated}), f.HandleAccepted(f.now, ConnectionID{Address: anonymous})
 	f.links[contact], f.links[authenticated] = true, true
-	f.repeatPings(contact, 2*unusedTimeout, func() { f.HandleTunneled(f.now, anonymous) })
+	f.repeatPings(contact, 2*unusedTimeout, func() {
+		if f.tunnels[anonymous] {
+			f.HandleTunneled(f.now, ConnectionID{Address: anonymous}, data)
+		}
+	})
 	if expected := map[netip.AddrPort]bool{contact: true, authenticated: true}; !maps.Equal(f.tunnels, expected) {
 		t.Errorf("tunnels %v, expected %v", f.tunnels, expected)
 	}
@@ -174,10 +198,10 @@ func TestTunnelsAreLimitedAndUnusedOnesClose(t *testing.T) {
 
 func TestAcceptedTunnelTakesNoUDPAddress(t *testing.T) {
 	f := newFixture()
-	if f.HandleAccepted(f.now, contact) {
+	if f.HandleAccepted(f.now, ConnectionID{Address: contact}) {
 		t.Error("a tunnel from the address of a contact was accepted")
 	}
-	f.tunnels[hub] = f.HandleAccepted(f.now, hub)
+	f.tunnels[hub] = f.HandleAccepted(f.now, ConnectionID{Address: hub})
 	f.HandleUDP(f.now, hub, data)
 	if f.Send(f.now, hub, data); f.udpCount != 1 || len(f.tunnels) > 0 {
 		t.Errorf("%d UDP datagrams, tunnels %v, expected 1 and none", f.udpCount, f.tunnels)
@@ -189,7 +213,7 @@ func TestFullListenerEvictsOnlyTunnelsWithoutALink(t *testing.T) {
 	accept := func(port int) (netip.AddrPort, bool) {
 		address := netip.AddrPortFrom(hub.Addr(), uint16(port))
 		f.now += time.Millisecond
-		if f.HandleAccepted(f.now, address) {
+		if f.HandleAccepted(f.now, ConnectionID{Address: address}) {
 			f.tunnels[address], f.links[address] = true, true
 		}
 		return address, f.tunnels[address]
@@ -207,6 +231,23 @@ func TestFullListenerEvictsOnlyTunnelsWithoutALink(t *testing.T) {
 	}
 }
 
+func TestOneSourceCannotUseTheWholeAcceptRate(t *testing.T) {
+	admission := NewAdmission(1)
+	countAdmitted := func(getHost func(index int) netip.Addr) (count int) {
+		for index := range 1000 {
+			if admission.Admit(0, getHost(index)) {
+				count++
+			}
+		}
+		return count
+	}
+	prefixCount := countAdmitted(func(index int) netip.Addr { return netip.AddrFrom16([16]byte{0x20, 1, 0xd, 0xb8, 15: byte(index)}) })
+	otherCount := countAdmitted(func(index int) netip.Addr { return netip.AddrFrom4([4]byte{192, 0, 2, byte(index)}) })
+	if prefixCount != sourceAcceptBurst || prefixCount+otherCount != acceptBurst {
+		t.Errorf("admitted %d from one prefix and %d others, expected %d of %d", prefixCount, otherCount, sourceAcceptBurst, acceptBurst)
+	}
+}
+
 // BenchmarkUDP is the cost of a sent and a received datagram at a peer without tunnels.
 func BenchmarkUDP(b *testing.B) {
 	f := newFixture()
@@ -221,11 +262,35 @@ func TestTunnelThatAnswersNoPingIsDialedAgain(t *testing.T) {
 		f := newTunneledFixture(t)
 		f.repeatPings(contact, StallTimeout+2*time.Second, func() {
 			if isAnswered {
-				f.HandleTunneled(f.now, contact)
+				f.HandleTunneled(f.now, ConnectionID{Address: contact}, data)
 			}
 		})
 		if f.dialCount != expectedDialCount || !f.tunnels[contact] {
 			t.Errorf("answered %t: %d dials and the tunnels %v, expected %d and one to the contact", isAnswered, f.dialCount, f.tunnels, expectedDialCount)
 		}
+	}
+}
+
+func TestFailingAddressesDoNotKeepAMeteredPeerFromItsContact(t *testing.T) {
+	deadContact := netip.MustParseAddrPort("192.0.2.3:7450")
+	f := newTunneledFixture(t)
+	f.isMetered = true
+	f.SetContacts([]netip.AddrPort{contact, deadContact})
+	port := uint16(0)
+	failOtherDials := func() {
+		port++
+		for _, address := range []netip.AddrPort{deadContact, netip.AddrPortFrom(hub.Addr(), port)} {
+			if f.Send(f.now, address, ping); f.tunnels[address] {
+				delete(f.tunnels, address)
+				f.HandleClosed(f.now, ConnectionID{Address: address})
+			}
+		}
+	}
+	f.links[contact] = true
+	f.repeatPings(sitePeer, 2*time.Minute, failOtherDials)
+	f.failDials()
+	failOtherDials()
+	if f.Send(f.now, contact, ping); !f.tunnels[contact] {
+		t.Error("the contact was not dialed after its tunnel had ended")
 	}
 }

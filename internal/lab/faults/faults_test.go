@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"reflect"
 	"runtime"
-	"runtime/debug"
 	"testing"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
@@ -15,7 +14,6 @@ func TestRandomFaultSchedulesKeepPromises(t *testing.T) {
 	if testing.Short() {
 		seedCount = 10
 	}
-	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // A small fleet's heap is a few megabytes.
 	err := Regional.CheckRange(t.Context(), 1, seedCount, runtime.GOMAXPROCS(0), func(result Result) {
 		checkedCount++
 		if result.Failure != nil {

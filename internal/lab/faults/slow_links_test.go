@@ -5,7 +5,6 @@ import (
 	"errors"
 	"reflect"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -22,7 +21,6 @@ func TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder(t *testing.T) {
 	if testing.Short() {
 		seedCount = 4
 	}
-	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // A small fleet's heap is a few megabytes.
 	err := SlowLinks.CheckRange(t.Context(), 1, seedCount, runtime.GOMAXPROCS(0), func(result Result) {
 		checkedCount++
 		violation = errors.Join(violation, result.Failure)

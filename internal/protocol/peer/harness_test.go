@@ -88,7 +88,7 @@ func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPe
 			if bytes.Contains(message, []byte(record.TypeOrder.Namespace())) {
 				p.signatureCount++
 			}
-			return ed25519.Verify(key, message, signature)
+			return verifyMemoized(key, message, signature)
 		},
 		OnBan: func(certificate *record.Certificate, _ error) { p.banned = append(p.banned, certificate.Serial) },
 	}

@@ -41,6 +41,19 @@ case $payload in hang | leave) setpriv --reuid=65534 cat <"$0" >/dev/null 2>&1 &
 		arguments, []string{"sh", "-c", script, f.lifetime.Name()})...))
 }
 
+// requireOnlyValveBlocked requires bridge to serve another subject at once, and "valve" only once its unkillable process has ended.
+func (f unkillableFixture) requireOnlyValveBlocked(bridge *process) {
+	f.t.Helper()
+	f.publishCurrentSetpoint("valve", "close")
+	f.publishCurrentCommand("pump", "stop")
+	bridge.waitForOutput("started stop")
+	if bridge.waitForOutput("cannot be killed"); strings.Contains(bridge.output.String(), "close") {
+		f.t.Errorf("output %q, expected no handler beside the process of its subject", &bridge.output)
+	}
+	requireSuccess(f.t, f.lifetime.Close())
+	bridge.waitForOutput("started close")
+}
+
 func TestNoOrderWaitsInsideTheBridgeForAnUnkillableProcess(t *testing.T) {
 	t.Parallel()
 	for payload, appliedCount := range map[string]uint64{"hang": 0, "leave": 1} {
@@ -87,14 +100,7 @@ func TestUnkillableProcessBlocksOnlyItsSubjectAfterARestart(t *testing.T) {
 			requireSuccess(t, first.command.Process.Signal(signal))
 			bridge := f.startBridge()
 			bridge.waitForOutput("waiting for the previous process")
-			f.publishCurrentSetpoint("valve", "close")
-			f.publishCurrentCommand("pump", "stop")
-			bridge.waitForOutput("started stop")
-			if bridge.waitForOutput("cannot be killed"); strings.Contains(bridge.output.String(), "close") {
-				t.Errorf("output %q, expected no handler beside the process of its subject", &bridge.output)
-			}
-			requireSuccess(t, f.lifetime.Close())
-			bridge.waitForOutput("started close")
+			f.requireOnlyValveBlocked(bridge)
 		})
 	}
 }
@@ -145,14 +151,7 @@ func TestUnkillableProcessOfAStoppedBridgeBlocksOnlyItsSubjectAtAnotherConsumer(
 	first.waitForOutput("consumer is stopping")
 	bridge := f.startBridge("--name", "other")
 	bridge.waitForOutput("consumer started")
-	f.publishCurrentSetpoint("valve", "close")
-	f.publishCurrentCommand("pump", "stop")
-	bridge.waitForOutput("started stop")
-	if bridge.waitForOutput("cannot be killed"); strings.Contains(bridge.output.String(), "close") {
-		t.Errorf("output %q, expected no handler beside the process of its subject", &bridge.output)
-	}
-	requireSuccess(t, f.lifetime.Close())
-	bridge.waitForOutput("started close")
+	f.requireOnlyValveBlocked(bridge)
 }
 
 func TestCommandWaitsForTheRunningHandlerOfAStoppingBridgeBeyondItsOwnTimeout(t *testing.T) {

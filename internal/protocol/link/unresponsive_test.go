@@ -21,18 +21,24 @@ func TestRequestPassesAnUnresponsiveLinkThatHasBeenHeard(t *testing.T) {
 	}
 }
 
-// Regression: a response waited for a short ping, which waited for two probes, and empty packets filled the uplink meanwhile.
-func TestResponseBehindAShortPingCausesNoEmptyPackets(t *testing.T) {
-	const maxSentBytes = 2000
-	network := virtualnet.New(1, 0)
-	sender, receiver := newTestNode(network, 1, cellular), newTestNode(network, 2, cellular)
-	l := connect(t, network, sender, receiver)
+// newLinkWithSpentProbes returns an unresponsive link that has sent all the probes that its backoff allows.
+func newLinkWithSpentProbes(t *testing.T) (network *virtualnet.Network, sender, receiver *testNode, l *Link) {
+	network = virtualnet.New(1, 0)
+	sender, receiver = newTestNode(network, 1, cellular), newTestNode(network, 2, cellular)
+	l = connect(t, network, sender, receiver)
 	network.Run(2 * time.Minute)
 	l.sender.timeoutCount = unresponsiveTimeoutCount
 	for range probePacketCount {
 		l.Probe()
 		sender.Flush(network.Now())
 	}
+	return network, sender, receiver, l
+}
+
+// Regression: a response waited for a short ping, which waited for two probes, and empty packets filled the uplink meanwhile.
+func TestResponseBehindAShortPingCausesNoEmptyPackets(t *testing.T) {
+	const maxSentBytes = 2000
+	network, sender, receiver, l := newLinkWithSpentProbes(t)
 	l.mtu.needsShortPing, sender.host.SentBytes = true, 0
 	l.RecordRequest()
 	l.Send(Message{Kind: testKind, Priority: PriorityBody, Body: make([]byte, 500), Unreliable: true})
@@ -43,15 +49,7 @@ func TestResponseBehindAShortPingCausesNoEmptyPackets(t *testing.T) {
 
 // Regression: a witness's answers waited for the backoff of its link to a slow station that kept asking.
 func TestControlResponsePassesAnUnresponsiveLink(t *testing.T) {
-	network := virtualnet.New(1, 0)
-	sender, receiver := newTestNode(network, 1, cellular), newTestNode(network, 2, cellular)
-	l := connect(t, network, sender, receiver)
-	network.Run(2 * time.Minute)
-	l.sender.timeoutCount = unresponsiveTimeoutCount
-	for range probePacketCount {
-		l.Probe()
-		sender.Flush(network.Now())
-	}
+	network, _, receiver, l := newLinkWithSpentProbes(t)
 	l.RecordRequest()
 	l.Send(Message{Kind: testKind, Body: make([]byte, 16), Unacknowledged: true})
 	if network.Run(60 * time.Millisecond); len(receiver.messages) != 1 {

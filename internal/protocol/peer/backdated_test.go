@@ -1,30 +1,18 @@
 package peer
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/record"
 )
 
 func TestBackdatedOrderThatArrivedAfterARotationIsHeld(t *testing.T) {
 	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
 		f := newTestFleet(t, 1)
-		witness := f.addClockedWitnesses(0)[0]
-		station := f.addClockedStation(0, witness)
-		genuine, forged, sealed := f.newDatedOrder("mode", 32), f.newDatedOrder("intake", 31), f.newOrder(100)
-		f.requirePublication(witness, genuine.File, nil)
-		f.settle()
-		setOffline(true, station)
-		f.requirePublication(witness, sealed.File, nil)
-		draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(genuine, sealed), IssuedAt: credentials.Epoch + f.Now().Milliseconds()}
-		_, rotation := f.keys.Rotate(credentials.RotationOptions{ReplaceCount: 1, Draft: draft})
-		f.requirePublication(witness, rotation, nil)
-		f.settle()
-		if f.requirePublication(station, forged.File, nil); isRestarted {
+		station, witness, genuine, forged := f.addBackdatedStation(0)
+		if isRestarted {
 			f.restart(station, witness)
 		}
 		setOffline(false, station)
@@ -54,10 +42,5 @@ func TestSuspensionThatStopsTheMonotonicClockStartsAComparison(t *testing.T) {
 	f.Run(time.Second)
 	suspendedTime = time.Hour
 	setOffline(false, station, attackers[0])
-	f.pushUntil(7*time.Second, forged, station, attackers)
-	setOffline(false, witness)
-	f.Run(liveDeadline)
-	if generation := station.Chain().Generation(); generation != 2 || slices.Contains(station.deliveries, forged.ID) {
-		t.Errorf("generation %d and deliveries %v, expected 2 and none", generation, station.deliveries)
-	}
+	f.requireRotationBeforeForgery(forged, station, witness, attackers)
 }

@@ -74,25 +74,31 @@ func TestInventedOffersDoNotClearSynchronized(t *testing.T) {
 	}
 }
 
-// The hostile peer really holds orders that nobody else has, lists them on every new link, and serves none.
-func TestWithheldListingsOfOneNeighborHardlyClearSynchronized(t *testing.T) {
-	t.Parallel()
-	f := newTestFleet(t, 1)
-	target, hostile := f.addPeer(cellularClass, f.addRelays(20)...), f.addPeer(cellularClass)
-	f.publishOrders(50, 128, hostile)
+// countUnsynchronizedSamples adds a neighbor that lists orderCount orders on each of linkCount successive links, and serves none.
+// It samples the status of target sampleCount times on each link.
+func (f *testFleet) countUnsynchronizedSamples(target *testPeer, orderCount, linkCount, sampleCount int, interval time.Duration) (count int) {
+	hostile := f.addPeer(cellularClass)
+	f.publishOrders(orderCount, 128, hostile)
 	hostile.filterOutgoing = dropData
 	f.settle()
-	const linkCount, sampleCount = 10, 600
-	unsynchronizedCount := 0
 	for range linkCount {
 		f.restart(hostile, target)
 		for range sampleCount {
-			f.Run(100 * time.Millisecond)
-			if !target.Status(f.Now()).Synchronized {
-				unsynchronizedCount++
+			if f.Run(interval); !target.Status(f.Now()).Synchronized {
+				count++
 			}
 		}
 	}
+	return count
+}
+
+// The hostile peer really holds orders that nobody else has, lists them on every new link, and serves none.
+func TestWithheldListingsOfOneNeighborHardlyClearSynchronized(t *testing.T) {
+	t.Parallel()
+	const linkCount, sampleCount = 10, 600
+	f := newTestFleet(t, 1)
+	target := f.addPeer(cellularClass, f.addRelays(20)...)
+	unsynchronizedCount := f.countUnsynchronizedSamples(target, 50, linkCount, sampleCount, 100*time.Millisecond)
 	if status := target.Status(f.Now()).CatchUp; unsynchronizedCount > linkCount*sampleCount/10 || status.UnavailableCount == 0 {
 		t.Errorf("%d of %d samples are unsynchronized, and %d orders unavailable; expected at most a tenth, and some",
 			unsynchronizedCount, linkCount*sampleCount, status.UnavailableCount)

@@ -12,6 +12,18 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
+// requireRotationBeforeForgery lets the attackers push an order of removed keys for 7 s, and then brings current, which has
+// the rotation, online. The station must get the rotation, and never deliver that order.
+func (f *testFleet) requireRotationBeforeForgery(forged credentials.Order, station, current *testPeer, attackers []*testPeer) {
+	f.t.Helper()
+	f.pushUntil(7*time.Second, forged, station, attackers)
+	setOffline(false, current)
+	f.Run(liveDeadline)
+	if generation := station.Chain().Generation(); generation != 2 || slices.Contains(station.deliveries, forged.ID) {
+		f.t.Errorf("generation %d and deliveries %v, expected 2 and not the forged order %s", generation, station.deliveries, forged.ID)
+	}
+}
+
 func TestBackdatedOrderIsHeldIfTheClocksAnswerAfterTheRotation(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t, 1)
@@ -55,26 +67,28 @@ func TestStaleWitnessDoesNotEndTheComparison(t *testing.T) {
 					f.restart(station, current, stale)
 				}
 				f.restart(attackers[0], station)
-				f.pushUntil(7*time.Second, forged, station, attackers)
-				setOffline(false, current)
-				if f.Run(liveDeadline); slices.Contains(station.deliveries, forged.ID) {
-					t.Errorf("deliveries %v, expected only %s", station.deliveries, sealed.ID)
-				}
+				f.requireRotationBeforeForgery(forged, station, current, attackers)
 			})
 		}
 	}
 }
 
-func TestWitnessConfirmsHeadsAgainOnceItsOwnWitnessHasReturned(t *testing.T) {
-	t.Parallel()
-	f := newTestFleet(t, 1)
+// newFleetWithOfflineWitness returns a station with two witnesses and one order. The first witness has just gone offline.
+func newFleetWithOfflineWitness(t *testing.T) (f *testFleet, first, second, station *testPeer) {
+	f = newTestFleet(t, 1)
 	f.LossRate = 0
-	first := f.addPeer(wiredClass)
-	second := f.addPeer(wiredClass, first)
-	station := f.addPeer(cellularClass, first, second)
+	first = f.addPeer(wiredClass)
+	second = f.addPeer(wiredClass, first)
+	station = f.addPeer(cellularClass, first, second)
 	f.requirePublication(first, f.newOrder(100).File, nil)
 	f.settle()
 	setOffline(true, first)
+	return f, first, second, station
+}
+
+func TestWitnessConfirmsHeadsAgainOnceItsOwnWitnessHasReturned(t *testing.T) {
+	t.Parallel()
+	f, first, second, station := newFleetWithOfflineWitness(t)
 	second.setWitnesses(first, second) // Only a listed witness renews its confirmation unasked.
 	f.restart(second, first)
 	f.settle()
@@ -96,14 +110,7 @@ func TestUnlistedWitnessConfirmsHeadsAgainOnceItsOwnWitnessHasReturned(t *testin
 		isFirstListed, isFirstOffline bool
 		timeout                       time.Duration
 	}{{true, false, 8 * time.Second}, {false, false, 8 * time.Second}, {false, true, 11 * time.Second}} {
-		f := newTestFleet(t, 1)
-		f.LossRate = 0
-		first := f.addPeer(wiredClass)
-		second := f.addPeer(wiredClass, first)
-		station := f.addPeer(cellularClass, first, second)
-		f.requirePublication(first, f.newOrder(100).File, nil)
-		f.settle()
-		setOffline(true, first)
+		f, first, second, station := newFleetWithOfflineWitness(t)
 		f.restart(second, first)
 		f.settle()
 		setOffline(false, first)
@@ -226,9 +233,5 @@ func TestWitnessThatIsCutOffFromTheOthersDoesNotEndTheComparison(t *testing.T) {
 	setOffline(false, station, attackers[0])
 	f.restart(station, current, stale)
 	f.restart(attackers[0], station)
-	f.pushUntil(7*time.Second, forged, station, attackers)
-	setOffline(false, current)
-	if f.Run(liveDeadline); slices.Contains(station.deliveries, forged.ID) {
-		t.Errorf("deliveries %v, expected only %s", station.deliveries, sealed.ID)
-	}
+	f.requireRotationBeforeForgery(forged, station, current, attackers)
 }

@@ -11,21 +11,9 @@ import (
 func TestReconnectingListerDoesNotClearSynchronized(t *testing.T) {
 	t.Parallel()
 	for _, class := range []record.LinkClass{wiredClass, cellularClass, narrowbandClass} {
-		f := newTestFleet(t, 1)
-		target, hostile := f.addPeer(class, f.addRelays(20)...), f.addPeer(cellularClass)
-		f.publishOrders(4, 128, hostile)
-		hostile.filterOutgoing = dropData
-		f.settle()
 		const linkCount, sampleCount = 150, 8
-		unsynchronizedCount := 0
-		for range linkCount {
-			f.restart(hostile, target)
-			for range sampleCount {
-				if f.Run(500 * time.Millisecond); !target.Status(f.Now()).Synchronized {
-					unsynchronizedCount++
-				}
-			}
-		}
+		f := newTestFleet(t, 1)
+		unsynchronizedCount := f.countUnsynchronizedSamples(f.addPeer(class, f.addRelays(20)...), 4, linkCount, sampleCount, 500*time.Millisecond)
 		t.Logf("%v kbit/s: %d of %d samples are unsynchronized", class.DownlinkKbit, unsynchronizedCount, linkCount*sampleCount)
 		if unsynchronizedCount > linkCount*sampleCount/10 {
 			t.Error("expected at most a tenth")

@@ -56,11 +56,7 @@ func TestReturningWitnessesDoNotConfirmEachOther(t *testing.T) {
 					resume()
 				}
 				f.restart(attackers[0], stale[0])
-				f.pushUntil(7*time.Second, forged, stale[0], attackers)
-				setOffline(false, current)
-				if f.Run(liveDeadline); slices.Contains(stale[0].deliveries, forged.ID) {
-					t.Errorf("deliveries %v, expected only %s", stale[0].deliveries, sealed.ID)
-				}
+				f.requireRotationBeforeForgery(forged, stale[0], current, attackers)
 			})
 		}
 	}
@@ -85,26 +81,28 @@ func TestConfirmationExpiresAtAWitnessWithoutEvents(t *testing.T) {
 	setOffline(false, station, attackers[0])
 	f.restart(station, current, stale)
 	f.restart(attackers[0], station)
-	f.pushUntil(7*time.Second, forged, station, attackers)
-	setOffline(false, current)
-	if f.Run(liveDeadline); slices.Contains(station.deliveries, forged.ID) {
-		t.Errorf("deliveries %v, expected only %s", station.deliveries, sealed.ID)
-	}
+	f.requireRotationBeforeForgery(forged, station, current, attackers)
+}
+
+// beginOutageWithRotation takes a station and its only pinned relay, relays[0], offline, and rotates the keys that signed forged.
+func beginOutageWithRotation(t *testing.T, class record.LinkClass, seed uint64) (f *testFleet, station *testPeer, relays []*testPeer, forged credentials.Order) {
+	f = newTestFleet(t, seed)
+	f.LossRate = 0
+	witnesses, sealed := f.addListedWitnesses(3)
+	relays, station = f.addPeers(4, wiredClass, witnesses...), f.addPeer(class)
+	station.setWitnesses(witnesses...)
+	f.restart(station, relays[0])
+	forged = f.newOrder(100)
+	f.Run(3*time.Minute + time.Duration(seed)*7*time.Second)
+	setOffline(true, station, relays[0])
+	f.rotateAt(witnesses[0], sealed)
+	return f, station, relays, forged
 }
 
 // findHiddenOutage reports a metered station that delivers an order of removed keys in the 7 s after an outage of 45 s,
 // in which it has missed the rotation. failedCount is the number of its links that became unresponsive in that outage.
 func findHiddenOutage(t *testing.T, class record.LinkClass, seed uint64) (failedCount int, violation error) {
-	f := newTestFleet(t, seed)
-	f.LossRate = 0
-	witnesses, sealed := f.addListedWitnesses(3)
-	relays, station := f.addPeers(4, wiredClass, witnesses...), f.addPeer(class)
-	station.setWitnesses(witnesses...)
-	f.restart(station, relays[0])
-	forged := f.newOrder(100)
-	f.Run(3*time.Minute + time.Duration(seed)*7*time.Second)
-	setOffline(true, station, relays[0])
-	f.rotateAt(witnesses[0], sealed)
+	f, station, relays, forged := beginOutageWithRotation(t, class, seed)
 	failed := map[*link.Link]bool{}
 	f.RunUntil(45*time.Second, func() bool {
 		for l := range station.endpoint.Links() {
@@ -167,21 +165,22 @@ func TestResumedWitnessConfirmsNoHeadInItsFirstHandshake(t *testing.T) {
 	setOffline(false, stale, station, attackers[0])
 	f.restart(station, witnesses...)
 	f.restart(attackers[0], station)
-	f.pushUntil(7*time.Second, forged, station, attackers)
-	setOffline(false, current)
-	if f.Run(liveDeadline); slices.Contains(station.deliveries, forged.ID) {
-		t.Errorf("deliveries %v, expected only %s", station.deliveries, sealed.ID)
-	}
+	f.requireRotationBeforeForgery(forged, station, current, attackers)
+}
+
+// newFleetWithGateway returns a station whose only witness is a gateway, whose only witness is current.
+func newFleetWithGateway(t *testing.T) (f *testFleet, current, gateway, station *testPeer) {
+	f = newTestFleet(t, 1)
+	f.LossRate = 0
+	current = f.addPeer(wiredClass)
+	gateway = f.addPeer(wiredClass, current)
+	return f, current, gateway, f.addPeer(wiredClass, gateway)
 }
 
 // A site starts after a rotation, and its uplink follows 7 s later.
 func TestOnlyWitnessThatDoubtsItsHeadDoesNotEndTheComparison(t *testing.T) {
 	t.Parallel()
-	f := newTestFleet(t, 1)
-	f.LossRate = 0
-	current := f.addPeer(wiredClass)
-	gateway := f.addPeer(wiredClass, current)
-	station := f.addPeer(wiredClass, gateway)
+	f, current, gateway, station := newFleetWithGateway(t)
 	attackers, sealed, forged := f.addPeers(1, wiredClass, station), f.newOrder(100), f.newOrder(100)
 	f.requirePublication(current, sealed.File, nil)
 	f.settle()
@@ -192,11 +191,7 @@ func TestOnlyWitnessThatDoubtsItsHeadDoesNotEndTheComparison(t *testing.T) {
 	f.restart(gateway, current)
 	f.restart(station, gateway)
 	f.restart(attackers[0], station)
-	f.pushUntil(7*time.Second, forged, station, attackers)
-	setOffline(false, current)
-	if f.Run(liveDeadline); slices.Contains(station.deliveries, forged.ID) || station.Chain().Generation() != 2 {
-		t.Errorf("deliveries %v at generation %d, expected only %s at 2", station.deliveries, station.Chain().Generation(), sealed.ID)
-	}
+	f.requireRotationBeforeForgery(forged, station, current, attackers)
 }
 
 // The link between the gateway and its station survives their suspension, and the uplink follows 7 s after it.
@@ -207,11 +202,7 @@ func TestOnlyWitnessIsDoubtedAfterASuspensionUntilItConfirmsItsHead(t *testing.T
 }
 
 func checkSuspendedSite(t *testing.T, isLinkedBeforeFirstOrder bool) {
-	f := newTestFleet(t, 1)
-	f.LossRate = 0
-	current := f.addPeer(wiredClass)
-	gateway := f.addPeer(wiredClass, current)
-	station := f.addPeer(wiredClass, gateway)
+	f, current, gateway, station := newFleetWithGateway(t)
 	attackers, sealed, forged := f.addPeers(1, wiredClass, station), f.newOrder(100), f.newOrder(100)
 	f.settle()
 	f.requirePublication(current, sealed.File, nil)
@@ -231,27 +222,14 @@ func checkSuspendedSite(t *testing.T, isLinkedBeforeFirstOrder bool) {
 	resumeGateway()
 	resumeStation()
 	f.restart(attackers[0], station)
-	f.pushUntil(7*time.Second, forged, station, attackers)
-	setOffline(false, current)
-	if f.Run(liveDeadline); slices.Contains(station.deliveries, forged.ID) || station.Chain().Generation() != 2 {
-		t.Errorf("deliveries %v at generation %d, expected only %s at 2", station.deliveries, station.Chain().Generation(), sealed.ID)
-	}
+	f.requireRotationBeforeForgery(forged, station, current, attackers)
 }
 
 // An outage without a failed link looks like a quiet network, so the station learns of the rotation from its neighbors.
 func TestStationRefusesRemovedKeysSoonAfterAnUnnoticedOutage(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
-		f := newTestFleet(t, seed)
-		f.LossRate = 0
-		witnesses, sealed := f.addListedWitnesses(3)
-		relays, station := f.addPeers(4, wiredClass, witnesses...), f.addPeer(meteredClass)
-		station.setWitnesses(witnesses...)
-		f.restart(station, relays[0])
-		forged := f.newOrder(100)
-		f.Run(3*time.Minute + time.Duration(seed)*7*time.Second)
-		setOffline(true, station, relays[0])
-		f.rotateAt(witnesses[0], sealed)
+		f, station, relays, forged := beginOutageWithRotation(t, meteredClass, seed)
 		f.Run(45 * time.Second)
 		setOffline(false, station)
 		if !f.RunUntil(liveDeadline, func() bool { return station.Chain().Generation() == 2 }) {

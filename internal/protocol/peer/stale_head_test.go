@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -28,12 +27,7 @@ func TestWitnessThatIsComparingItsHeadConfirmsNone(t *testing.T) {
 	f.restart(stale, current)
 	f.restart(station, current, stale)
 	f.restart(attackers[0], station)
-	f.pushUntil(7*time.Second, forged, station, attackers)
-	setOffline(false, current)
-	f.Run(liveDeadline)
-	if generation := station.Chain().Generation(); generation != 2 || slices.Contains(station.deliveries, forged.ID) {
-		t.Errorf("generation %d and deliveries %v, expected 2 and only %s", generation, station.deliveries, sealed.ID)
-	}
+	f.requireRotationBeforeForgery(forged, station, current, attackers)
 }
 
 func TestReturningPeerGivesAnExcludedCertificateNoOrder(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/flynn/noise"
+	"github.com/tink-crypto/tink-go/v2/daead/subtle"
 
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -83,7 +83,7 @@ type Base struct {
 	targets []string
 
 	key     cellKey
-	cipher  noise.Cipher
+	cipher  *subtle.AESSIV
 	keyedAt time.Duration
 	// formerHolders have had the key, and have no link now.
 	formerHolders []*record.Certificate
@@ -246,7 +246,7 @@ func (b *Base) replaceKey(now time.Duration) {
 	for offset := 0; offset < len(b.key); offset += 8 {
 		binary.BigEndian.PutUint64(b.key[offset:], b.config.Random.Uint64())
 	}
-	b.cipher, b.keyedAt, b.formerHolders = noise.CipherChaChaPoly.Cipher(b.key), now, nil
+	b.cipher, b.keyedAt, b.formerHolders = b.key.newCipher(), now, nil
 	for l, m := range b.members.All() {
 		if m.isAdmitted && l.IsOpen() {
 			b.sendWelcome(now, l)

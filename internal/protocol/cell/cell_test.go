@@ -8,14 +8,12 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/flynn/noise"
-
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/record"
 )
 
 func TestLargestShardFitsOnePacket(t *testing.T) {
-	key, cipher := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), noise.CipherChaChaPoly.Cipher(cellKey{1})
+	key, cipher := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), cellKey{1}.newCipher()
 	size := maxBlockSize / maxShardLength * maxShardLength
 	sent := frame{nextNumber: 1 << 31, number: 1<<31 - maxBlockCount, class: classOtherBody, size: size, index: 255, data: make([]byte, maxShardLength)}
 	header := packetHeader{MaxStationCount, 255, link.ConvertKbit(DefaultKbit), 1<<40 - 1}
@@ -24,14 +22,14 @@ func TestLargestShardFitsOnePacket(t *testing.T) {
 	if !isValid || decodedHeader != header {
 		t.Fatalf("packet of %d bytes has the header %+v, expected %+v", len(packet), decodedHeader, header)
 	}
-	received, err := decodeFrame(openPacket(record.NetworkID{}, cipher, record.DeviceKey(key.Public().(ed25519.PublicKey)), ed25519.Verify, header, packet))
+	received, err := decodeFrame(openPacket(record.NetworkID{}, cipher, record.DeviceKey(key.Public().(ed25519.PublicKey)), ed25519.Verify, packet))
 	if err != nil || !reflect.DeepEqual(received, sent) {
 		t.Errorf("frame %+v and error %v, expected %+v", received, err, sent)
 	}
 }
 
 func TestHeaderStatesEveryRateWithinThreePercent(t *testing.T) {
-	key, cipher := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), noise.CipherChaChaPoly.Cipher(cellKey{})
+	key, cipher := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), cellKey{}.newCipher()
 	for _, kbit := range []float64{minKbit, 4.8, 25, 60, 120, 1000, maxKbit} {
 		header, _ := readPacketHeader(sealPacket(record.NetworkID{}, cipher, key, packetHeader{rate: link.ConvertKbit(kbit)}, []byte{0}))
 		if ratio := header.rate.Kbit() / kbit; ratio < 0.97 || ratio > 1.03 {
@@ -136,9 +134,9 @@ func FuzzDecoders(f *testing.F) {
 			}
 			return encoded
 		})
-		if header, isValid := readPacketHeader(input); isValid {
+		if _, isValid := readPacketHeader(input); isValid {
 			getPacketTag(input)
-			if openPacket(record.NetworkID{}, noise.CipherChaChaPoly.Cipher(cellKey{}), record.DeviceKey{}, ed25519.Verify, header, input) != nil {
+			if openPacket(record.NetworkID{}, cellKey{}.newCipher(), record.DeviceKey{}, ed25519.Verify, input) != nil {
 				t.Error("a packet without a valid signature was opened")
 			}
 		}

@@ -2,11 +2,13 @@ package cell
 
 import (
 	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"encoding/binary"
 	"math"
 	"slices"
 
-	"github.com/flynn/noise"
+	"github.com/tink-crypto/tink-go/v2/daead/subtle"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -33,10 +35,19 @@ const (
 	maxBlockCount = 512
 
 	signatureContext = "quorumcast cell broadcast 1\x00"
+	keyContext       = "quorumcast cell key 1"
 )
 
 // cellKey encrypts the broadcasts of one base.
 type cellKey [32]byte
+
+// newCipher returns AES-SIV (RFC 5297), which has no nonce. A base that is resumed from a snapshot of its memory repeats
+// its key and its packet numbers, and then reveals only which packets are equal.
+func (k cellKey) newCipher() *subtle.AESSIV {
+	expandedKey, _ := hkdf.Expand(sha256.New, k[:], keyContext, subtle.AESSIVKeySize) // Both calls fail only for other sizes.
+	cipher, _ := subtle.NewAESSIV(expandedKey)
+	return cipher
+}
 
 // packetHeader is the cleartext of a broadcast. A station without the key takes it as a hint.
 type packetHeader struct {
@@ -51,11 +62,12 @@ func buildSignedMessage(network record.NetworkID, content []byte) []byte {
 }
 
 // sealPacket encrypts encodedFrame, and signs the result, since every station knows the key.
-func sealPacket(network record.NetworkID, cipher noise.Cipher, signer ed25519.PrivateKey, header packetHeader, encodedFrame []byte) []byte {
+func sealPacket(network record.NetworkID, cipher *subtle.AESSIV, signer ed25519.PrivateKey, header packetHeader, encodedFrame []byte) []byte {
 	cleartext := binary.BigEndian.AppendUint64([]byte{typeBroadcast}, header.number)
 	rateStep := math.Round(rateStepsPerDoubling * math.Log2(header.rate.Kbit()/minKbit))
 	cleartext[1], cleartext[2], cleartext[3] = byte(header.stationCount), byte(header.dialCount), byte(rateStep)
-	packet := cipher.Encrypt(append(make([]byte, 0, maxPacketSize), cleartext...), header.number, cleartext, encodedFrame)
+	ciphertext, _ := cipher.EncryptDeterministically(encodedFrame, cleartext) // It fails only for a length that overflows int.
+	packet := append(append(make([]byte, 0, maxPacketSize), cleartext...), ciphertext...)
 	return append(packet, ed25519.Sign(signer, buildSignedMessage(network, packet))...)
 }
 
@@ -73,10 +85,10 @@ func getPacketTag(packet []byte) uint64 { return binary.BigEndian.Uint64(packet[
 
 // openPacket returns the frame in a packet that has passed readPacketHeader, or nil. The cheaper check goes first.
 func openPacket(
-	network record.NetworkID, cipher noise.Cipher, signer record.DeviceKey, verify record.SignatureVerifier, header packetHeader, packet []byte,
+	network record.NetworkID, cipher *subtle.AESSIV, signer record.DeviceKey, verify record.SignatureVerifier, packet []byte,
 ) []byte {
 	content, signature := packet[:len(packet)-ed25519.SignatureSize], packet[len(packet)-ed25519.SignatureSize:]
-	encodedFrame, err := cipher.Decrypt(nil, header.number, content[:headerSize], content[headerSize:])
+	encodedFrame, err := cipher.DecryptDeterministically(content[headerSize:], content[:headerSize])
 	if err != nil || !verify(signer[:], buildSignedMessage(network, content), signature) {
 		return nil
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/flynn/noise"
+	"github.com/tink-crypto/tink-go/v2/daead/subtle"
 
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -49,7 +49,7 @@ type Station struct {
 	base, applicantBase *baseEntry
 	joinAt              time.Duration
 
-	cipher noise.Cipher
+	cipher *subtle.AESSIV
 	// packetNumber is the highest of a verified broadcast or of a welcome, and welcomeNumber that of the latest welcome.
 	packetNumber, welcomeNumber uint64
 	// heardAt and shardAt are the arrivals of the last verified broadcast and shard.
@@ -148,7 +148,7 @@ func (s *Station) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind,
 		s.base.recordJoin(now)
 		s.counters.Joins++
 	}
-	s.cipher, s.welcomeNumber, s.packetNumber = noise.CipherChaChaPoly.Cipher(w.key), w.packetNumber, max(s.packetNumber, w.packetNumber)
+	s.cipher, s.welcomeNumber, s.packetNumber = w.key.newCipher(), w.packetNumber, max(s.packetNumber, w.packetNumber)
 	s.budget.allowance = w.allowance
 	s.updateBudget(now)
 	s.receiver.hasReplay, s.catchUp.isJoinPending = w.hasReplay, false
@@ -167,7 +167,7 @@ func (s *Station) HandleBroadcast(now time.Duration, from netip.AddrPort, packet
 	isOwn := s.link != nil && base == s.base
 	var encodedFrame []byte
 	if isOwn && header.number > s.packetNumber {
-		encodedFrame = openPacket(s.config.Chain.Chain().NetworkID(), s.cipher, s.link.Certificate().DeviceKey, s.config.VerifySignature, header, packet)
+		encodedFrame = openPacket(s.config.Chain.Chain().NetworkID(), s.cipher, s.link.Certificate().DeviceKey, s.config.VerifySignature, packet)
 	}
 	// Anybody on the channel can forge a header. While the station has a base, an unsigned one only describes another base.
 	isTrusted := encodedFrame != nil || !s.hasLiveBase(now)

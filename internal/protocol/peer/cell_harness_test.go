@@ -2,13 +2,15 @@ package peer
 
 import (
 	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"encoding/binary"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/flynn/noise"
+	"github.com/tink-crypto/tink-go/v2/daead/subtle"
 
 	"marrowbasin.example/quorumcast/internal/protocol/cell"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -119,10 +121,17 @@ func (f *cellFleet) publishOrder(payloadSize int) credentials.Order {
 
 func getPacketNumber(packet []byte) uint64 { return binary.BigEndian.Uint64(packet[1:]) & (1<<40 - 1) }
 
+// newBroadcastCipher follows docs/radio.md.
+func newBroadcastCipher(key [32]byte) *subtle.AESSIV {
+	expandedKey, _ := hkdf.Expand(sha256.New, key[:], "quorumcast cell key 1", subtle.AESSIVKeySize)
+	cipher, _ := subtle.NewAESSIV(expandedKey)
+	return cipher
+}
+
 // decryptBroadcast returns the frame in packet, or nil if key is not that of packet.
 func decryptBroadcast(key [32]byte, packet []byte) []byte {
 	ciphertext := packet[broadcastHeaderSize : len(packet)-ed25519.SignatureSize]
-	frame, _ := noise.CipherChaChaPoly.Cipher(key).Decrypt(nil, getPacketNumber(packet), packet[:broadcastHeaderSize], ciphertext)
+	frame, _ := newBroadcastCipher(key).DecryptDeterministically(ciphertext, packet[:broadcastHeaderSize])
 	return frame
 }
 
@@ -130,8 +139,8 @@ func decryptBroadcast(key [32]byte, packet []byte) []byte {
 func (f *cellFleet) sealBroadcast(key [32]byte, signer *testPeer, previous, frame []byte) []byte {
 	header := slices.Clone(previous[:broadcastHeaderSize])
 	binary.BigEndian.PutUint64(header[1:], binary.BigEndian.Uint64(header[1:])+1)
-	packet := noise.CipherChaChaPoly.Cipher(key).Encrypt(slices.Clone(header), getPacketNumber(header), header, frame)
-	network := f.keys.Chain.NetworkID()
+	ciphertext, _ := newBroadcastCipher(key).EncryptDeterministically(frame, header)
+	packet, network := slices.Concat(header, ciphertext), f.keys.Chain.NetworkID()
 	return append(packet, ed25519.Sign(signer.config.DeviceKey, slices.Concat([]byte("quorumcast cell broadcast 1\x00"), network[:], packet))...)
 }
 

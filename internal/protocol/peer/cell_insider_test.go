@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"bytes"
+	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -9,7 +11,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/cell"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // The count of stations spreads a station's repair requests, and its peak divides the air time until the next restart.
@@ -63,25 +64,34 @@ func TestRepairRequestsOfOneCellStationMakeNoOrderLate(t *testing.T) {
 }
 
 // Two fleets with one seed are the two runs of a machine that is resumed from a snapshot.
-func TestResumedBaseReusesNoNonce(t *testing.T) {
+func TestResumedBaseReusesNoKeystream(t *testing.T) {
 	t.Parallel()
-	type keyAndNonce struct {
+	const tagSize, comparedSize = 16, 16
+	type keyAndNumber struct {
 		key    [32]byte
 		number uint64
 	}
-	frames := map[keyAndNonce][]byte{}
-	var violation error
+	packets, pairCount := map[keyAndNumber][]byte{}, 0
 	for _, payloadSize := range []int{100, 200} {
 		f := newCellFleet(t, 22, 1, 1)
 		f.requireDelivery(f.publishOrder(payloadSize), liveDeadline, f.stations...)
 		for _, packet := range f.broadcasts {
-			used := keyAndNonce{f.cellKeys[f.stations[0]], getPacketNumber(packet)}
-			frame := decryptBroadcast(used.key, packet)
-			if earlier := frames[used]; earlier != nil && !slices.Equal(earlier, frame) {
-				violation = fmt.Errorf("two frames have the same key and the nonce %d", used.number)
+			used := keyAndNumber{f.cellKeys[f.stations[0]], getPacketNumber(packet)}
+			earlier := packets[used]
+			if packets[used] = packet; earlier == nil || bytes.Equal(earlier, packet) {
+				continue
 			}
-			frames[used] = frame
+			pairCount++
+			// With one keystream, the ciphertexts differ as the frames do. The tag may precede or follow them.
+			frameDifference, packetDifference := make([]byte, len(packet)), make([]byte, len(packet))
+			size := subtle.XORBytes(frameDifference, decryptBroadcast(used.key, earlier), decryptBroadcast(used.key, packet))
+			subtle.XORBytes(packetDifference, earlier, packet)
+			if size < comparedSize || bytes.Contains(packetDifference[:broadcastHeaderSize+tagSize+size], frameDifference[:comparedSize]) {
+				t.Errorf("the two packets with the number %d reveal the XOR of their frames, of %d bytes", used.number, size)
+			}
 		}
 	}
-	knownbug.ExpectFailure(t, "R260", violation)
+	if pairCount == 0 {
+		t.Error("no two different packets have the same key and number")
+	}
 }

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -41,4 +43,18 @@ func TestPeersJoinFromTheAddressOfAFloodWithManyPorts(t *testing.T) {
 		violation = fmt.Errorf("%d of %d peers have no session after 30 s", len(waiting), joinerCount)
 	}
 	knownbug.ExpectFailure(t, "K45", violation)
+}
+
+func TestSessionOfAResumedSnapshotReusesNoKeystream(t *testing.T) {
+	const tagSize = 16
+	pair := newConnectedPair(t)
+	snapshot := *pair.outgoing
+	first := pair.captureData("the same start, then open")
+	*pair.outgoing = snapshot
+	second := pair.captureData("the same start, then shut")
+	var violation error
+	if size := len(first) - tagSize - len("open"); bytes.Equal(first[:size], second[:size]) {
+		violation = errors.New("two packets with different plaintexts have the same keystream")
+	}
+	knownbug.ExpectFailure(t, "R260", violation)
 }

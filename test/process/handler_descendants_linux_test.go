@@ -24,10 +24,14 @@ until [ -s "$0" ]; do sleep 0.01; done; echo moving; eval "$2"`
 
 func TestDescendantOfHandlerEndsBeforeNextOrderOfItsSubject(t *testing.T) {
 	t.Parallel()
+	const killBoth = "sleep 0.5; bridge=" + bridgeID + "; kill -STOP $PPID; kill -9 $bridge $PPID"
 	for name, test := range map[string]struct{ launcher, ending string }{
 		"reaper is killed":                      {"", "sleep 0.5; kill -9 $PPID; wait"},
 		"setsid and reaper is killed":           {"setsid", "sleep 0.5; kill -9 $PPID; wait"},
-		"setsid and both are killed":            {"setsid", "sleep 0.5; bridge=" + bridgeID + "; kill -STOP $PPID; kill -9 $bridge $PPID"},
+		"both are killed":                       {"", killBoth},
+		"setsid and both are killed":            {"setsid", killBoth},
+		"no environment and both are killed":    {"env -i setsid", killBoth},
+		"no marks and both are killed":          {"env -i setsid prlimit --locks=unlimited", killBoth},
 		"handler is killed":                     {"", "kill $$"},
 		"handler succeeds":                      {"", "exit 0"},
 		"setsid and handler fails":              {"setsid", "exit 1"},
@@ -57,7 +61,7 @@ func TestDescendantOfHandlerEndsBeforeNextOrderOfItsSubject(t *testing.T) {
 			if consumer.waitForOutput("child: "); strings.Contains(consumer.output.String(), "alive") {
 				violation = errors.New("the handler of close ran beside a child process of the handler of open")
 			}
-			if name == "setsid and both are killed" { // A delegated cgroup prevents it.
+			if name == "no marks and both are killed" { // A delegated cgroup prevents it.
 				knownbug.AllowFailure(t, "K16", violation)
 			} else if violation != nil {
 				t.Error(violation)

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -14,34 +14,46 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// child is a child of this process.
-type child struct {
-	processID, groupID, sessionID int
-	isZombie                      bool
+type process struct {
+	processID, parentID, groupID, sessionID int
+	// isExiting includes isZombie.
+	isZombie, isExiting bool
 }
 
-// listChildren returns none without /proc.
-func listChildren() (children []child) {
-	const stateIndex, parentIndex, groupIndex, sessionIndex = 0, 1, 2, 3 // in /proc/PID/stat after the name, which may contain any character
-	ownID := strconv.Itoa(os.Getpid())
+// readProcessFile returns nothing if the process has ended.
+func readProcessFile(processID int, name string) []byte {
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", processID, name))
+	return content
+}
+
+func readProcess(processID int) (p process, exists bool) {
+	const exitingFlag = 0x4 // PF_EXITING
+	status, state, flags := readProcessFile(processID, "stat"), "", uint32(0)
+	afterName := status[bytes.LastIndexByte(status, ')')+1:] // The name may contain any character.
+	_, err := fmt.Sscan(string(afterName), &state, &p.parentID, &p.groupID, &p.sessionID, new(int64), new(int), &flags)
+	p.processID, p.isZombie, p.isExiting = processID, state == "Z", flags&exitingFlag != 0
+	return p, err == nil
+}
+
+// listProcesses returns none without /proc.
+func listProcesses() (processes []process) {
 	entries, _ := os.ReadDir("/proc")
 	for _, entry := range entries {
-		processID, err := strconv.Atoi(entry.Name())
-		if err != nil {
-			continue
-		}
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", processID)) // The process may have ended.
-		if fields := strings.Fields(string(status[bytes.LastIndexByte(status, ')')+1:])); len(fields) > sessionIndex && fields[parentIndex] == ownID {
-			groupID, _ := strconv.Atoi(fields[groupIndex])
-			sessionID, _ := strconv.Atoi(fields[sessionIndex])
-			children = append(children, child{processID, groupID, sessionID, fields[stateIndex] == "Z"})
+		if processID, err := strconv.Atoi(entry.Name()); err == nil {
+			if p, exists := readProcess(processID); exists {
+				processes = append(processes, p)
+			}
 		}
 	}
-	return children
+	return processes
 }
 
-// orphans are the processes that the bridge inherits from a reaper: the services of a successful attempt, and all of an
-// attempt whose reaper was killed.
+func listChildren() []process {
+	ownID := os.Getpid()
+	return slices.DeleteFunc(listProcesses(), func(p process) bool { return p.parentID != ownID })
+}
+
+// orphans are the processes that the bridge inherits from a reaper that was killed.
 var orphans struct {
 	// mutex is held during the start of a reaper, and while an ID that listChildren has returned must not be reused.
 	mutex     sync.Mutex
@@ -77,7 +89,7 @@ func examineOrphans(isKilling bool) (orphanCount int) {
 	return orphanCount
 }
 
-// killOrphans follows the loss of a reaper. Like a service manager, it does not spare the services of earlier attempts.
+// killOrphans follows the loss of a reaper.
 func killOrphans() {
 	for deadline := time.Now().Add(killTimeout); examineOrphans(true) > 0 && time.Now().Before(deadline); {
 		time.Sleep(lockPollInterval)

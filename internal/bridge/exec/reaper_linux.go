@@ -37,10 +37,11 @@ type attemptRequest struct {
 }
 
 // attemptEvent is sent after the handler's start and, unless that has failed, after its exit and after the attempt's end.
-// A reaper that is not reusable exits instead of sending the last one.
 type attemptEvent struct {
-	ProcessID int
-	Failure   string
+	// HasServices marks the last event of a reaper, which then only remains as the parent of the attempt's services.
+	HasServices bool
+	ProcessID   int
+	Failure     string
 }
 
 // init runs the reaper on the main thread, to which the handlers' Pdeathsig refers.
@@ -68,6 +69,7 @@ func runReaper() error {
 	if err = errors.Join(err, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)); err != nil {
 		return err
 	}
+	markDescendants()
 	r := reaper{events: gob.NewEncoder(socket), requests: make(chan attemptRequest), childExits: make(chan os.Signal, 1)}
 	signal.Notify(r.childExits, syscall.SIGCHLD)
 	go r.readRequests(socket)
@@ -75,10 +77,20 @@ func runReaper() error {
 		if request.streams == nil { // The confirmed attempt has ended already.
 			continue
 		} else if isReusable := r.runAttempt(request); !isReusable {
-			break
+			return r.waitForServices()
 		}
 	}
 	return nil
+}
+
+// waitForServices releases the locks. A service without a reaper would count as a survivor.
+func (r *reaper) waitForServices() error {
+	err := syscall.Close(reaperDirectoryDescriptor)
+	r.sendEvent(attemptEvent{HasServices: true})
+	for reapChildren(func(int, unix.WaitStatus) {}) {
+		<-r.childExits
+	}
+	return err
 }
 
 // openSocket takes over descriptor.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -15,7 +16,7 @@ import (
 type reaperClient struct {
 	socket   *net.UnixConn
 	requests *gob.Encoder
-	// events holds those of one attempt. It is closed once the reaper has exited, after exit.
+	// events holds those of one attempt. It is closed after exit, once the reaper has exited or has only services.
 	events chan attemptEvent
 	exit   chan struct{}
 }
@@ -47,23 +48,31 @@ func startReaper(directory *os.File) (*reaperClient, error) {
 	const eventsPerAttempt = 3
 	c := &reaperClient{socket: socket, requests: gob.NewEncoder(socket), events: make(chan attemptEvent, eventsPerAttempt), exit: make(chan struct{})}
 	go func() {
-		for decoder := gob.NewDecoder(socket); ; {
-			var event attemptEvent
-			if decoder.Decode(&event) != nil {
-				break
-			}
-			c.events <- event
+		closeChannels := sync.OnceFunc(func() { close(c.exit); close(c.events) })
+		defer closeChannels()
+		if hasServices := c.receiveEvents(); hasServices {
+			closeChannels()
 		}
-		_, _ = socket.Close(), command.Wait() // The missing events show a failure.
+		_ = command.Wait() // The missing events show a failure.
 		orphans.mutex.Lock()
 		delete(orphans.reaperIDs, command.Process.Pid)
 		if orphans.mutex.Unlock(); !command.ProcessState.Success() {
 			killOrphans()
 		}
-		close(c.exit)
-		close(c.events)
 	}()
 	return c, nil
+}
+
+// receiveEvents closes the socket after the last event.
+func (c *reaperClient) receiveEvents() (hasServices bool) {
+	defer func() { _ = c.socket.Close() }() // The reaper needs no further request.
+	for decoder := gob.NewDecoder(c.socket); ; {
+		var event attemptEvent
+		if decoder.Decode(&event) != nil || event.HasServices {
+			return event.HasServices
+		}
+		c.events <- event
+	}
 }
 
 // sendRequest requires that the streams of command are files. After an error, the handler has not started.

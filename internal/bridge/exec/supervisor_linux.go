@@ -66,6 +66,9 @@ func startSupervisor(ctx context.Context, options Options) (*supervisor, error) 
 	if s.privateDirectory, err = os.Open(options.DataDirectory); err == nil {
 		err = s.lockConsumer(ctx, options)
 	}
+	if err == nil {
+		err = killSurvivors(ctx, directory, options.Logger)
+	}
 	if err != nil {
 		_, _ = directory.Close(), s.privateDirectory.Close() // Nothing was written.
 		return nil, fmt.Errorf("lock consumer %q in %s: %w", options.ConsumerName, options.DataDirectory, err)

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -76,6 +77,26 @@ func TestFailedAttemptKillsOnlyItsOwnDetachedProcesses(t *testing.T) {
 	}
 	if cancel(); <-results == nil || isAlive(paths[1]) {
 		t.Error("the cancelled attempt has succeeded, or has left its process")
+	}
+}
+
+func TestStartOfAnotherConsumerKillsNoRunningAttempt(t *testing.T) {
+	handlers, path := startTestSupervisor(t), filepath.Join(t.TempDir(), "running")
+	results := make(chan error)
+	go func() {
+		const script = `: >"$0"; (setsid sh -c 'while [ -e "$0" ]; do sleep 0.01; done' "$0")`
+		results <- handlers.runHandler(t.Context(), newCommand("sh", "-c", script, path), "gate")
+	}()
+	for _, err := os.Stat(path); err != nil; _, err = os.Stat(path) {
+		time.Sleep(lockPollInterval)
+	}
+	other, err := startSupervisor(t.Context(), Options{DataDirectory: handlers.directory.Name(), ConsumerName: "other", Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer other.releaseLock()
+	if err := errors.Join(os.Remove(path), <-results); err != nil {
+		t.Error(err)
 	}
 }
 

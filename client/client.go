@@ -61,6 +61,11 @@ func (c *Client) CloseSnapshot(ctx context.Context) (Status, error) {
 	return callEndpoint[Status](ctx, c, http.MethodPost, "/v1/recovery/close", nil)
 }
 
+// CompareWitnesses waits up to 8 s until the peer has every order that any of its witnesses holds.
+func (c *Client) CompareWitnesses(ctx context.Context) (WitnessComparison, error) {
+	return callEndpoint[WitnessComparison](ctx, c, http.MethodPost, "/v1/witnesses/compare", nil)
+}
+
 // Call makes one request to any endpoint of the API. A request of type []byte
 // is sent as is, and any other non-nil request as JSON. Likewise, a response of
 // type *[]byte receives the body as is, and any other non-nil response is

@@ -127,8 +127,17 @@ type ConsumerOptions struct {
 	AwaitsResult bool `json:"awaits_result,omitempty"`
 	// Display declares that the consumer moves no equipment, so that the device can be applied without its result.
 	Display bool `json:"display,omitempty"`
+	// Equipment identifies what the consumer moves. When a name is opened, it is fenced wherever another name with the same
+	// Equipment and Groups has got a higher order. The bridges derive it from their handler, topics or map.
+	Equipment string `json:"equipment,omitempty"`
 	// HasRetained is only stored and returned. With it, the MQTT bridge remembers that the broker may hold its retained messages.
 	HasRetained bool `json:"has_retained,omitempty"`
+}
+
+// WitnessComparison is the result of Client.CompareWitnesses.
+type WitnessComparison struct {
+	// PendingCount witnesses have not answered, or hold an order that the peer lacks.
+	PendingCount int `json:"pending_count"`
 }
 
 // The values of ConsumerOptions.OneShotRetry.

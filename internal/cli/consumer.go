@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"log/slog"
@@ -60,6 +61,12 @@ func (f *consumerFlags) addRepetitionFlags(command *cobra.Command) {
 	flags.BoolVar(&f.isOneShotRetried, "retry-one-shot", false, "also repeat a one-shot command that failed or was interrupted, which may run it twice")
 }
 
+// setEquipment takes the kind of a bridge and what it acts on. It stores a hash, since a handler's arguments may be secret.
+func (f *consumerFlags) setEquipment(kind string, fields ...string) {
+	hash := sha256.Sum256([]byte(strings.Join(fields, "\x00")))
+	f.options.Equipment = fmt.Sprintf("%s:%x", kind, hash[:8])
+}
+
 // runConsumer opens the consumer and calls consume, until a signal arrives.
 func (f *consumerFlags) runConsumer(command *cobra.Command, consume func(context.Context, *client.Consumer, *slog.Logger) error) error {
 	f.options.RetryDelaySeconds, f.options.OneShotRetry = cmp.Or(f.retryDelay, time.Millisecond).Seconds(), client.OneShotRetryNever
@@ -114,6 +121,7 @@ func newConsumerExecCommand() *cobra.Command {
 			if _, err := osexec.LookPath(arguments[0]); err != nil {
 				return err
 			}
+			flags.setEquipment("exec", arguments...)
 			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
 				options.Command, options.Output, options.ErrorOutput = arguments, command.OutOrStdout(), command.ErrOrStderr()
 				options.DataDirectory, options.ConsumerName, options.Logger = flags.dataDirectory, flags.name, logger

@@ -52,6 +52,7 @@ Equipment that leaves its setpoint is reported as drifted, and is not moved back
 					return err
 				}
 			}
+			flags.setEquipment("modbus", mapPath)
 			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
 				options.Logger = logger
 				return modbus.Run(ctx, consumer, options)

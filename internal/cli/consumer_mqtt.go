@@ -31,6 +31,7 @@ func newConsumerMQTTCommand() *cobra.Command {
 			}
 			flags.options.HasRetained = options.Retain
 			flags.options.Display = !flags.options.AwaitsResult
+			flags.setEquipment("mqtt", options.Address, options.TopicPrefix)
 			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
 				options.TopicPrefix, options.Logger = mqtt.ExpandTopicPrefix(options.TopicPrefix, flags.certificate.Name), logger
 				options.ClientID = cmp.Or(options.ClientID, mqtt.DeriveClientID(options.TopicPrefix, flags.options.Subjects))

@@ -41,9 +41,9 @@ ORDER is the file of an order or a batch, or at least 8 digits of a published or
 
 The draft has the same subject and targets. It is dated and ranked directly after ORDER,
 so a later order stays in force, even one that this peer lacks. It repeats the previous
-setpoint if the peer is synchronized, and that is unexpired and the highest order below
-ORDER at every target. Otherwise it is a tombstone: stations that have not acted on
-ORDER never will, and the others stay as they are.`,
+setpoint if the peer has the orders of all its witnesses, and that is unexpired and the
+highest order below ORDER at every target. Otherwise it is a tombstone: stations that
+have not acted on ORDER never will, and the others stay as they are.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return runOrderCancel(command, arguments, &options)
@@ -65,6 +65,7 @@ func runOrderCancel(command *cobra.Command, arguments []string, options *cancelO
 	if err != nil {
 		return err
 	}
+	mayLackOrders := !options.forcesTombstone && !drafting.WaitForSynchronization(command.Context(), client.New(options.dataPath))
 	defer options.closeLog()
 	if err := options.openLog(command, chain); err != nil {
 		return err
@@ -80,7 +81,7 @@ func runOrderCancel(command *cobra.Command, arguments []string, options *cancelO
 	}
 	now := options.getTime()
 	canceller := drafting.Canceller{Chain: chain, Fleet: fleet, Known: known, ForcesTombstone: options.forcesTombstone, Now: now.UnixMilli()}
-	canceller.MayLackOrders = !options.forcesTombstone && !drafting.WaitForSynchronization(command.Context(), client.New(options.dataPath))
+	canceller.MayLackOrders = mayLackOrders
 	cancellations, err := canceller.CancelOrders(orders)
 	if errors.Is(err, drafting.ErrOutranked) {
 		return fmt.Errorf("%w; give that order too, or add --tombstone, or draft the intended setpoint with 'quorumcast order create'", err)

@@ -44,7 +44,7 @@ type Canceller struct {
 	Known map[string][]*inforce.Order
 	// ForcesTombstone makes every draft a tombstone, and accepts ErrSuperseded and ErrOutranked.
 	ForcesTombstone bool
-	// MayLackOrders means that the peer is not synchronized; see WaitForSynchronization.
+	// MayLackOrders means that the peer is not synchronized with every witness; see WaitForSynchronization.
 	MayLackOrders bool
 	// Now is a Unix time in milliseconds.
 	Now int64
@@ -204,7 +204,7 @@ func (c *Canceller) findObstacle(cancelled, previous *inforce.Order, firstIssued
 	case cancelled.Predecessor != 0 && !slices.ContainsFunc(c.Known[cancelled.Subject], isPredecessor):
 		return fmt.Sprintf("the peer lacks order %016x, which the cancelled order replaced", cancelled.Predecessor)
 	case c.MayLackOrders:
-		return "the peer is not synchronized, so it may lack a correction of the previous order"
+		return "the peer is not synchronized with every witness, so it may lack a correction of the previous order"
 	case previous.IsOneShot:
 		return describe("is a one-shot command")
 	case previous.IsTombstone:

@@ -47,6 +47,7 @@ type Peer interface {
 	// FindGapUntil returns the value of client.GapUntilHeader, or the zero value.
 	FindGapUntil() client.Timestamp
 	CloseRecovery() error
+	CompareWitnesses(context.Context) (client.WitnessComparison, error)
 	GetChain() *record.Chain
 	// PinChain returns once the pinned chain is on disk.
 	PinChain(context.Context, *record.Chain) error
@@ -97,6 +98,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers, sch
 	add("POST /v1/courier/receipts", s.serveCourierReceipt)
 	add("GET /v1/status", s.serveStatus)
 	add("POST /v1/recovery/close", s.serveRecoveryClose)
+	addPublishing("POST /v1/witnesses/compare", s.serveWitnessComparison)
 	add("GET /v1/chain", s.serveChain)
 	add("POST /v1/chain/pin", s.servePin)
 	addLogRead("GET /v1/orders", s.serveOrders, "after", "limit")
@@ -151,6 +153,10 @@ func (s *server) serveStatus(http.ResponseWriter, *http.Request) (any, error) {
 func (s *server) serveRecoveryClose(http.ResponseWriter, *http.Request) (any, error) {
 	err := s.peer.CloseRecovery()
 	return s.peer.GetStatus(), err
+}
+
+func (s *server) serveWitnessComparison(_ http.ResponseWriter, request *http.Request) (any, error) {
+	return s.peer.CompareWitnesses(request.Context())
 }
 
 func (s *server) serveChain(http.ResponseWriter, *http.Request) (any, error) {

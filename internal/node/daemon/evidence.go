@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"time"
@@ -12,8 +13,13 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 )
 
-// recoverySaveTimeout bounds the wait of CloseRecovery for the disk.
-const recoverySaveTimeout = 20 * time.Second
+const (
+	// recoverySaveTimeout bounds the wait of CloseRecovery for the disk.
+	recoverySaveTimeout = 20 * time.Second
+	// comparisonTimeout covers a witness's next checkpoint and five lost queries.
+	comparisonTimeout      = 8 * time.Second
+	comparisonPollInterval = 100 * time.Millisecond
+)
 
 // IsRecovering reports whether the log was lost or restored, and has not held the backlog since.
 func (d *Daemon) IsRecovering() (isRecovering bool) {
@@ -23,6 +29,27 @@ func (d *Daemon) IsRecovering() (isRecovering bool) {
 
 // FindGapUntil returns the issue time before which the log may lack the current order of a subject, or the zero value.
 func (d *Daemon) FindGapUntil() client.Timestamp { return d.GetStatus().CatchUp.GapUntil }
+
+// CompareWitnesses returns once the peer has every order that any witness holds, or after comparisonTimeout.
+func (d *Daemon) CompareWitnesses(ctx context.Context) (comparison client.WitnessComparison, err error) {
+	var since time.Duration
+	d.Call(func(now time.Duration, _ *peer.Peer) { since = now })
+	for isTimedOut := false; ; {
+		d.Call(func(now time.Duration, core *peer.Peer) {
+			comparison.PendingCount, isTimedOut = core.CompareWitnesses(now, since), now >= since+comparisonTimeout
+		})
+		if d.ctx.Err() != nil {
+			return comparison, client.NewError(client.CodeUnavailable, "%v", errShuttingDown)
+		} else if comparison.PendingCount == 0 || isTimedOut {
+			return comparison, nil
+		}
+		select {
+		case <-ctx.Done():
+			return comparison, ctx.Err()
+		case <-time.After(comparisonPollInterval):
+		}
+	}
+}
 
 // CloseRecovery makes the fence stop waiting for the witnesses that have not answered. It returns once that is on disk.
 func (d *Daemon) CloseRecovery() (err error) {

@@ -74,6 +74,7 @@ func ConvertOptions(options client.ConsumerOptions) actuator.Options {
 		RetriesCommands: options.OneShotRetry == client.OneShotRetryAlways, StartsAtEnd: options.StartAtEnd,
 		RetryDelay:   time.Duration(options.RetryDelaySeconds * float64(time.Second)),
 		AwaitsResult: options.AwaitsResult, IsDisplay: options.Display, IsObserver: options.IncludeSuperseded, DriverData: string(encoded),
+		Equipment: options.Equipment,
 	}
 }
 

@@ -46,6 +46,8 @@ type Options struct {
 	IsDisplay bool `json:"display,omitempty"`
 	// IsObserver only reserves the name and its epochs, for a reader of the log. It gets no order from the Set.
 	IsObserver bool `json:"observer,omitempty"`
+	// Equipment, unless it is empty, identifies what the actuator moves; see listAliases.
+	Equipment string `json:"equipment,omitempty"`
 	// DriverData is only stored and returned.
 	DriverData string `json:"driver_data,omitempty"`
 }
@@ -116,6 +118,9 @@ func (s *Set) Open(now time.Duration, name string, options Options, onDone func(
 	if s.updateView(a); a.IsDisplaced || a.IsDisplacedByReturn {
 		s.fenceReturnedActuator(a)
 	}
+	for _, alias := range s.listAliases(a) {
+		s.adoptCursors(a, alias)
+	}
 	var displaced []*actuator
 	if isNew || !slices.Equal(previousView.Subjects, a.View.Subjects) {
 		displaced = s.displaceOthers(a)
@@ -155,6 +160,14 @@ func (s *Set) listRivals(a *actuator) []*actuator {
 	return slices.DeleteFunc(slices.Clone(s.actuators), func(other *actuator) bool {
 		return other == a || !a.Options.movesEquipment() || !other.Options.movesEquipment() ||
 			!haveCommonSubject(a.View.Subjects, other.View.Subjects)
+	})
+}
+
+// listAliases returns the rivals that certainly are other names of a, even if they have been served beside it.
+func (s *Set) listAliases(a *actuator) []*actuator {
+	return slices.DeleteFunc(s.listRivals(a), func(other *actuator) bool {
+		return a.Options.Equipment == "" || other.Options.Equipment != a.Options.Equipment ||
+			!slices.Equal(other.Options.Groups, a.Options.Groups)
 	})
 }
 
@@ -255,6 +268,10 @@ func (s *Set) Delete(now time.Duration, name string, onDone func(error)) {
 			other.IsDisplaced = true
 			s.markDefinition(other)
 		}
+	}
+	for _, alias := range s.listAliases(a) {
+		s.adoptCursors(alias, a)
+		s.updateAllSubjects(alias)
 	}
 	s.removeActuator(a)
 	s.deleted.HasHadActuator = s.deleted.HasHadActuator || a.hasHadOrders()

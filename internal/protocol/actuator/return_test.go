@@ -92,6 +92,41 @@ func TestPeriodicConsumersThatWereServedTogetherEachGetEveryCommand(t *testing.T
 }
 
 // The new name starts before the old one stops, and the change is later undone.
+func TestReturnAfterAnOverlappingRenameRepeatsNoCommandAtTheSameEquipment(t *testing.T) {
+	valve := Options{Equipment: "valve"}
+	for name, test := range map[string]struct {
+		options            Options
+		isDeleted, isAlias bool
+	}{
+		"same equipment":   {valve, false, true},
+		"new name deleted": {valve, true, true},
+		"other equipment":  {Options{Equipment: "pump"}, false, false},
+		"other groups":     {Options{Equipment: "valve", Groups: []string{"north"}}, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newOpenDevice(t, valve)
+			d.setGroups("north")
+			d.open("b", test.options)
+			d.requireActions("a")
+			d.publish("gate", "dose", asCommand)
+			d.publish("valve", "open")
+			d.requireActions("b", "dose", "open")
+			d.publish("pump", "prime", asCommand)
+			if test.isDeleted {
+				d.remove("b")
+			}
+			d.restart()
+			if d.open("a", valve); test.isAlias {
+				d.requireActions("a", "open#2", "prime")
+				d.requireReports("a", "dose: fenced")
+			} else {
+				d.requireActions("a", "dose", "open", "prime")
+			}
+		})
+	}
+}
+
+// The same without Options.Equipment.
 func TestReturnAfterAnOverlappingRenameRepeatsNoCommand(t *testing.T) {
 	d := newOpenDevice(t, Options{})
 	d.open("b", Options{})

@@ -21,6 +21,12 @@ func (p *Peer) CloseRecovery(now time.Duration, onSaved func(error)) error {
 	return p.witnesses.CloseRecovery(now, onSaved)
 }
 
+// CompareWitnesses is checkpoint.Service.CompareWitnesses.
+func (p *Peer) CompareWitnesses(now, since time.Duration) (pendingCount int) {
+	p.setTime(now)
+	return p.checkpoints.CompareWitnesses(now, since)
+}
+
 // handleCommandHandedOut makes the device register again, without haste.
 func (p *Peer) handleCommandHandedOut(now time.Duration) { p.witnesses.RepeatRegistration(now) }
 

@@ -30,3 +30,6 @@ func (s *Service) ListContacts() (current []overlay.Contact, usesNeighbors bool)
 	current, entries := s.listCurrentContacts()
 	return current, len(entries) == 0
 }
+
+// CountWitnesses returns the number of distinct witnesses, including those whose host names have no address.
+func (s *Service) CountWitnesses() int { return s.contacts.count() }

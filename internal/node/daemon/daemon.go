@@ -54,6 +54,8 @@ type Options struct {
 	Now func() time.Time
 	// IsClockSynchronized reports whether a time service vouches for Now. The default asks the kernel, unless Now is set.
 	IsClockSynchronized func() bool
+	// ReadHardwareClock reads the real-time clock. The default asks the kernel, unless Now is set.
+	ReadHardwareClock func() (time.Time, error)
 	// DiskStallTimeout replaces diskStallTimeout.
 	DiskStallTimeout time.Duration
 	// DisableAPI omits the Unix socket.
@@ -62,6 +64,9 @@ type Options struct {
 
 // Daemon is a running peer. Its methods are safe for concurrent use.
 type Daemon struct {
+	// hardwareClock is guarded by the lock of the core.
+	hardwareClock hardwareClock
+
 	fileSystem    *store.StartupFileSystem
 	options       Options
 	identity      datadir.Identity
@@ -111,8 +116,11 @@ func Start(options Options) (*Daemon, error) {
 	if !isClockReplaced && options.IsClockSynchronized == nil {
 		options.IsClockSynchronized = IsClockSynchronized
 	}
+	if !isClockReplaced && options.ReadHardwareClock == nil {
+		options.ReadHardwareClock = findHardwareClock()
+	}
 	d := &Daemon{options: options, socket: options.Socket, startedAt: options.Now(), isClockReplaced: isClockReplaced, writer: newDiskWriter()}
-	d.hostNames = map[string]*hostName{}
+	d.hostNames, d.hardwareClock.readTime = map[string]*hostName{}, options.ReadHardwareClock
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
 	if err := d.start(); err != nil {
 		return nil, errors.Join(err, d.Close())
@@ -153,7 +161,8 @@ func (d *Daemon) start() (err error) {
 	context.AfterFunc(d.ctx, timer.close)
 	d.loop = newEventLoop(core, d.origin, socket, timer, d.writer, d.options.LossPercent)
 	d.log = delivery.NewLog(d.store, d.loop.inspectCore)
-	d.loop.wakeConsumers, d.consumers = d.log.Wake, delivery.NewConsumers(d.ctx, d.log, d.store.ReadJournal(), d.Call)
+	d.loop.wakeConsumers, d.consumers = d.log.Wake, delivery.NewConsumers(d.ctx, d.log, d.store.ReadJournal(), d.callForConsumer)
+	d.hardwareClock.measureMissedTime(time.Since(d.origin), d.options.Now())
 	d.loop.setThreadCount, d.loop.isOperator = d.options.SetThreadCount, d.identity.Certificate.Operator
 	d.loop.cell.settings = config.Cell
 	d.startMulticast()

@@ -143,7 +143,7 @@ func (c *Clock) updateEstimate(now time.Duration) {
 	}
 	if c.lastKnown.isKnown && !c.lastKnown.getOffsets(now).agreesWith(after) {
 		if c.correctionCount++; hadCompleteRound {
-			c.recordMissedTime(after.low - c.lastKnown.getOffsets(now).high)
+			c.RecordMissedTime(after.low - c.lastKnown.getOffsets(now).high)
 		}
 	}
 	c.lastKnown = c.estimate

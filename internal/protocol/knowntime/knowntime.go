@@ -136,11 +136,12 @@ func (c *Clock) HasStepped(now time.Duration) bool {
 // CheckForMissedTime takes the clock of any peer. One that is ahead of the known time counts as a forward step.
 func (c *Clock) CheckForMissedTime(now time.Duration, wallTime uint64) {
 	if known := c.GetTime(now); known.IsKnown {
-		c.recordMissedTime(int64(min(wallTime, maxWallTime)) - known.Latest)
+		c.RecordMissedTime(int64(min(wallTime, maxWallTime)) - known.Latest)
 	}
 }
 
-func (c *Clock) recordMissedTime(lead int64) {
+// RecordMissedTime takes milliseconds that the device's clocks have not counted. Above Tolerance, they are a forward step.
+func (c *Clock) RecordMissedTime(lead int64) {
 	if lead > Tolerance.Milliseconds() {
 		c.missedTime = lead
 	}

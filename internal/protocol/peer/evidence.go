@@ -21,6 +21,12 @@ func (p *Peer) CloseRecovery(now time.Duration, onSaved func(error)) error {
 	return p.witnesses.CloseRecovery(now, onSaved)
 }
 
+// HandleMissedTime is witness.Service.HandleMissedTime.
+func (p *Peer) HandleMissedTime(now, missedTime time.Duration) {
+	p.setTime(now)
+	p.witnesses.HandleMissedTime(now, missedTime)
+}
+
 // CompareWitnesses is checkpoint.Service.CompareWitnesses.
 func (p *Peer) CompareWitnesses(now, since time.Duration) (pendingCount int) {
 	p.setTime(now)

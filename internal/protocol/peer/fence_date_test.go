@@ -156,11 +156,9 @@ func TestResumedSnapshotRepeatsNoCommandOfItsFirstSeconds(t *testing.T) {
 	}
 }
 
-// The snapshot holds a command that the consumer has yet to request. The resumed machine has the state and the clocks of the
-// original, so it acts like that until a packet arrives. Then it fences, and reports the command.
-func TestResumedSnapshotReportsACommandThatWasDueInIt(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 0, cellularClass)
+// resumeSnapshotWithDueCommand resumes a snapshot with a command that the consumer had yet to request, and that has run since.
+// It returns the actions, and requires the report of the command as fenced.
+func (s *site) resumeSnapshotWithDueCommand(hasHardwareClock bool) (actions []string) {
 	s.Run(time.Minute)
 	s.station.actuator.isPaused = true
 	command := s.publishCommand("dose")
@@ -173,14 +171,31 @@ func TestResumedSnapshotReportsACommandThatWasDueInIt(t *testing.T) {
 	consumer.actions, consumer.isPaused, consumer.isDue = s.station.actuator.actions, false, true
 	s.station.Peer, s.station.journal, s.station.states, *s.station.actuator = snapshot, journal, states, consumer
 	lag := s.Now() - takenAt
-	s.station.host.Node = laggingNode{s.station, lag}
+	if s.station.host.Node = (laggingNode{s.station, lag}); hasHardwareClock {
+		s.station.HandleMissedTime(takenAt, lag)
+	}
 	s.Run(time.Minute)
 	status, _ := s.station.Actuators().GetStatus(s.Now()-lag, testActuatorName)
 	if len(status.Unresolved) != 1 || status.Unresolved[0].ID != command.ID || status.Unresolved[0].Reason != actuator.ReasonFenced {
-		t.Errorf("actions %q and reports %+v, expected the command as fenced", s.station.actuator.actions, status.Unresolved)
+		s.t.Errorf("actions %q and reports %+v, expected the command as fenced", s.station.actuator.actions, status.Unresolved)
 	}
+	return s.station.actuator.actions
+}
+
+func TestResumedSnapshotWithARealTimeClockRepeatsNoCommandThatWasDueInIt(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		if actions := s.resumeSnapshotWithDueCommand(true); len(actions) != 1 {
+			t.Errorf("actions %q, expected the command once", actions)
+		}
+	})
+}
+
+// Without that clock, the resumed machine has the state and the clocks of the original, so it acts like that until a packet
+// arrives. Then it fences, and reports the command.
+func TestResumedSnapshotReportsACommandThatWasDueInIt(t *testing.T) {
+	t.Parallel()
 	var violation error
-	if actions := s.station.actuator.actions; len(actions) != 1 {
+	if actions := newSite(t, 0, cellularClass).resumeSnapshotWithDueCommand(false); len(actions) != 1 {
 		violation = fmt.Errorf("actions %q, expected the command once", actions)
 	}
 	knownbug.ExpectFailure(t, "K90", violation)

@@ -100,3 +100,9 @@ func (s *Service) finishProbe(now time.Duration, l *link.Link, wallTime uint64) 
 		s.reportEvidence(now)
 	}
 }
+
+// HandleMissedTime begins a start if the driver has seen more than knowntime.Tolerance pass without the device's clocks.
+func (s *Service) HandleMissedTime(now, missedTime time.Duration) {
+	s.start.clock.RecordMissedTime(missedTime.Milliseconds())
+	s.ObserveClock(now, false)
+}

@@ -56,6 +56,8 @@ type Config struct {
 	Session session.Config
 	// IsUplinkCapped and IsDownlinkCapped make a rate of Session.Link an upper limit that no measurement lifts.
 	IsUplinkCapped, IsDownlinkCapped bool
+	// HasAirTimeBudget exempts a station of a radio cell, whose own budget is stricter, from GetSessionlessSendTime.
+	HasAirTimeBudget bool
 	// SavedState is the last argument of SaveState, or nil.
 	SavedState []byte
 	// SaveState, if not nil, persists the measurements of the access link. It may retain its argument.
@@ -101,6 +103,8 @@ type Endpoint struct {
 	ready  [priorityCount]readyQueue
 	pacer  wire.Budget
 	sendAt time.Duration
+	// sessionlessBudget limits initiations and signals. See GetSessionlessSendTime.
+	sessionlessBudget wire.Budget
 	// firstEventAt is the earliest argument of SetTime since the last Flush, or wire.Never.
 	firstEventAt time.Duration
 
@@ -135,7 +139,7 @@ func NewEndpoint(config Config, handler Handler) *Endpoint {
 	}
 	e.initializeAccess()
 	config.Session.Link.UplinkKbit = e.access.estimate.Uplink.Kbit()
-	config.Session.IsBusy = e.isOverloaded
+	config.Session.IsBusy, config.Session.GetSendTime = e.isOverloaded, e.GetSessionlessSendTime
 	e.sessions = session.New(config.Session, sessionHost{Handler: handler, endpoint: e})
 	return e
 }
@@ -364,6 +368,7 @@ func (h sessionHost) SendDatagram(to netip.AddrPort, datagram []byte) {
 			size *= 2
 		}
 		e.pacer.Charge(e.now, float64(size))
+		e.chargeSessionless(datagram, size, maxDebt)
 	}
 	h.Handler.SendDatagram(to, datagram)
 }

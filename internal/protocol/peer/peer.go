@@ -121,7 +121,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		Network: config.Chain.NetworkID(), Certificate: config.Certificate, DeviceKey: config.DeviceKey,
 		CipherSuite: config.CipherSuite, DecodeCertificate: config.DecodeCertificate,
 		Random: random, PublicKeyCost: config.PublicKeyCost, Link: config.Link, Logger: config.Logger,
-	}, IsUplinkCapped: config.IsUplinkCapped, IsDownlinkCapped: config.IsDownlinkCapped}
+	}, IsUplinkCapped: config.IsUplinkCapped, IsDownlinkCapped: config.IsDownlinkCapped, HasAirTimeBudget: config.Cell.IsStation()}
 	if interceptor := config.Interceptor; interceptor != nil {
 		linkConfig.FilterOutgoing = func(l *link.Link, message *link.Message) bool {
 			return interceptor.FilterOutgoing(p.now, l, message)

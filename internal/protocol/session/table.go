@@ -44,8 +44,10 @@ type Config struct {
 	PublicKeyCost time.Duration
 	// IsBusy, if not nil, reports whether initiations must be turned down for now.
 	IsBusy func() bool
-	Link   record.LinkClass
-	Logger *slog.Logger
+	// GetSendTime, if not nil, returns the earliest time, not before now, at which the uplink has room for an initiation.
+	GetSendTime func(now time.Duration) time.Duration
+	Link        record.LinkClass
+	Logger      *slog.Logger
 }
 
 // Host is the layer above a Table. Its Handle methods may call the Table and its sessions, except

@@ -241,3 +241,60 @@ The witnesses were not profiled, so whether they waited for a shared core or for
 
 The question, set before the run: do real witnesses, sockets and disks agree with the simulator when all 20,000 peers lose power and return during a burst?
 One machine cannot answer it, since it gives honest latencies for about 600 processes, and cannot cut its own power.
+
+**No promise was violated, and nothing was late on LTE-M or a faster link. It fails with 6,315 missed deadlines on UHF and NB-IoT, where the simulator misses 917.
+The simulator is too optimistic about the witnesses: 4,962 of the 16,000 honest starts timed out, against 18.**
+
+`blackout-drill` has the fleet of `flood-drill`, 20% loss and 71 orders at 50 a minute, a fifth of them commands. A valley of 1,000 peers is cut off from 10 to 35 s. All peers lose power at 50 s, and start at 85 s.
+It ran once, at 44cd34af, whose protocol is that of 32730106. The 8 witnesses each had an AMD EPYC virtual machine with 4 cores, and the other peers shared 138 with 8 cores, which is 18 for each core.
+Loss and the partition are the link model's. The power cut was real: a file written without a sync was gone on all 146 machines, and 16 peers removed an interrupted append.
+
+```sh
+quorumcast-lab cluster scenarios/blackout-drill.json --hosts HOSTS --share N --start TIME --linger 0s \
+    --power-cut-shares 146 --witness-shares --directory DIR --record FILE    # after the cut, again with --resume
+quorumcast-lab cluster merge FILE... --timeline
+quorumcast-lab simulate scenarios/blackout-drill.json --timeline
+```
+
+| | simulated | **real** |
+|---|---|---|
+| violations | none | none |
+| missed: LTE-M and faster / NB-IoT / UHF | 0 / 15 / 902 | 0 / **87** / **6,228** |
+| end of the run; deliveries not yet due then | 577 s; 0 | 240 s; 5,665, on NB-IoT and UHF |
+| starts that timed out: LTE-M and faster / NB-IoT / UHF | 0 / 0 / 18 | **3,597** / **535** / **830** |
+| commands `overtaken`; `interrupted` | 37; 0 | 4; 12 |
+| witnesses: busiest 10 s, share of a core | up to 53% | 70 to 89% |
+| socket drops: witnesses / all others | 16,000 at wired peers | 3,342,023 / 15,697 |
+| small, wired: half / 90% / last, s | 0.05 / 0.24 / 6.2 | 0.29 / 3.0 / 25 |
+| small, 4G, NAT | 0.13 / 0.39 / 7.0 | 0.39 / 2.0 / 21 |
+| the same, until its verification | 0.11 / 0.14 / 0.50 | 0.16 / 0.41 / 11 |
+| small, LTE-M | 0.24 / 0.52 / 8.1 | 0.49 / 2.6 / 22 |
+| small, NB-IoT | 5.2 / 9.6 / 23 | 5.5 / 13 / 38 |
+| small, UHF | 12 / 23 / 115 | 16 / 35 / over 224 |
+| 64 KiB, 4G, NAT | 1.1 / 1.3 / 3.6 | 3.1 / 4.1 / 16 |
+| 64 KiB, LTE-M | 2.9 / 3.2 / 5.5 | 5.1 / 6.4 / 17 |
+| 64 KiB, NB-IoT | 195 / 211 / 241 | 198 / 214 / after the end |
+| last catch-up: valley; LTE-M; NB-IoT, s | 30; 10; 130 | 33; 33; 139 |
+| 4G, NAT: bytes received; CPU time | 1.02 MB; 1.66 s | 1.00 MB; 1.61 s |
+
+**Every miss.** They are spread over all machines, 19 to 74 on each. The quarter that lost the least CPU time to the hypervisor has 1,363, and the worst quarter 1,857. So this time the hosts are not the main cause.
+
+| misses | peers and orders | what the records show |
+|---|---|---|
+| 5,217 | UHF, small orders of the 40 s after the start | The header came after the deadline. Half of these stations verified their first new order over 30 s after the start, against 3.2 s on 4G |
+| 951 | the same | The header was verified in time, and the order reached the log 10 s later at the median. Four orders have 891 of them. Not traced further |
+| 31 | the same | In the log in time, and held |
+| 27 | NB-IoT, the first four orders after the start | 17 late headers, 5 late in the log, 5 held |
+| 58 | NB-IoT, the first two bodies of the run | The simulator misses 15 bodies there too |
+| 31 | UHF (29) and NB-IoT, small orders before the cut | 27 late headers, 1 late in the log, 3 held. One order had not reached one UHF station 155 s after the start; that station changed its catch-up partner six times |
+
+The first four rows are a defect of the product, which the simulator shows at a seventh of the size: 893 of its 917 misses are small orders after the return. At `--scale 0.05` it has 16.
+A returning UHF station overflows its own link: it dropped 25 packets at its uplink and 142 at its downlink in the real run. Witnesses that answer late probably prolong that, but this was not isolated.
+
+**The witnesses were saturated although they were alone.** For the first 20 s after the start, each was sent about 13,000 packets a second, and read 4,200 to 7,900. The hypervisor took 9 to 42% of their machines' CPU time.
+The runner overstates their cost: its socket makes one system call for each packet, runs the link model and has none of a hub's batching, and each packet passes a tunnel. So this is an upper bound, and no measurement of the shipped daemon,
+which answers 60,000 starts in 20 s [when nothing else asks](../docs/performance.md#starts-of-the-whole-fleet). A witness has not been profiled under both starts and joins.
+The wrong guess from the rerun was that a shared core had caused the drops in the warm-up. A witness starts at a random time in its first half, and until then it is sent 18,000 packets a second.
+
+**The hosts were shared.** In the 20 s after the start, the median machine spent 23% of its time in programs, 27% in the kernel and lost 21% to the hypervisor; the worst lost 63%. Packets were 0.95 / 974 ms late and syncs took 5.4 / 244 ms, at p50 / p99.
+Before the cut, 99% of small orders on 4G took 0.8 s on the best quarter of the machines, and 3.2 s on the worst. The last ones on fast links were all just after the start, and 43 to 82% of their time was `held`.

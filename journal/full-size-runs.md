@@ -49,3 +49,7 @@ All are simulated, each on a machine with 8 cores and `GOMEMLIMIT=28GiB`, and no
 
 The first guess was that the forecast had caused the misses of `basin-plan`. It had not: 9d219d98 misses 2 and 75 on seeds 21 and 22. All are bodies on UHF.
 Seed 2, which ran elsewhere, misses 35 in `slow-burst` and 13 in `udp-blocked`.
+
+## The final protocol
+
+The question, set before the runs: which scenarios miss a deadline or a target at full size on the protocol of the release? `basin-plan` has never run at full size, and the start timeouts of `fleet-restart` and `mass-wipe` were undercounted.

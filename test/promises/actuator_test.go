@@ -123,7 +123,7 @@ func (c *checker) reportEarlierActuation(rule string, observed event, actuations
 		}
 		found := newViolation(rule, observed, "%s order %.8s as attempt %d, after order %.8s on disk %d",
 			observed.Kind, observed.Entry.ID, observed.Entry.Attempt, previous.order.ID, previous.disk)
-		if !c.isOutsideAssumption(previous.order.ID, disk, previous.disk) && !c.isImageUndetectable(observed, disk, previous.disk) &&
+		if !c.isUnsupplied(observed, disk, previous) && !c.isImageUndetectable(observed, disk, previous.disk) &&
 			!c.isUnsuppliedAbovePostdated(observed, disk, previous) {
 			c.violations = append(c.violations, found)
 			return
@@ -131,6 +131,14 @@ func (c *checker) reportEarlierActuation(rule string, observed event, actuations
 		outside = []violation{found}
 	}
 	c.outsideAssumption = append(c.outsideAssumption, outside...)
+}
+
+// isUnsupplied reports whether an order runs below one of a lost disk, which the witnesses lacked and which has not arrived since.
+// That excuses no repeated command, because the fence covers those by their issue time.
+func (c *checker) isUnsupplied(observed event, disk *diskHistory, previous actuation) bool {
+	id := observed.Entry.ID
+	return previous.order.ID != id && !disk.holdsOrder(previous.order.ID, disk.decidedAfter[id]) &&
+		c.mayLackOrder(previous.order.ID, disk, previous.disk, observed.Time)
 }
 
 // isUnsuppliedAbovePostdated reports whether a postdated order looks newer than disk, and so needs no fence, while no majority of
@@ -165,7 +173,7 @@ func (c *checker) listBacklog(disk *diskHistory) (backlog []entry) {
 	_, reference := c.getHistories(event{Peer: controlRoomIndex})
 	for id, seenAt := range reference.seenAt {
 		isUnsealed := c.isUnsealed[id] && c.orders[id].Generation < c.generation
-		if disk.disk > 0 && !isUnsealed && seenAt+liveDeadline < disk.startedAt && !c.isOutsideAssumption(id, disk, 0) {
+		if disk.disk > 0 && !isUnsealed && seenAt+liveDeadline < disk.startedAt && !c.mayLackOrder(id, disk, 0, disk.startedAt) {
 			backlog = append(backlog, c.orders[id])
 		}
 	}

@@ -74,7 +74,7 @@ func (r *run) createNetwork() {
 		} else {
 			arguments = append(arguments, fmt.Sprintf("--metered=%t", device.port.isBehindNAT && index%4 == 1))
 		}
-		if index == controlRoomIndex && r.slowPeerCount > 0 {
+		if index == controlRoomIndex && r.slowPeerCount > 0 && r.deployment == nil {
 			// Slow peers prefer a source with a fast uplink, and would otherwise end at the one peer that never fails.
 			arguments = append(arguments, "--uplink-kbit", "2000")
 		}
@@ -137,21 +137,19 @@ func (r *run) waitForControlRoom() {
 }
 
 func hasServingWitness(events []event, askingIndex int) bool {
-	isOnline, isRecovering := map[int]bool{}, map[int]bool{}
+	isOnline, statuses := map[int]bool{}, map[int]peerStatus{}
 	for _, observed := range events {
 		switch observed.Kind {
 		case kindOnline, kindOffline:
 			isOnline[observed.Peer] = observed.Kind == kindOnline
 		case kindStatus:
-			isRecovering[observed.Peer] = observed.Status.Recovering
+			statuses[observed.Peer] = observed.Status
 		}
 	}
-	for index := range witnessCount {
-		if isWitness(index, askingIndex) && isOnline[index] && !isRecovering[index] {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(statuses[askingIndex].Witnesses, func(witness witnessStatus) bool {
+		index := witness.getIndex()
+		return index != askingIndex && isOnline[index] && !statuses[index].Recovering
+	})
 }
 
 // draftRotation waits again, as the error message advises, if an order was announced just after the wait had ended.

@@ -39,6 +39,7 @@ const (
 	ruleInForce      = "in_force"
 	ruleUpgrade      = "upgrade"
 	ruleGroups       = "groups"
+	ruleWitnesses    = "witnesses"
 )
 
 type violation struct {
@@ -55,7 +56,9 @@ type verdict struct {
 	// targetedCount is the number of (order, disk) pairs in which the order targets the device. heldCount counts those
 	// whose deadline at the consumer was postponed for the witnesses, and skipCounts the skipped ones by reason.
 	targetedCount, heldCount int
-	skipCounts               map[string]int
+	// devicePairCount counts each (order, device) pair once, however many disks the device has had.
+	devicePairCount int
+	skipCounts      map[string]int
 	// outrankedCount counts the overtaken pairs whose order was signed after the command had run, which no wait can prevent.
 	outrankedCount int
 	// actionCounts counts the actions of handlers and subscribers by the kind of bridge.
@@ -148,6 +151,10 @@ type peerHistory struct {
 	revokedAt                              time.Duration
 	downlinkKbit                           float64 // 0 unless the link is slow
 	zone                                   membership
+	// partitions are the periods in which the peer was outside the main partition.
+	partitions []onlineInterval
+	// listIndex is the index in witnessLists of the latest status.
+	listIndex int
 }
 
 type checker struct {
@@ -170,6 +177,9 @@ type checker struct {
 	surveyed      []entry // the orders of the latest survey
 	peers         map[int]*peerHistory
 	disks         map[[2]int]*diskHistory
+	// witnessLists and listPeriods, by peer, are filled in advance, since a peer changes its list between two statuses.
+	witnessLists []witnessList
+	listPeriods  map[int][]listPeriod
 }
 
 // checkHistory checks events, in which no fault follows a peer's last kindOnline, against every rule.
@@ -189,6 +199,7 @@ func checkHistory(events []event) verdict {
 			c.isOffered[copyKey{observed.Entry.ID, observed.Peer}] = true
 		}
 	}
+	c.collectWitnessLists(events)
 	for _, observed := range events {
 		c.checkEvent(observed)
 	}
@@ -200,6 +211,7 @@ func checkHistory(events []event) verdict {
 	for _, observed := range events {
 		if observed.Kind == kindStatus {
 			c.checkCheckpointAge(observed)
+			c.checkListDeadline(observed)
 		} else if observed.Kind == kindHanded && observed.Detail == actuatorConsumer {
 			c.checkNeighborSuccessor(observed)
 		}
@@ -293,6 +305,7 @@ func (c *checker) checkEvent(observed event) {
 		if observed.Detail == diskImage {
 			disk.imageCreatedAt = observed.RequestedAt
 			peer.zone.recordImage(observed.Time)
+			peer.listIndex = 0
 		}
 	case kindPublished, kindReplayed, kindForged:
 		c.checkResponse(observed, disk)
@@ -302,6 +315,9 @@ func (c *checker) checkEvent(observed event) {
 		peer.downlinkKbit = observed.DownlinkKbit
 	case kindOnline:
 		disk.intervals = append(disk.intervals, onlineInterval{observed.Time, never})
+		if last := len(peer.partitions) - 1; last >= 0 {
+			peer.partitions[last].end = min(peer.partitions[last].end, observed.Time)
+		}
 		if strings.HasPrefix(disk.fault, faultPause) {
 			disk.starts = append(disk.starts, observed.Time)
 		} else if disk.fault == faultOtherGroup {
@@ -309,6 +325,9 @@ func (c *checker) checkEvent(observed event) {
 		}
 	case kindOffline:
 		disk.intervals[len(disk.intervals)-1].end, disk.fault = observed.Time, observed.Detail
+		if strings.Contains(observed.Detail, faultPartition) {
+			peer.partitions = append(peer.partitions, onlineInterval{observed.Time, never})
+		}
 	case kindRevoking:
 		peer.isRevoked, peer.revokedAt = true, never
 	case kindRevoked:
@@ -320,7 +339,10 @@ func (c *checker) checkEvent(observed event) {
 	case kindStatus:
 		c.checkStatus(observed, disk)
 		c.checkGroups(observed, &peer.zone, disk)
+		c.checkWitnessList(observed, peer)
 		c.checkHealth(observed, disk)
+	case kindListApplied:
+		c.checkAppliedList(observed)
 	case kindRegrouping:
 		peer.zone.certificateIDs = append(peer.zone.certificateIDs, id)
 		peer.zone.beginPeriod(observed.Time)
@@ -449,7 +471,7 @@ func (c *checker) checkAuthentic(observed event, delivered entry) {
 	if !isSigned {
 		c.reportViolation(ruleAuthentic, observed, "delivered the unauthorized order %.8s, subject %q", delivered.ID, delivered.Subject)
 	} else if delivered.Subject != signed.Subject || delivered.Generation != signed.Generation || delivered.OneShot != signed.OneShot ||
-		delivered.Version != signed.Version || delivered.Tombstone != signed.Tombstone ||
+		delivered.Version != signed.Version || delivered.Tombstone != signed.Tombstone || delivered.Compressed != signed.Compressed ||
 		!delivered.IssuedAt.Equal(signed.IssuedAt) || !delivered.ExpiresAt.Equal(signed.ExpiresAt) ||
 		!slices.Equal(delivered.TargetGroups, signed.TargetGroups) || delivered.Unavailable == "" && delivered.PayloadHash != signed.PayloadHash {
 		c.reportViolation(ruleAuthentic, observed, "delivered %+v, expected %+v", delivered, signed)
@@ -493,7 +515,7 @@ func isHigherOfSubject(higher, order entry) bool {
 }
 
 func isTargeted(order entry, peerIndex int) bool {
-	return len(order.TargetGroups) == 0 || slices.Contains(order.TargetGroups, getDeviceGroup(peerIndex))
+	return !isSystemOrder(order) && (len(order.TargetGroups) == 0 || slices.Contains(order.TargetGroups, getDeviceGroup(peerIndex)))
 }
 
 func isSuccessor(later, order entry, peerIndex int) bool {
@@ -586,9 +608,9 @@ func (c *checker) checkFinalLog(observed event, peer *peerHistory, disk *diskHis
 	c.checkZoneSkips(observed, &peer.zone, disk)
 }
 
-// isReadableByOldRelease is false for a tombstone, a system order, and an order outside the retention window.
+// isReadableByOldRelease is false for a tombstone, a system order, a compressed order, and an order outside the retention window.
 func isReadableByOldRelease(order entry, now time.Time) bool {
-	return !order.Tombstone && order.Subject != certificateSubject && now.Sub(order.IssuedAt) < 30*24*time.Hour
+	return !order.Tombstone && !isSystemOrder(order) && !order.Compressed && now.Sub(order.IssuedAt) < 30*24*time.Hour
 }
 
 func (c *checker) checkOldLog(observed event) {

@@ -44,8 +44,19 @@ func (report *coverageReport) findState(serial int, id string) (state, reason st
 	return "", ""
 }
 
-// runCoverage runs the coverage command with the rows of devices.
+// runCoverage waits for the receipts of devices.
 func (r *run) runCoverage(ids []string, devices []*peer) (report coverageReport, exitStatus int) {
+	desk := r.peers[controlRoomIndex]
+	if r.console != nil { // Its surveys use up the rate limit of its peer, so each further one would wait 20 s.
+		desk = r.peers[secondDeskIndex]
+	}
+	report, exitStatus, err := r.tryCoverage(desk, append([]string{"--wait"}, ids...), devices)
+	r.requireSuccess(err)
+	return report, exitStatus
+}
+
+// tryCoverage runs the coverage command at desk, with the rows of devices. It returns an error if that prints no report.
+func (r *run) tryCoverage(desk *peer, arguments []string, devices []*peer) (report coverageReport, exitStatus int, err error) {
 	rows := slices.Collect(bytes.Lines(r.readFile("roster.csv"))) // the header, and then the devices in the order of enrollment
 	selected := slices.Clone(rows[0])
 	for _, device := range devices {
@@ -53,16 +64,11 @@ func (r *run) runCoverage(ids []string, devices []*peer) (report coverageReport,
 	}
 	rosterPath := fmt.Sprintf("roster-%d.csv", r.fileCount.Add(1))
 	r.writeFile(rosterPath, selected)
-
-	desk := r.peers[controlRoomIndex]
-	if r.console != nil { // Its surveys use up the rate limit of its peer, so each further one would wait 20 s.
-		desk = r.peers[secondDeskIndex]
-	}
-	output, failure := r.tryCommand(append([]string{"coverage", "--wait", "--json", "--data", desk.directory, "--roster", rosterPath}, ids...)...)
+	output, failure := r.tryCommand(append([]string{"coverage", "--json", "--data", desk.directory, "--roster", rosterPath}, arguments...)...)
 	if err := json.Unmarshal(output, &report); err != nil {
-		r.requireSuccess(errors.Join(failure, err))
+		return report, 0, errors.Join(failure, err)
 	}
-	return report, getExitStatus(failure)
+	return report, getExitStatus(failure), nil
 }
 
 // surveyWithoutConsumers deletes every consumer, and surveys every order again. Most witnesses and relays have none.

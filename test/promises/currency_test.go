@@ -32,31 +32,29 @@ func (c *checker) checkNotCurrent(events []event) {
 		}
 		if !slices.Contains(status.Problems, problem{problemNotCurrent}) {
 			start := observed.RequestedAt - notCurrentDelay
-			if firstAnsweredAt[index] < start && !c.hasRunningWitness(index, start, observed.Time) && !slices.Contains(status.Problems, problem{problemNoNeighbors}) {
+			if firstAnsweredAt[index] < start && !slices.ContainsFunc(c.countRunningWitnesses(index, start, observed.Time), witnessTally.hasMatch) &&
+				!slices.Contains(status.Problems, problem{problemNoNeighbors}) {
 				c.reportViolation(ruleHealthy, observed, "no witness has run for %s, but the problems are %v", notCurrentDelay, status.Problems)
 			}
 			continue
 		}
 		_, disk := c.getHistories(observed)
 		start := observed.RequestedAt - catchUpDeadline
-		servingCount, _ := c.countWitnesses(index, func(witness *diskHistory) bool {
-			return witness.isOnline(start, observed.Time) && !witness.isRecovering(start)
-		})
+		isServed := !slices.ContainsFunc(c.countServingWitnesses(index, start, observed.Time), witnessTally.lacksMatch)
 		// The checkpoint of a synchronized peer is less than liveDeadline old.
 		if at, wasSynchronized := synchronizedAt[index]; wasSynchronized && observed.Time < at+notCurrentDelay-liveDeadline {
 			c.reportViolation(ruleHealthy, observed, "reports %s %s after it was synchronized", problemNotCurrent, observed.Time-at)
-		} else if servingCount > 0 && disk.isOnline(start, observed.Time) {
-			c.reportViolation(ruleHealthy, observed, "reports %s after %s without a fault here or at %d witnesses", problemNotCurrent, catchUpDeadline, servingCount)
+		} else if isServed && disk.isOnline(start, observed.Time) {
+			c.reportViolation(ruleHealthy, observed, "reports %s after %s without a fault here or at one of its witnesses", problemNotCurrent, catchUpDeadline)
 		}
 	}
 }
 
-// hasRunningWitness reports whether the daemon of any witness of a peer may have run at some time from start to end.
-func (c *checker) hasRunningWitness(askingIndex int, start, end time.Duration) bool {
-	runningCount, _ := c.countWitnesses(askingIndex, func(witness *diskHistory) bool {
+// countRunningWitnesses counts the witnesses of a peer whose daemon may have run at some time from start to end.
+func (c *checker) countRunningWitnesses(askingIndex int, start, end time.Duration) []witnessTally {
+	return c.countWitnesses(askingIndex, start, end, func(witness *diskHistory) bool {
 		return witness.startedAt <= end && !slices.ContainsFunc(witness.downtimes, func(d downtime) bool { return d.start <= start && end <= d.end })
 	})
-	return runningCount > 0
 }
 
 // The station is synchronized at 10 s. The stopped witnesses are down from 20 s.

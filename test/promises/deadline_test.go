@@ -86,9 +86,11 @@ func (c *checker) listObligations(disk *diskHistory, interval onlineInterval, ar
 	return obligations
 }
 
+// isHeldBefore reports whether a peer in the main partition had an order before limit. One that was cut off makes no backlog.
 func (c *checker) isHeldBefore(id string, limit time.Duration) bool {
 	for _, holder := range c.disks {
-		if heldAt, isHeld := holder.seenAt[id]; isHeld && heldAt < limit {
+		if heldAt, isHeld := holder.seenAt[id]; isHeld && heldAt < limit &&
+			slices.ContainsFunc(holder.intervals, func(i onlineInterval) bool { return i.start < limit && heldAt <= i.end }) {
 			return true
 		}
 	}

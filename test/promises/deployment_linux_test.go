@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -19,7 +20,7 @@ import (
 )
 
 var (
-	loadNames         = flag.String("loads", "harsh", "comma-separated loads of TestDeployment: staggered, ordinary, harsh")
+	loadNames         = flag.String("loads", "harsh", "comma-separated loads of TestDeployment: flood, staggered, ordinary, harsh, migration")
 	oldExecutablePath = flag.String("old-executable", "", "absolute path of an earlier release, which TestDeployment adds to the fleet")
 	hasPowerLoss      = flag.Bool("power-loss", false, "give the peers of TestDeployment loop devices that lose unsynced writes; needs root")
 )
@@ -35,6 +36,9 @@ const (
 	ordinaryFaultIntervalFactor = 3
 	maxOrdinaryFaultDuration    = 30 * time.Second
 	maxStaggerDelay             = 3 * time.Second
+	// The load "flood" has its own intervals between faults.
+	minFloodFaultDelay, maxFloodFaultDelay = 5 * time.Second, 15 * time.Second
+	floodSlowPeerCount                     = 3
 )
 
 var agedOrderAges = []time.Duration{100 * day, 37 * day}
@@ -57,8 +61,23 @@ type deployment struct {
 	// With isStaggered, the second of two rival orders is drafted up to maxStaggerDelay after the first is handed to its peer.
 	// Otherwise both are signed, and then published at once.
 	isStaggered bool
+	// With isFlood, there are only plain and rival orders, the second desk has faults, and some stations have floodLink.
+	isFlood bool
+	// With isMigrating, system orders replace the witnesses, and two orders in three are compressed.
+	isMigrating bool
 	bridgeKinds []bridgeKind
 }
+
+var loads = map[string]deployment{
+	"flood":     {isStaggered: true, isFlood: true},
+	"staggered": {isStaggered: true},
+	"ordinary":  {},
+	"harsh":     {isHarsh: true},
+	"migration": {isHarsh: true, isMigrating: true},
+}
+
+// floodLink is the link of the last floodSlowPeerCount stations under the load "flood".
+var floodLink = slowLink{uplinkKbit: 200, downlinkKbit: 200, delay: 50 * time.Millisecond, maxJitter: 50 * time.Millisecond, maxQueueDelay: 2 * time.Second, mtu: 1500}
 
 func TestDeploymentKeepsThePromises(t *testing.T) {
 	t.Parallel()
@@ -73,16 +92,19 @@ func TestDeploymentKeepsThePromises(t *testing.T) {
 		})
 	})
 	for loadName := range strings.SplitSeq(*loadNames, ",") {
-		if !slices.Contains([]string{"staggered", "ordinary", "harsh"}, loadName) {
-			t.Fatalf("-loads has %q, expected staggered, ordinary or harsh", loadName)
+		load, isKnown := loads[loadName]
+		if load.bridgeKinds = kinds; !isKnown {
+			t.Fatalf("-loads has %q, expected one of %q", loadName, slices.Sorted(maps.Keys(loads)))
 		}
 		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 			t.Run(fmt.Sprintf("%s/seed=%d", loadName, seed), func(t *testing.T) {
 				t.Parallel()
-				r := &run{executable: executable, peerCount: *peerCount, duration: *duration, faultInterval: *faultInterval,
-					deployment: &deployment{isHarsh: loadName == "harsh", isStaggered: loadName == "staggered", bridgeKinds: kinds}}
+				r := &run{executable: executable, peerCount: *peerCount, duration: *duration, faultInterval: *faultInterval, deployment: &load}
 				if r.isOrdinary() {
 					r.faultInterval *= ordinaryFaultIntervalFactor
+				}
+				if load.isFlood {
+					r.slowPeerCount = floodSlowPeerCount
 				}
 				checkRun(t, r, seed, (*run).executeDeployment)
 			})
@@ -92,6 +114,17 @@ func TestDeploymentKeepsThePromises(t *testing.T) {
 
 func (r *run) isOrdinary() bool { return r.deployment != nil && !r.deployment.isHarsh }
 
+func (r *run) isFlood() bool { return r.deployment != nil && r.deployment.isFlood }
+
+func (r *run) isSecondDeskSpared() bool { return r.isOrdinary() && !r.isFlood() }
+
+func (r *run) chooseFaultDelay(random *rand.Rand) time.Duration {
+	if r.isFlood() {
+		return minFloodFaultDelay + time.Duration(random.Int64N(int64(maxFloodFaultDelay-minFloodFaultDelay)))
+	}
+	return r.faultInterval
+}
+
 func (r *run) executeDeployment(random *rand.Rand) {
 	r.createNetwork()
 	r.equipStations()
@@ -100,7 +133,9 @@ func (r *run) executeDeployment(random *rand.Rand) {
 		p.syncVolume()
 	}
 	r.startDevices()
-	r.startConsole()
+	if !r.isFlood() {
+		r.startConsole()
+	}
 	for index, age := range agedOrderAges {
 		r.actuateOrder(random, func(drafted *entry) {
 			backdateOrder(makeNewSetpoint, age)(drafted)
@@ -114,8 +149,14 @@ func (r *run) executeDeployment(random *rand.Rand) {
 	actors := append(r.listOrderActors(), r.injectFaults, repeat(r.faultInterval*oldDeviceStride, r.restartOldDevice),
 		repeat(r.faultInterval*consoleFaultIntervalFactor, r.console.restartProcess), repeat(*orderInterval*withheldIntervalFactor, r.console.withholdSignature),
 		repeat(r.faultInterval*groupChangeIntervalFactor, r.changeGroups), repeat(*orderInterval*zoneOrderIntervalFactor, r.publishZoneOrder))
+	if r.isFlood() {
+		actors = append(r.listOrderActors()[:2], r.injectFaults)
+	}
 	if r.deployment.isHarsh {
 		actors = append(actors, r.runCeremonies)
+	}
+	if r.deployment.isMigrating {
+		actors = append(actors, r.replaceWitnesses)
 	}
 	r.runActors(random, actors)
 	if r.deployment.isHarsh {
@@ -125,13 +166,17 @@ func (r *run) executeDeployment(random *rand.Rand) {
 	}
 }
 
+func (r *run) isTunneled(station *peer) bool {
+	return (station.index+1)%tunneledStride == 0 && !r.isFlood()
+}
+
 func (r *run) equipStations() {
 	for _, station := range r.peers[secondDeskIndex+1:] {
 		// The second term gives each kind stations of both groups, with and without NAT.
 		if kindIndex := (station.index + station.index/4) % (len(r.deployment.bridgeKinds) + 1); kindIndex > 0 {
 			station.startBridge(r.deployment.bridgeKinds[kindIndex-1])
 		}
-		if (station.index+1)%tunneledStride == 0 {
+		if r.isTunneled(station) {
 			station.blockUDP()
 		}
 		if station.isCapBelowHeads = station.index%cappedStride == 0; station.isCapBelowHeads {
@@ -212,6 +257,11 @@ func (d *deployment) adaptOrder(random *rand.Rand, drafted *entry, now time.Time
 	drafted.DeskIndex = []int{controlRoomIndex, secondDeskIndex}[random.IntN(2)]
 	if !d.isHarsh {
 		drafted.IssuedAt, drafted.IsInformed = now, true
+	}
+	if d.isFlood {
+		if drafted.ExpiresAt = (time.Time{}); random.IntN(5) == 0 {
+			drafted.ExpiresAt = now.Add(time.Duration(10+random.IntN(81)) * time.Second)
+		}
 	}
 }
 

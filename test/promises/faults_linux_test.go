@@ -135,7 +135,7 @@ func (r *run) injectFaults(random *rand.Rand) {
 	var permutation []int
 	faults := r.listFaults()
 	end := time.Now().Add(r.duration)
-	for count := 0; (count < len(faults) || time.Now().Before(end)) && sleepFor(r.ctx, r.faultInterval); count++ {
+	for count := 0; (count < len(faults) || time.Now().Before(end)) && sleepFor(r.ctx, r.chooseFaultDelay(random)); count++ {
 		if count%len(faults) == 0 {
 			permutation = random.Perm(len(faults))
 		}
@@ -151,7 +151,7 @@ func (r *run) injectFaults(random *rand.Rand) {
 		duration := time.Duration(float64(maxDuration) * random.Float64() * random.Float64())
 		tryFault := func(faultyPeer *peer) bool {
 			slots <- struct{}{}
-			isSpared := r.isOrdinary() && faultyPeer.index == secondDeskIndex || chosen.isApplicable != nil && !chosen.isApplicable(faultyPeer)
+			isSpared := r.isSecondDeskSpared() && faultyPeer.index == secondDeskIndex || chosen.isApplicable != nil && !chosen.isApplicable(faultyPeer)
 			if isSpared || faultyPeer.index == controlRoomIndex || faultyPeer.port.link != nil && !*failSlowPeers || !faultyPeer.busyMutex.TryLock() {
 				<-slots
 				return false
@@ -171,7 +171,7 @@ func (r *run) injectFaults(random *rand.Rand) {
 			}
 		}
 		if chosen.includesWitnesses {
-			for _, witness := range r.peers[:witnessCount] {
+			for _, witness := range r.getWitnesses() {
 				tryFault(witness)
 			}
 		}

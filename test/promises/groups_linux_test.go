@@ -47,24 +47,32 @@ func (r *run) issueCertificate(station *peer) (issued order, isIssued bool) {
 	r.authorityMutex.RLock()
 	defer r.authorityMutex.RUnlock()
 	name, chainPath := getDeviceName(station.index), r.authority.chainPath
-	issued = order{path: fmt.Sprintf("orders/%d", r.fileCount.Add(1)), entry: entry{Generation: r.authority.number, IsInformed: true}}
+	path := fmt.Sprintf("orders/%d", r.fileCount.Add(1))
 	enrollment := []string{"device", "enroll", "--chain", chainPath, "--enrollment-key", "enroll", "--roster", "roster.csv", "--name", name,
-		"--serial", strconv.Itoa(station.index), "--out", issued.path + ".enrollment", "--group", getDeviceGroup(station.index)}
+		"--serial", strconv.Itoa(station.index), "--out", path + ".enrollment", "--group", getDeviceGroup(station.index)}
 	if station.isInZone {
 		enrollment = append(enrollment, "--group", zoneGroup)
 	}
 	r.runCommand(enrollment...)
-	r.writeFile(issued.path+".payload", []byte("roster"))
-	if _, isIssued = r.createRecord(&issued, "order", "create", "--chain", chainPath, "--data", r.peers[controlRoomIndex].directory, "--roster", "roster.csv",
-		"--subject", certificateSubject, "--device", name, "--payload", issued.path+".payload", "--out", issued.path); !isIssued {
+	if issued, isIssued = r.issueSystemOrder(path, certificateSubject, "roster", "--device", name); isIssued {
+		r.history.append(event{Kind: kindRegrouping, Peer: station.index, Disk: unknownDisk, Entry: entry{ID: issued.ID}})
+	}
+	return issued, isIssued
+}
+
+// issueSystemOrder drafts an order in the control room, and signs it. The caller holds rosterMutex and authorityMutex.
+func (r *run) issueSystemOrder(path, subject, payload string, flags ...string) (issued order, isIssued bool) {
+	issued = order{path: path, entry: entry{Generation: r.authority.number, IsInformed: true}}
+	r.writeFile(path+".payload", []byte(payload))
+	if _, isIssued = r.createRecord(&issued, append([]string{"order", "create", "--chain", r.authority.chainPath, "--data", r.peers[controlRoomIndex].directory,
+		"--roster", "roster.csv", "--subject", subject, "--payload", path + ".payload", "--out", path}, flags...)...); !isIssued {
 		return order{}, false
 	}
-	r.signRecord(issued.path, chainPath, r.authority.keyPaths[:threshold])
-	inspected, err := parseEntry(r.runCommand("inspect", "--json", issued.path))
+	r.signRecord(path, r.authority.chainPath, r.authority.keyPaths[:threshold])
+	inspected, err := parseEntry(r.runCommand("inspect", "--json", path))
 	r.requireSuccess(err)
 	issued.entry = inspected
 	issued.IsInformed = true
-	r.registerOrder(issued, issued.path)
-	r.history.append(event{Kind: kindRegrouping, Peer: station.index, Disk: unknownDisk, Entry: entry{ID: issued.ID}})
+	r.registerOrder(issued, path)
 	return issued, true
 }

@@ -17,7 +17,11 @@ const (
 func isZoneOrder(order entry) bool { return slices.Contains(order.TargetGroups, zoneGroup) }
 
 func hasFixedTargets(order entry) bool {
-	return !isZoneOrder(order) && order.Subject != certificateSubject
+	return !isZoneOrder(order) && !isSystemOrder(order)
+}
+
+func isSystemOrder(order entry) bool {
+	return order.Subject == certificateSubject || order.Subject == witnessesSubject
 }
 
 // membership is what is known about a device's membership of zoneGroup.
@@ -28,6 +32,8 @@ type membership struct {
 	appliedCount   int
 	// periods are those in which it may have been a member.
 	periods []onlineInterval
+	// provenPeriods are those in which it certainly was one.
+	provenPeriods []onlineInterval
 	// changedAt is the time of the first status with the present groups, or 0.
 	changedAt time.Duration
 }
@@ -39,7 +45,11 @@ func (m *membership) isReconnecting(at time.Duration) bool {
 	return m.changedAt != 0 && at < m.changedAt+liveDeadline
 }
 
+// beginPeriod records that the membership can change from at on.
 func (m *membership) beginPeriod(at time.Duration) {
+	if last := len(m.provenPeriods) - 1; last >= 0 {
+		m.provenPeriods[last].end = min(m.provenPeriods[last].end, at)
+	}
 	if len(m.periods) == 0 || m.periods[len(m.periods)-1].end != never {
 		m.periods = append(m.periods, onlineInterval{at, never})
 	}
@@ -47,6 +57,10 @@ func (m *membership) beginPeriod(at time.Duration) {
 
 func (m *membership) mayBeMember(start, end time.Duration) bool {
 	return slices.ContainsFunc(m.periods, func(period onlineInterval) bool { return period.start <= end && start <= period.end })
+}
+
+func (m *membership) isProvenMember(start, end time.Duration) bool {
+	return slices.ContainsFunc(m.provenPeriods, func(period onlineInterval) bool { return period.start <= start && end <= period.end })
 }
 
 // recordImage follows the restore of a whole data directory, which may have any earlier certificate.
@@ -65,6 +79,9 @@ func (c *checker) checkGroups(observed event, m *membership, disk *diskHistory) 
 		m.appliedCount, m.changedAt = m.appliedCount+1, observed.Time
 	}
 	pendingIDs := m.certificateIDs[m.appliedCount:]
+	if len(pendingIDs) == 0 && m.isMember() && !m.isProvenMember(observed.Time, never) {
+		m.provenPeriods = append(m.provenPeriods, onlineInterval{observed.Time, never})
+	}
 	if last := len(m.periods) - 1; len(pendingIDs) == 0 && !m.isMember() && last >= 0 {
 		m.periods[last].end = min(m.periods[last].end, observed.Time)
 	}
@@ -131,6 +148,9 @@ func TestCheckerJudgesChangesOfGroups(t *testing.T) {
 		{"that command is skipped", ruleSkipped, oldCommand, []int64{22}, 0, 0},
 		{"new command is skipped", ruleSkipped, newCommand, []int64{22}, 0, 1},
 		{"setpoint is skipped", ruleSkipped, setpoint, []int64{22}, 0, 1},
+		{"timely setpoint at a member", ruleArrival, setpoint, []int64{22}, 52, 0},
+		{"late setpoint at a member", ruleArrival, setpoint, []int64{22}, 90, 1},
+		{"setpoint from before joining", ruleArrival, setpoint, []int64{61}, 62, 0},
 		{"timely changes", ruleGroups, setpoint, []int64{22, 201}, 0, 0},
 		{"late change", ruleGroups, setpoint, []int64{61}, 0, 1},
 		{"return to an earlier certificate", ruleGroups, setpoint, []int64{22, 201, 290}, 0, 1},
@@ -142,6 +162,7 @@ func TestCheckerJudgesChangesOfGroups(t *testing.T) {
 		h.addEvent(200, event{Kind: kindRegrouping, Entry: entry{ID: "leave"}})
 		h.appendToLog(21, join)
 		h.appendToLog(51, testCase.order)
+		h.events = append(h.events, event{Kind: kindFollowed, Entry: testCase.order, Time: 50 * time.Second})
 		for _, seconds := range slices.Concat([]int64{1, 60}, testCase.changeSeconds) {
 			status := peerStatus{Generation: 1}
 			if changeCount, _ := slices.BinarySearch(testCase.changeSeconds, seconds+1); changeCount%2 == 1 {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -55,6 +56,8 @@ const (
 	kindInForce       eventKind = "in_force"       // the command in Detail lists Log as the orders in force at this peer
 	kindOldLog        eventKind = "old_log"        // a device of the old release has OrderIDs at the end
 	kindRegrouping    eventKind = "regrouping"     // the system order Entry makes this peer join or leave zoneGroup
+	kindListSigned    eventKind = "list_signed"    // the system order Entry makes Witnesses the witnesses of every peer
+	kindListApplied   eventKind = "list_applied"   // coverage reports that this peer has applied the list Entry
 	kindConsoleKilled eventKind = "console_killed" // the console is about to be killed and restarted
 	kindRevoked       eventKind = "revoked"        // every other peer reports this peer's revocation
 )
@@ -89,6 +92,7 @@ type entry struct {
 	TargetGroups  []string  `json:"target_groups,omitzero"`
 	OneShot       bool      `json:"one_shot,omitzero"`
 	Tombstone     bool      `json:"tombstone,omitzero"`
+	Compressed    bool      `json:"compressed,omitzero"`
 	PayloadHash   string    `json:"payload_hash,omitzero"`
 	PayloadSize   int       `json:"payload_size,omitzero"`
 	Targeted      bool      `json:"targeted,omitzero"`
@@ -120,17 +124,25 @@ func parseEntry(line []byte) (entry, error) {
 }
 
 type peerStatus struct {
-	Generation         int       `json:"generation"`
-	OrderCount         int       `json:"order_count"`
-	RevokedDeviceCount int       `json:"revoked_device_count"`
-	Groups             []string  `json:"device_groups,omitzero"`
-	Synchronized       bool      `json:"synchronized"`
-	Recovering         bool      `json:"recovering"`
-	SnapshotOpen       bool      `json:"snapshot_open"`
-	Evidence           evidence  `json:"evidence,omitzero"`
-	Healthy            bool      `json:"healthy"`
-	Problems           []problem `json:"problems,omitzero"`
+	Generation         int             `json:"generation"`
+	OrderCount         int             `json:"order_count"`
+	RevokedDeviceCount int             `json:"revoked_device_count"`
+	Groups             []string        `json:"device_groups,omitzero"`
+	Synchronized       bool            `json:"synchronized"`
+	Recovering         bool            `json:"recovering"`
+	SnapshotOpen       bool            `json:"snapshot_open"`
+	Witnesses          []witnessStatus `json:"witnesses,omitzero"`
+	Evidence           evidence        `json:"evidence,omitzero"`
+	Healthy            bool            `json:"healthy"`
+	Problems           []problem       `json:"problems,omitzero"`
 }
+
+type witnessStatus struct {
+	Address netip.AddrPort `json:"address"`
+}
+
+// getIndex inverts the choice of addresses in addPort.
+func (w witnessStatus) getIndex() int { return int(w.Address.Addr().As4()[2]) - 1 }
 
 type evidence struct {
 	Awaited []string `json:"awaited,omitzero"`
@@ -158,6 +170,7 @@ type event struct {
 	Reason       string     `json:"reason,omitzero"`
 	ExitStatus   int        `json:"exit_status,omitzero"`
 	OrderIDs     []string   `json:"order_ids,omitzero"`
+	Witnesses    []int      `json:"witnesses,omitzero"`
 	// RequestedAt is the Time at which a client asked for Entry or Status.
 	RequestedAt time.Duration `json:"requested_at,omitzero"`
 }
@@ -175,6 +188,8 @@ const (
 	faultOtherGroup = "other group"
 	faultPause      = "pause"
 	faultFullDisk   = "full disk"
+	// faultPartition is a part of the Detail of each fault that cuts a peer off.
+	faultPartition = "partition"
 )
 
 // getDeviceGroup returns the fixed group in the certificate of a peer.
@@ -198,6 +213,15 @@ func (h *history) getEvents() []event {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return slices.Clip(h.events)
+}
+
+func (h *history) isOnline(peerIndex int) bool {
+	for _, observed := range slices.Backward(h.getEvents()) {
+		if observed.Peer == peerIndex && (observed.Kind == kindOnline || observed.Kind == kindOffline) {
+			return observed.Kind == kindOnline
+		}
+	}
+	return false
 }
 
 func readHistory(path string) (events []event, err error) {

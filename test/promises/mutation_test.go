@@ -207,7 +207,7 @@ func TestRecoveryIsExcusedOnlyByItsWitnesses(t *testing.T) {
 		{"two witnesses away, skipped", setpointSeconds, [...]int{111, 151, 151}, interruptWitnesses(1, 2), []string{ruleArrival}},
 		{"two witnesses away, new command", 105, [...]int{111, 151, 151}, slices.Concat(interruptWitnesses(1, 2), handOut(142)), []string{ruleArrival}},
 		{"repeated, one witness lacked it", 98, [...]int{99, 99, 101}, slices.Concat(handOut(99), handOut(113)), []string{ruleRepeated}},
-		{"repeated, two witnesses lacked it", 98, [...]int{99, 101, 101}, slices.Concat(handOut(99), handOut(113)), nil},
+		{"repeated, two witnesses lacked it", 98, [...]int{99, 101, 101}, slices.Concat(handOut(99), handOut(113)), []string{ruleRepeated}},
 	} {
 		events := []event{
 			createEvent(testCase.signedAt, kindSigned, 0), createEvent(100, kindStarted, station), createEvent(100, kindOnline, station),

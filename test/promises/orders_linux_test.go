@@ -57,7 +57,7 @@ func (r *run) draftOrder(random *rand.Rand, authority generation, overrides ...f
 	drafted := order{number: r.fileCount.Add(1)}
 	drafted.path = fmt.Sprintf("orders/%d", drafted.number)
 	sizes := []int{16, 256, 256, 256, 1024, 1025, 1025 + random.IntN(maxPayloadSize-1025), maxPayloadSize}
-	if r.slowPeerCount > 0 {
+	if r.slowPeerCount > 0 && r.deployment == nil {
 		sizes = slowPayloadSizes
 	}
 	now := time.Now().UTC().Truncate(time.Millisecond)
@@ -99,6 +99,9 @@ func (r *run) draftOrder(random *rand.Rand, authority generation, overrides ...f
 	} else {
 		arguments = append(arguments, "--no-expiry")
 	}
+	if r.deployment != nil && r.deployment.isMigrating && random.IntN(3) > 0 {
+		arguments = append(arguments, "--compress")
+	}
 	if drafted.IsInformed && r.console != nil && drafted.DeskIndex == controlRoomIndex {
 		_, drafted.IsInformed = r.createRecord(&drafted, slices.Concat(arguments, r.console.listFlags())...)
 	} else if drafted.IsInformed {
@@ -120,7 +123,7 @@ func (r *run) createRecord(drafted *order, arguments ...string) (issuedAt time.T
 	if drafted.deskDisk != int(desk.disk.Load()) {
 		drafted.deskDisk = unknownDisk
 	}
-	if err != nil && (slices.Contains(arguments, "--console") || drafted.IsInformed && drafted.DeskIndex != controlRoomIndex && !r.isOrdinary()) {
+	if err != nil && (slices.Contains(arguments, "--console") || drafted.IsInformed && drafted.DeskIndex != controlRoomIndex && !r.isSecondDeskSpared()) {
 		r.history.append(event{Kind: kindDraftRefused, Peer: desk.index, Disk: drafted.deskDisk, Detail: err.Error()})
 		return time.Time{}, false
 	}
@@ -130,7 +133,7 @@ func (r *run) createRecord(drafted *order, arguments ...string) (issuedAt time.T
 	r.requireSuccess(err)
 	var inspected entry
 	r.requireSuccess(json.Unmarshal(r.runCommand("inspect", "--json", drafted.path), &inspected))
-	drafted.ID, drafted.Version, drafted.unsigned = inspected.ID, inspected.Version, r.readFile(drafted.path)
+	drafted.ID, drafted.Version, drafted.Compressed, drafted.unsigned = inspected.ID, inspected.Version, inspected.Compressed, r.readFile(drafted.path)
 	return inspected.IssuedAt, true
 }
 

@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -97,7 +98,7 @@ func (p *peer) startProcess() {
 	logFile, err := os.OpenFile(p.getArtifactPath(".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	p.run.requireSuccess(err)
 	command := exec.Command(p.executable, "run", "--data", p.directory, "--listen", p.port.listenAddress.String())
-	if p.run.deployment != nil && p.index < witnessCount {
+	if p.run.deployment != nil && slices.Contains(p.run.listWitnessCandidates(), p) {
 		command.Args = append(command.Args, "--tunnel-listen", p.port.listenAddress.String())
 	}
 	// The wrapper makes standard error a pipe, to which the file size limit of a full disk does not apply.

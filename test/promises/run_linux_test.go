@@ -110,8 +110,10 @@ type run struct {
 	// attacker offers orders of removed keys, and forger an order with an invalid signature.
 	stolenDevice, attacker, forger *peer
 
-	authorityMutex      sync.RWMutex // held for reading while an order is signed
-	authority           generation
+	authorityMutex sync.RWMutex // held for reading while an order is signed
+	authority      generation
+	// witnesses is the latest list that was signed. It is nil until the first replacement.
+	witnesses           atomic.Pointer[[]*peer]
 	rosterMutex         sync.Mutex // held from an enrollment until its system order is signed
 	fileCount           atomic.Int64
 	orders, replayPaths sync.Map // by order ID
@@ -294,6 +296,7 @@ func (r *run) recordFinalState() {
 		r.recordOrdersInForce()
 		r.recordOldLogs()
 		r.waitForTunnels()
+		r.waitForLastList()
 	}
 	if r.console != nil {
 		r.console.checkEvents()
@@ -390,12 +393,16 @@ func reportVerdict(t *testing.T, events []event, result verdict) {
 		t.Logf("outside the assumption of recovery: %s: %s", found.rule, found.message)
 	}
 	faultCounts, receiptCounts := map[string]int{}, map[string]int{}
-	proposalCount := 0
+	proposalCount, compressedCount := 0, 0
 	for _, observed := range events {
 		switch eventCounts[observed.Kind]++; observed.Kind {
 		case kindPublished:
 			if observed.Detail == publishedByConsole {
 				proposalCount++
+			}
+		case kindSigned:
+			if observed.Entry.Compressed {
+				compressedCount++
 			}
 		case kindOffline:
 			faultCounts[observed.Detail]++
@@ -406,13 +413,14 @@ func reportVerdict(t *testing.T, events []event, result verdict) {
 		}
 	}
 	t.Logf("faults %v", faultCounts)
-	t.Logf("%d orders published by the console, %d kills of it; %d changes of groups", proposalCount, eventCounts[kindConsoleKilled], eventCounts[kindRegrouping])
+	t.Logf("%d orders published by the console, %d kills of it; %d changes of groups; %d lists of witnesses; %d compressed orders",
+		proposalCount, eventCounts[kindConsoleKilled], eventCounts[kindRegrouping], eventCounts[kindListSigned], compressedCount)
 	t.Logf("states in receipts %v; actions behind bridges %v", receiptCounts, result.actionCounts)
 	t.Logf("%d orders (%d adopted), %d faults, %d forgeries, %d replays, %d handed to consumers, %d outside the assumption; violations %v",
 		eventCounts[kindSigned], eventCounts[kindAdopted], eventCounts[kindOffline], eventCounts[kindForged], eventCounts[kindReplayed],
 		eventCounts[kindHanded], len(result.outsideAssumption), violationCounts)
-	t.Logf("%d targeted deliveries: %d held for witnesses, %d overtaken (%.1f in 1,000; %d signed after the command had run), %d fenced, %d interrupted",
-		result.targetedCount, result.heldCount,
+	t.Logf("%d targeted deliveries (%d pairs of an order and a device): %d held for witnesses, %d overtaken (%.1f in 1,000; %d signed after the command had run), %d fenced, %d interrupted",
+		result.targetedCount, result.devicePairCount, result.heldCount,
 		result.skipCounts[skipOvertaken], 1000*float64(result.skipCounts[skipOvertaken])/float64(max(result.targetedCount, 1)),
 		result.outrankedCount, result.skipCounts[skipFenced], result.skipCounts[skipInterrupted])
 	for _, downlinkKbit := range slices.Sorted(maps.Keys(result.times)) {

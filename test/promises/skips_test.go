@@ -122,7 +122,8 @@ func (c *checker) listArrivals(disk *diskHistory) map[string]time.Duration {
 	arrivals := map[string]time.Duration{}
 	for id, seenAt := range disk.seenAt {
 		decidedAt, isActuated := disk.actuatedAt[id]
-		if !isActuated || isZoneOrder(c.orders[id]) { // That can run long after its delivery, when the device joins the group.
+		// An order of the zone can run long after its delivery, when the device joins the group.
+		if !isActuated || isZoneOrder(c.orders[id]) && !c.peers[disk.peer].zone.isProvenMember(seenAt, decidedAt) {
 			decidedAt = c.findExcuse(id, disk).at
 		}
 		if decidedAt != never {
@@ -154,12 +155,15 @@ func (c *checker) mayWaitAtRevokedDevice(id string, disk *diskHistory, stoppedAt
 
 // countOutcomes counts the targeted deliveries on every disk, and those that were skipped for each reason but skipObsolete.
 func (c *checker) countOutcomes() {
+	devicePairs := map[copyKey]bool{}
+	defer func() { c.devicePairCount = len(devicePairs) }()
 	for _, disk := range c.disks {
 		for id := range disk.seenAt {
 			if !isTargeted(c.orders[id], disk.peer) {
 				continue
 			}
 			c.targetedCount++
+			devicePairs[copyKey{id, disk.peer}] = true
 			if _, isActuated := disk.actuatedAt[id]; !isActuated {
 				if found := c.findExcuse(id, disk); found.reason != skipObsolete {
 					if c.skipCounts[found.reason]++; found.reason == skipOvertaken && found.at < c.signedAt[id] {

@@ -39,6 +39,9 @@ var slowPayloadSizes = []int{128, 128, 128, 128, 128, 128, 512, 512, 512, 4096}
 // getSlowLink returns nil unless peerIndex is one of the last slowPeerCount honest peers.
 func (r *run) getSlowLink(peerIndex int) *slowLink {
 	if slowIndex := peerIndex - (r.peerCount - r.slowPeerCount); slowIndex >= 0 && peerIndex < r.peerCount {
+		if r.isFlood() {
+			return &floodLink
+		}
 		return &slowLinks[slowIndex%len(slowLinks)]
 	}
 	return nil

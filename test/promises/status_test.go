@@ -30,7 +30,7 @@ func (c *checker) countDueOrders(source *diskHistory, observed event) (count int
 func (c *checker) checkCheckpointAge(observed event) {
 	dueCount := math.MaxInt
 	for _, witness := range c.disks {
-		if isWitness(witness.peer, observed.Peer) && c.isInUse(witness, observed.RequestedAt-liveDeadline, observed.Time) {
+		if start := observed.RequestedAt - liveDeadline; c.isInUse(witness, start, observed.Time) && c.mayBeWitness(witness.peer, observed.Peer, start, observed.Time) {
 			dueCount = min(dueCount, c.countDueOrders(witness, observed))
 		}
 	}

@@ -16,7 +16,7 @@ func (p *peer) blockUDP() {
 	p.run.relay.updatePorts(func() { p.port.isUDPBlocked = true })
 	p.recordEvent(event{Kind: kindTunneled})
 	tunnelPort := 0
-	for _, witness := range p.run.peers[:witnessCount] {
+	for _, witness := range p.run.listWitnessCandidates() {
 		listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: witness.port.socket.LocalAddr().(*net.UDPAddr).IP, Port: tunnelPort})
 		p.run.requireSuccess(err)
 		tunnelPort = listener.Addr().(*net.TCPAddr).Port

@@ -5,53 +5,88 @@ import (
 	"time"
 )
 
-// witnessCount is the number of bootstrap peers. They have the lowest indexes, and are the witnesses of every other peer.
+// witnessCount is the length of every list of witnesses. Those of the enrollments have the lowest indexes.
 const witnessCount = 3
 
-func isWitness(index, askingIndex int) bool { return index < witnessCount && index != askingIndex }
+// witnessTally counts the witnesses of one list, and those of them that satisfy a condition.
+type witnessTally struct{ matchCount, totalCount int }
 
-// countWitnesses counts the witnesses of a peer, and those of them that have a disk which satisfies isMatch.
-func (c *checker) countWitnesses(askingIndex int, isMatch func(*diskHistory) bool) (matchCount, totalCount int) {
-	matches, witnesses := map[int]bool{}, map[int]bool{}
-	for _, disk := range c.disks {
-		if isWitness(disk.peer, askingIndex) {
-			if witnesses[disk.peer] = true; isMatch(disk) {
-				matches[disk.peer] = true
+func (t witnessTally) hasMajority() bool   { return 2*t.matchCount > t.totalCount }
+func (t witnessTally) lacksMajority() bool { return !t.hasMajority() }
+func (t witnessTally) hasMatch() bool      { return t.matchCount > 0 }
+func (t witnessTally) lacksMatch() bool    { return t.matchCount == 0 }
+
+// countWitnesses counts the witnesses with a disk that satisfies isMatch, for each list that a peer may have had from start to end.
+func (c *checker) countWitnesses(askingIndex int, start, end time.Duration, isMatch func(*diskHistory) bool) (tallies []witnessTally) {
+	for _, list := range c.findWitnessLists(askingIndex, start, end) {
+		matches, witnesses := map[int]bool{}, map[int]bool{}
+		for _, disk := range c.disks {
+			if disk.peer != askingIndex && slices.Contains(list, disk.peer) {
+				if witnesses[disk.peer] = true; isMatch(disk) {
+					matches[disk.peer] = true
+				}
 			}
 		}
+		tallies = append(tallies, witnessTally{len(matches), len(witnesses)})
 	}
-	return len(matches), len(witnesses)
+	return tallies
 }
 
-// isOutsideAssumption reports whether the log on disk is newer than disk number heldDisk, and a majority of the witnesses
-// lacked the order id when that log began. A witness that had lost its own log by then
-// is no part of a majority before it has recovered, and then has what the control room held at its start.
-func (c *checker) isOutsideAssumption(id string, disk *diskHistory, heldDisk int) bool {
+// mayLackOrder reports whether most witnesses of the peer on disk lacked the order id when that log began, and still did when
+// they could first answer it, or at end. A witness that had lost its own log is no part of a majority before it has recovered,
+// and then has what the control room held at its start.
+func (c *checker) mayLackOrder(id string, disk *diskHistory, heldDisk int, end time.Duration) bool {
 	if disk == nil || disk.disk <= heldDisk {
 		return false
 	}
-	holderCount, totalCount := c.countWitnesses(disk.peer, func(witness *diskHistory) bool {
-		if witness.replacedAt <= disk.startedAt || witness.disk > 0 && c.findPreviousDisk(witness).replacedAt > disk.startedAt {
+	holdsOrder := func(witness *diskHistory, at time.Duration) bool {
+		if witness.replacedAt <= at || witness.disk > 0 && c.findPreviousDisk(witness).replacedAt > at {
 			return false
 		}
-		hasLostLog := witness.isRecovering(disk.startedAt) && !witness.mayBeIntact
-		return witness.holdsOrder(id, disk.startedAt) ||
-			hasLostLog && c.disks[[2]int{controlRoomIndex, 0}].holdsOrder(id, min(witness.startedAt, disk.startedAt))
+		hasLostLog := witness.isRecovering(at) && !witness.mayBeIntact
+		return witness.holdsOrder(id, at) || hasLostLog && c.disks[[2]int{controlRoomIndex, 0}].holdsOrder(id, min(witness.startedAt, at))
+	}
+	tallies := c.countWitnesses(disk.peer, disk.startedAt, end, func(witness *diskHistory) bool {
+		return holdsOrder(witness, disk.startedAt) || holdsOrder(witness, c.findFirstContact(disk.peer, witness.peer, disk.startedAt, end))
 	})
-	return 2*(totalCount-holderCount) > totalCount || disk.mayBeIntact && c.isOutsideAssumption(id, c.findPreviousDisk(disk), heldDisk)
+	return slices.ContainsFunc(tallies, func(t witnessTally) bool { return 2*(t.totalCount-t.matchCount) > t.totalCount }) ||
+		disk.mayBeIntact && c.mayLackOrder(id, c.findPreviousDisk(disk), heldDisk, end)
+}
+
+// findFirstContact returns the first time from start on at which two peers are on one side of the partition, or end if that is earlier.
+func (c *checker) findFirstContact(firstIndex, secondIndex int, start, end time.Duration) time.Duration {
+	first, second := c.peers[firstIndex], c.peers[secondIndex]
+	contactAt := max(start, end)
+	for _, period := range slices.Concat([]onlineInterval{{start, start}}, first.partitions, second.partitions) {
+		for _, at := range []time.Duration{period.start, period.end} {
+			if start <= at && at < contactAt && first.isPartitioned(at) == second.isPartitioned(at) {
+				contactAt = at
+			}
+		}
+	}
+	return contactAt
+}
+
+func (p *peerHistory) isPartitioned(at time.Duration) bool {
+	return slices.ContainsFunc(p.partitions, func(period onlineInterval) bool { return period.start <= at && at < period.end })
 }
 
 // canReachWitnesses reports whether all witnesses are online from start to end, or a majority that is not recovering.
 func (c *checker) canReachWitnesses(askingIndex int, start, end time.Duration) bool {
-	onlineCount, totalCount := c.countWitnesses(askingIndex, func(witness *diskHistory) bool { return witness.isOnline(start, end) })
-	return onlineCount == totalCount || c.hasServingMajority(askingIndex, start, end)
+	online := c.countWitnesses(askingIndex, start, end, func(witness *diskHistory) bool { return witness.isOnline(start, end) })
+	return !slices.ContainsFunc(online, func(t witnessTally) bool { return t.matchCount < t.totalCount }) || c.hasServingMajority(askingIndex, start, end)
+}
+
+func (c *checker) countServingWitnesses(askingIndex int, start, end time.Duration) []witnessTally {
+	return c.countWitnesses(askingIndex, start, end, func(witness *diskHistory) bool { return witness.isServing(start, end) })
+}
+
+func (d *diskHistory) isServing(start, end time.Duration) bool {
+	return d.isOnline(start, end) && !d.isRecovering(start)
 }
 
 func (c *checker) hasServingMajority(askingIndex int, start, end time.Duration) bool {
-	servingCount, totalCount := c.countWitnesses(askingIndex, func(witness *diskHistory) bool {
-		return witness.isOnline(start, end) && !witness.isRecovering(start)
-	})
-	return 2*servingCount > totalCount
+	return !slices.ContainsFunc(c.countServingWitnesses(askingIndex, start, end), witnessTally.lacksMajority)
 }
 
 // isImageUndetectable reports whether disk is an image, and no majority of the witnesses could reveal the work of disk number
@@ -70,11 +105,11 @@ func (c *checker) isImageUndetectable(observed event, disk *diskHistory, heldDis
 // lost theirs without having recovered. A witness that recovers copies the tokens of the others.
 func (c *checker) haveWitnessesLostTokens(askingIndex int, start, end time.Duration) bool {
 	for _, lost := range c.disks {
-		if lostAt := lost.replacedAt; isWitness(lost.peer, askingIndex) && start < lostAt && lostAt < end {
-			lostCount, totalCount := c.countWitnesses(askingIndex, func(witness *diskHistory) bool {
+		if lostAt := lost.replacedAt; start < lostAt && lostAt < end && c.mayBeWitness(lost.peer, askingIndex, start, end) {
+			tallies := c.countWitnesses(askingIndex, start, end, func(witness *diskHistory) bool {
 				return witness.disk > 0 && c.isInUse(witness, lostAt, lostAt) && lostAt < witness.confirmedAt
 			})
-			if 2*lostCount > totalCount {
+			if slices.ContainsFunc(tallies, witnessTally.hasMajority) {
 				return true
 			}
 		}
@@ -86,11 +121,16 @@ func (c *checker) haveWitnessesLostTokens(askingIndex int, start, end time.Durat
 // that preceded at. Without a witness since that start, every order but a setpoint without an expiry on the first disk may wait.
 func (c *checker) mayAwaitWitnesses(id string, disk *diskHistory, at time.Duration) bool {
 	order, startedAt := c.orders[id], disk.findLastStart(at)
-	isNew := min(c.issuedAt[id], c.signedAt[id]) >= max(disk.resumedAt, disk.datingStart) && c.issuedAt[id] <= max(at, c.signedAt[id])
+	newFrom := max(disk.resumedAt, disk.datingStart)
+	if c.signedAt[id] < newFrom && newFrom != never { // The start is dated by the upper end of the known time.
+		newFrom += startMargin
+	}
+	isNew := c.issuedAt[id] >= newFrom && c.issuedAt[id] <= max(at, c.signedAt[id])
 	if disk.disk > 0 && !isNew || order.OneShot && c.issuedAt[id] < startedAt+overtakingMargin {
 		return true
 	}
-	return (order.OneShot || c.expiresAt[id] != never || disk.disk > 0) && !c.hasRunningWitness(disk.peer, startedAt, at)
+	return (order.OneShot || c.expiresAt[id] != never || disk.disk > 0) &&
+		slices.ContainsFunc(c.countRunningWitnesses(disk.peer, startedAt, at), witnessTally.lacksMatch)
 }
 
 // postponeForWitnesses gives the consumer catchUpDeadline from when its peer can reach enough witnesses, if the order needs them.
@@ -151,7 +191,7 @@ func (c *checker) checkConfirmations() {
 				holders = append(holders, index)
 			}
 		}
-		if !canConfirm(holders, confirmation.Peer) {
+		if !c.canConfirm(holders, confirmation.Peer, confirmation.RequestedAt, confirmation.Time) {
 			c.reportViolation(ruleConfirmed, confirmation, "order %.8s is confirmed while the other holders are %v", confirmation.Entry.ID, holders)
 		}
 	}
@@ -169,12 +209,13 @@ func (c *checker) checkPrunedEntries(observed event) {
 				holders = append(holders, index)
 			}
 		}
-		if !canConfirm(holders, observed.Peer) {
+		if !c.canConfirm(holders, observed.Peer, 0, observed.Time) {
 			c.reportViolation(ruleDurable, observed, "order %.8s is pruned while it has spread only to %v", order.ID, holders)
 		}
 	}
 }
 
-func canConfirm(holders []int, askingIndex int) bool {
-	return len(holders) >= 2 && isWitness(slices.Min(holders), askingIndex)
+// canConfirm reports whether there are two holders, and one was a witness of the peer at some time from start to end.
+func (c *checker) canConfirm(holders []int, askingIndex int, start, end time.Duration) bool {
+	return len(holders) >= 2 && slices.ContainsFunc(holders, func(index int) bool { return c.mayBeWitness(index, askingIndex, start, end) })
 }

@@ -10,8 +10,9 @@ shift 3
 set -- go test -v -timeout 0 -run '^TestDeployment' . -executable "$program" -seed "$seed" -duration "$duration" \
 	-loads ordinary,harsh -peers 20 -fault-interval 3s -order-interval 1500ms "$@"
 cd "$(dirname "$0")"
-if [ "$(id -u)" -eq 0 ] && unshare --mount true 2>/dev/null; then
-	exec unshare --mount "$@" -power-loss # The mounts of the peers' volumes end with the namespace.
+if [ "$(id -u)" -eq 0 ] && unshare --mount --net true 2>/dev/null; then
+	# The mounts of the peers' volumes end with the namespace.
+	exec unshare --mount --net sh -c 'ip link set lo up && exec "$@"' sh "$@" -power-loss
 fi
-echo "$0: no power loss, which needs root and a mount namespace" >&2
+echo "$0: no power loss and no load radio, which need root and namespaces" >&2
 exec "$@"

@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	loadNames         = flag.String("loads", "harsh", "comma-separated loads of TestDeployment: flood, staggered, ordinary, harsh, migration")
+	loadNames         = flag.String("loads", "harsh", "comma-separated loads of TestDeployment: flood, staggered, ordinary, harsh, migration, radio")
 	oldExecutablePath = flag.String("old-executable", "", "absolute path of an earlier release, which TestDeployment adds to the fleet")
 	hasPowerLoss      = flag.Bool("power-loss", false, "give the peers of TestDeployment loop devices that lose unsynced writes; needs root")
 )
@@ -65,6 +65,8 @@ type deployment struct {
 	isFlood bool
 	// With isMigrating, system orders replace the witnesses, and two orders in three are compressed.
 	isMigrating bool
+	// With hasCell, two bases serve some stations by broadcast.
+	hasCell     bool
 	bridgeKinds []bridgeKind
 }
 
@@ -74,6 +76,7 @@ var loads = map[string]deployment{
 	"ordinary":  {},
 	"harsh":     {isHarsh: true},
 	"migration": {isHarsh: true, isMigrating: true},
+	"radio":     {isHarsh: true, hasCell: true},
 }
 
 // floodLink is the link of the last floodSlowPeerCount stations under the load "flood".
@@ -127,12 +130,16 @@ func (r *run) chooseFaultDelay(random *rand.Rand) time.Duration {
 
 func (r *run) executeDeployment(random *rand.Rand) {
 	r.createNetwork()
+	if r.deployment.hasCell {
+		r.createCell()
+	}
 	r.equipStations()
 	r.enrollOldDevices()
 	for _, p := range r.peers {
 		p.syncVolume()
 	}
 	r.startDevices()
+	r.waitForCell()
 	if !r.isFlood() {
 		r.startConsole()
 	}

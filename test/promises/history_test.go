@@ -24,6 +24,7 @@ const (
 	kindForged        eventKind = "forged"         // the response to an unauthorized order
 	kindSlowLink      eventKind = "slow_link"      // the peer's downlink is limited to DownlinkKbit
 	kindTunneled      eventKind = "tunneled"       // the peer has no UDP
+	kindInCell        eventKind = "in_cell"        // the peer is a station of a radio cell
 	kindDiskCap       eventKind = "disk_cap"       // the peer has storage.max_mib from now on; Detail may be capBelowHeads
 	kindOnline        eventKind = "online"         // the peer runs, with a working disk, in the main partition
 	kindOffline       eventKind = "offline"        // the fault in Detail begins

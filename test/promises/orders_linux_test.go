@@ -57,7 +57,7 @@ func (r *run) draftOrder(random *rand.Rand, authority generation, overrides ...f
 	drafted := order{number: r.fileCount.Add(1)}
 	drafted.path = fmt.Sprintf("orders/%d", drafted.number)
 	sizes := []int{16, 256, 256, 256, 1024, 1025, 1025 + random.IntN(maxPayloadSize-1025), maxPayloadSize}
-	if r.slowPeerCount > 0 && r.deployment == nil {
+	if r.slowPeerCount > 0 && r.deployment == nil || r.deployment != nil && r.deployment.hasCell {
 		sizes = slowPayloadSizes
 	}
 	now := time.Now().UTC().Truncate(time.Millisecond)

@@ -46,6 +46,8 @@ type peer struct {
 	port            *relayPort
 	client          *http.Client
 	isCapBelowHeads bool
+	// cellFlags are the further arguments of the daemon at a station of a radio cell.
+	cellFlags []string
 	// isRecorded is false for the dishonest devices.
 	isRecorded bool
 	disk       atomic.Int64
@@ -98,6 +100,7 @@ func (p *peer) startProcess() {
 	logFile, err := os.OpenFile(p.getArtifactPath(".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	p.run.requireSuccess(err)
 	command := exec.Command(p.executable, "run", "--data", p.directory, "--listen", p.port.listenAddress.String())
+	command.Args = append(command.Args, p.cellFlags...)
 	if p.run.deployment != nil && slices.Contains(p.run.listWitnessCandidates(), p) {
 		command.Args = append(command.Args, "--tunnel-listen", p.port.listenAddress.String())
 	}

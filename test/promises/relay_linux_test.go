@@ -36,6 +36,8 @@ type relayPort struct {
 	uplink, downlink  linkQueue
 	receivedBytes     map[*relayPort]int
 	isUDPBlocked      bool
+	// receivers get a copy of each packet, if this is the port of a cell's broadcasts.
+	receivers []*relayPort
 	// Packets flow between equal partitions. The main one is 0.
 	partition int
 	// canSendAcross and canReceiveAcross make a partition one-way.
@@ -100,7 +102,16 @@ func (r *relay) updatePorts(update func()) {
 func (r *relay) forwardPacket(source netip.AddrPort, to *relayPort, packet []byte) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	from := r.ports[source]
+	if to.receivers == nil {
+		r.transmitPacket(r.ports[source], to, packet)
+	}
+	for _, receiver := range to.receivers {
+		r.transmitPacket(r.ports[source], receiver, packet)
+	}
+}
+
+// transmitPacket needs the relay's mutex.
+func (r *relay) transmitPacket(from, to *relayPort, packet []byte) {
 	if from == nil || len(packet) == 0 || from.isUDPBlocked || to.isUDPBlocked {
 		return
 	}

@@ -297,6 +297,7 @@ func (r *run) recordFinalState() {
 		r.recordOldLogs()
 		r.waitForTunnels()
 		r.waitForLastList()
+		r.waitForCell()
 	}
 	if r.console != nil {
 		r.console.checkEvents()

@@ -238,3 +238,45 @@ func TestLateFaultExcusesNoReversalOnAnImage(t *testing.T) {
 		t.Errorf("%d reverted orders, expected 1", count)
 	}
 }
+
+// The station runs a command at 11 s, starts on an empty disk at 15 s, and gets a lower setpoint at 60 s.
+func TestUnsuppliedOrderExcusesALowerOneOnlyUntilItCanArrive(t *testing.T) {
+	for _, testCase := range []struct {
+		name string
+		// Two witnesses have the command from witnessSeconds on, and the new log from logSeconds on.
+		witnessSeconds, logSeconds int64
+		// partitioned are the peers that are cut off from 14 to 50 s.
+		partitioned    []int
+		violationCount int
+	}{
+		{"the witnesses lack it", 20, 70, nil, 0},
+		{"the witnesses have it", 14, 70, nil, 1},
+		{"it has arrived", 20, 30, nil, 1},
+		{"they have it before they can answer", 20, 70, []int{witnessCount}, 1},
+		{"they can answer in the partition", 55, 70, []int{1, 2, witnessCount}, 0},
+		{"they lack it after the partition", 55, 70, []int{witnessCount}, 0},
+	} {
+		lower, command := createCommand("lower", 9), createCommand("command", 10)
+		lower.OneShot = false
+		h := newStationHistory(lower, command)
+		for index, observed := range h.events {
+			if observed.Kind == kindFollowed && observed.Peer != controlRoomIndex && observed.Entry.ID == command.ID {
+				h.events[index].Time = time.Duration(testCase.witnessSeconds) * time.Second
+			}
+		}
+		h.handOut(11, command)
+		for _, index := range testCase.partitioned {
+			h.events = append(h.events, event{Kind: kindOffline, Peer: index, Time: 14 * time.Second, Detail: faultPartition},
+				event{Kind: kindOnline, Peer: index, Disk: index / witnessCount, Time: 50 * time.Second})
+		}
+		h.disk++
+		for _, kind := range []eventKind{kindDiskReplaced, kindStarted, kindResumed} {
+			h.addEvent(15, event{Kind: kind, Detail: diskEmpty})
+		}
+		h.appendToLog(testCase.logSeconds, command)
+		h.handOut(60, lower)
+		if count := h.countViolations(ruleReverted); count != testCase.violationCount {
+			t.Errorf("%s: %d reverted orders, expected %d", testCase.name, count, testCase.violationCount)
+		}
+	}
+}

@@ -92,7 +92,8 @@ func (p *peer) createMQTTServices() []*service {
 	p.run.requireSuccess(err)
 	examplesPath, err := filepath.Abs(filepath.Join(repositoryPath, "examples"))
 	p.run.requireSuccess(err)
-	host, port := p.port.listenAddress.Addr().String(), fmt.Sprint(p.port.listenAddress.Port())
+	// A witness accepts tunnels at listenAddress.
+	host, port := fmt.Sprintf("127.74.%d.1", p.index+1), fmt.Sprint(p.port.listenAddress.Port())
 	configurationPath := filepath.Join(p.bridge.directory, "mosquitto.conf")
 	p.run.requireSuccess(os.WriteFile(configurationPath, fmt.Appendf(nil, "listener %s %s\nuser %s\nallow_anonymous true\npersistence true\n"+
 		"persistence_location %s/\nautosave_on_changes true\nautosave_interval 1\nmax_queued_messages 0\n", port, host, account.Username, p.bridge.directory), 0o600))

@@ -32,15 +32,15 @@ func (r *run) getWitnesses() []*peer {
 }
 
 // replaceWitnesses follows docs/system-orders.md three times, whatever faults affect the fleet. With maxCandidateCount, it replaces
-// all witnesses, then one, and then two.
+// all witnesses, then one, and then two. The old ones are retired unless the next list is due before that is allowed.
 func (r *run) replaceWitnesses(random *rand.Rand) {
 	candidates, start := r.listWitnessCandidates(), time.Now()
 	firstOffset := min(witnessCount, len(candidates)-witnessCount)
 	var retirements sync.WaitGroup
 	defer retirements.Wait()
 	for count, offset := range []int{firstOffset, firstOffset + 1, len(candidates) - 1} {
-		sleepFor(r.ctx, r.duration*time.Duration(1+3*count)/10-time.Since(start))
-		retirements.Wait()
+		dueAt := start.Add(r.duration * time.Duration(1+3*count) / 10)
+		sleepFor(r.ctx, time.Until(dueAt))
 		outgoing, incoming := r.getWitnesses(), slices.Concat(candidates, candidates)[offset:][:witnessCount]
 		var issued order
 		r.waitUntil("the chain file has the latest rotation", r.duration+catchUpDeadline, func() (isIssued bool) {
@@ -48,9 +48,9 @@ func (r *run) replaceWitnesses(random *rand.Rand) {
 			return isIssued
 		})
 		r.publishOrder(random, issued)
-		r.waitForAppliedList(issued.ID, outgoing)
+		isApplied := r.waitForAppliedList(issued.ID, outgoing, dueAt.Add(3*r.duration/10))
 		for _, retired := range outgoing {
-			if retired.index != controlRoomIndex && !slices.Contains(incoming, retired) {
+			if isApplied && retired.index != controlRoomIndex && !slices.Contains(incoming, retired) {
 				retirements.Go(func() { retired.retireWitness(r.duration / 5) })
 			}
 		}
@@ -77,25 +77,26 @@ func (r *run) issueWitnessList(witnesses []*peer) (issued order, isIssued bool) 
 }
 
 // waitForAppliedList surveys the list id until each of required, and each other peer without a fault, has reported it as applied.
-func (r *run) waitForAppliedList(id string, required []*peer) {
+// It returns false at deadline.
+func (r *run) waitForAppliedList(id string, required []*peer, deadline time.Time) bool {
 	hasApplied := map[*peer]bool{}
-	r.waitUntil("the list "+id+" is applied", r.duration+catchUpDeadline, func() bool {
+	for sleepFor(r.ctx, statusInterval) {
 		pending := slices.DeleteFunc(slices.Clone(r.peers), func(p *peer) bool {
 			return hasApplied[p] || !slices.Contains(required, p) && !r.history.isOnline(p.index)
 		})
-		if len(pending) == 0 {
-			return true
+		if len(pending) == 0 || time.Now().After(deadline) {
+			return len(pending) == 0
 		}
 		requestedAt := time.Since(r.history.origin)
-		report, _, _ := r.tryCoverage(r.peers[controlRoomIndex], []string{id}, pending) // The loop repeats a failed survey.
+		report, _, _ := r.tryCoverage(r.peers[secondDeskIndex], []string{id}, pending) // The loop repeats a failed survey.
 		for _, p := range pending {
 			if state, _ := report.findState(p.index, id); state == resultApplied {
 				hasApplied[p] = true
 				p.recordEvent(event{Kind: kindListApplied, Entry: entry{ID: id}, RequestedAt: requestedAt})
 			}
 		}
-		return false
-	})
+	}
+	return false
 }
 
 // retireWitness stops a former witness for downtime. It returns as a station with an empty disk, so its tokens and heads are gone.
@@ -108,6 +109,9 @@ func (p *peer) retireWitness(downtime time.Duration) {
 }
 
 func (r *run) waitForLastList() {
+	if !r.deployment.isMigrating {
+		return
+	}
 	expected := r.getWitnesses()
 	r.waitForPeers("every peer has the last list of witnesses", func(p *peer) bool {
 		status, _ := p.getStatus(r.ctx)

@@ -147,10 +147,11 @@ type peerHistory struct {
 	actuations, actions                    []actuation
 	bridgeKind                             string
 	isRevoked, hasDiskCap, isCapBelowHeads bool
-	isTunneled                             bool
-	revokedAt                              time.Duration
-	downlinkKbit                           float64 // 0 unless the link is slow
-	zone                                   membership
+	// hasNarrowPath is true for a peer without UDP or in a radio cell.
+	hasNarrowPath bool
+	revokedAt     time.Duration
+	downlinkKbit  float64 // 0 unless the link is slow
+	zone          membership
 	// partitions are the periods in which the peer was outside the main partition.
 	partitions []onlineInterval
 	// listIndex is the index in witnessLists of the latest status.
@@ -309,8 +310,8 @@ func (c *checker) checkEvent(observed event) {
 		}
 	case kindPublished, kindReplayed, kindForged:
 		c.checkResponse(observed, disk)
-	case kindTunneled:
-		peer.isTunneled = true
+	case kindTunneled, kindInCell:
+		peer.hasNarrowPath = true
 	case kindSlowLink:
 		peer.downlinkKbit = observed.DownlinkKbit
 	case kindOnline:

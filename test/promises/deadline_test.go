@@ -74,8 +74,8 @@ func (c *checker) listObligations(disk *diskHistory, interval onlineInterval, ar
 		if arrivedAt, hasArrived := arrivals[id]; hasArrived && arrivedAt < interval.start {
 			continue
 		}
-		// A wiped third peer that fetches an old order does not make it live: a slow link or a tunnel cannot carry the whole backlog in liveDeadline.
-		isBacklog := (downlinkKbit > 0 || c.peers[disk.peer].isTunneled) && c.isHeldBefore(id, interval.start)
+		// A wiped third peer that fetches an old order does not make it live: a slow link, a tunnel or a cell cannot carry the whole backlog in liveDeadline.
+		isBacklog := (downlinkKbit > 0 || c.peers[disk.peer].hasNarrowPath) && c.isHeldBefore(id, interval.start)
 		if due, isDue := c.findObligation(id, interval, isBacklog); isDue {
 			obligations = append(obligations, due)
 		}

@@ -24,17 +24,18 @@ import (
 )
 
 var (
-	firstSeed      = flag.Uint64("seed", 1, "first seed")
-	seedCount      = flag.Uint64("seeds", 1, "number of seeds; -parallel limits how many run at a time")
-	peerCount      = flag.Int("peers", 8, "number of honest peers, 8 to 200")
-	slowPeerCount  = flag.Int("slow-peers", 0, "number of the honest peers, at most a quarter, that have NB-IoT or UHF links; limits payloads to 4 KiB")
-	failSlowPeers  = flag.Bool("fail-slow-peers", true, "apply the faults to the slow peers too, and not only to their neighbors")
-	duration       = flag.Duration("duration", 12*time.Second, "time during which faults begin and orders are issued")
-	faultInterval  = flag.Duration("fault-interval", 600*time.Millisecond, "time between faults")
-	orderInterval  = flag.Duration("order-interval", 400*time.Millisecond, "time between orders")
-	executablePath = flag.String("executable", "", "absolute path of the quorumcast program (default: build it)")
-	historyPattern = flag.String("histories", "", "glob pattern of the history.jsonl files that TestKeptHistories checks")
-	keepFiles      = flag.Bool("keep", false, "keep the history and the data directories of runs that pass, too")
+	firstSeed             = flag.Uint64("seed", 1, "first seed")
+	seedCount             = flag.Uint64("seeds", 1, "number of seeds; -parallel limits how many run at a time")
+	peerCount             = flag.Int("peers", 8, "number of honest peers, 8 to 200")
+	slowPeerCount         = flag.Int("slow-peers", 0, "number of the honest peers, at most a quarter, that have NB-IoT or UHF links; limits payloads to 4 KiB")
+	failSlowPeers         = flag.Bool("fail-slow-peers", true, "apply the faults to the slow peers too, and not only to their neighbors")
+	duration              = flag.Duration("duration", 12*time.Second, "time during which faults begin and orders are issued")
+	faultInterval         = flag.Duration("fault-interval", 600*time.Millisecond, "time between faults")
+	orderInterval         = flag.Duration("order-interval", 400*time.Millisecond, "time between orders")
+	executablePath        = flag.String("executable", "", "absolute path of the quorumcast program (default: build it)")
+	historyPattern        = flag.String("histories", "", "glob pattern of the history.jsonl files that TestKeptHistories checks")
+	maxReportedViolations = flag.Int("max-violations", 5, "number of violations that are printed for each rule and run")
+	keepFiles             = flag.Bool("keep", false, "keep the history and the data directories of runs that pass, too")
 )
 
 const (
@@ -43,9 +44,7 @@ const (
 	// These intervals are multiples of -order-interval.
 	rivalIntervalFactor        = 8
 	cancellationIntervalFactor = 10
-	// maxReportedViolations bounds the messages of one rule in one run.
-	maxReportedViolations = 5
-	repositoryPath        = "../.."
+	repositoryPath             = "../.."
 )
 
 // TestMain raises the default of -parallel on small machines, because the timelines mostly wait.
@@ -386,7 +385,7 @@ func (r *run) saveStatuses(t *testing.T) {
 func reportVerdict(t *testing.T, events []event, result verdict) {
 	violationCounts, eventCounts := map[string]int{}, map[eventKind]int{}
 	for _, found := range result.violations {
-		if violationCounts[found.rule]++; violationCounts[found.rule] <= maxReportedViolations {
+		if violationCounts[found.rule]++; violationCounts[found.rule] <= *maxReportedViolations {
 			t.Errorf("%s: %s", found.rule, found.message)
 		}
 	}

@@ -92,6 +92,11 @@ type diskHistory struct {
 	// datingStart is the last start before a status showed the time as known, which hasKnownTime records.
 	datingStart  time.Duration
 	hasKnownTime bool
+	// fenceTime is that of the latest status. moveFencedAt is the start that mayFenceForMove has last excused, or 0.
+	fenceTime    string
+	moveFencedAt time.Duration
+	// handedAt has the time of each order's latest handout to the default consumer.
+	handedAt map[string]time.Duration
 	// joinedGroupAt is when the device returned from another group, or 0.
 	joinedGroupAt time.Duration
 	// imageCreatedAt is never unless the disk is a restored image.
@@ -240,7 +245,7 @@ func (c *checker) getHistories(observed event) (*peerHistory, *diskHistory) {
 			peer: observed.Peer, disk: observed.Disk, seenAt: map[string]time.Duration{}, consumers: map[string]*consumerHistory{},
 			startedAt: never, resumedAt: never, recoveredAt: never, replacedAt: never, actuatedAt: map[string]time.Duration{},
 			imageCreatedAt: never, interruptedAt: map[string]time.Duration{}, decidedAfter: map[string]time.Duration{},
-			dishonestSeenAt: map[string]time.Duration{}, confirmedAt: never, isReportedApplied: map[string]bool{},
+			dishonestSeenAt: map[string]time.Duration{}, confirmedAt: never, isReportedApplied: map[string]bool{}, handedAt: map[string]time.Duration{},
 		}
 		for _, name := range []string{archiveConsumer, actuatorConsumer} {
 			c.disks[key].consumers[name] = &consumerHistory{map[string]int{}, map[string]bool{}, map[string]bool{}}
@@ -445,6 +450,13 @@ func (c *checker) checkStatus(observed event, disk *diskHistory) {
 		disk.datingStart = disk.findLastStart(observed.Time)
 		disk.hasKnownTime = !slices.Contains(observed.Status.Evidence.Awaited, "clock") && !slices.Contains(observed.Status.Problems, problem{problemDiskWriteFailed})
 	}
+	if fenceTime := observed.Status.Evidence.FenceTime; fenceTime != "" {
+		if disk.fenceTime != "" && fenceTime != disk.fenceTime && c.mayFenceForMove(disk, observed.Time) {
+			disk.moveFencedAt = disk.findLastStart(observed.Time)
+			disk.datingStart = disk.moveFencedAt
+		}
+		disk.fenceTime = fenceTime
+	}
 	if len(observed.Status.Evidence.Awaited) > 0 {
 		disk.awaitingTimes = append(disk.awaitingTimes, observed.Time)
 	}
@@ -532,6 +544,16 @@ func (c *checker) checkHandedOrder(observed event, peer *peerHistory, disk *disk
 	c.checkAuthentic(observed, order)
 	isRepeated := consumer.acknowledged[order.ID] || order.Attempt <= consumer.attempts[order.ID] && !consumer.isReturned[order.ID]
 	mayReturn := isZoneOrder(order) && !order.OneShot && len(peer.zone.certificateIDs) > 2 // Joining again is a fence.
+	if name == actuatorConsumer {
+		fencedAt := disk.moveFencedAt
+		if isRepeated && c.mayFenceForMove(disk, observed.Time) { // The handout can precede the status with the new fence.
+			fencedAt = disk.findLastStart(observed.Time)
+		}
+		if !order.OneShot && order.Attempt > 1 && disk.handedAt[order.ID] < fencedAt {
+			mayReturn, consumer.acknowledged[order.ID] = true, false
+		}
+		disk.handedAt[order.ID] = observed.Time
+	}
 	if isRepeated && !mayReturn || order.Unavailable != "" || order.Held != "" || !c.mayBeTargeted(observed, disk) {
 		c.reportViolation(ruleConsumer, observed, "%s received %+v after attempt %d, acknowledged %t",
 			name, order, consumer.attempts[order.ID], consumer.acknowledged[order.ID])

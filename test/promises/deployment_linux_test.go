@@ -157,7 +157,7 @@ func (r *run) executeDeployment(random *rand.Rand) {
 		repeat(r.faultInterval*consoleFaultIntervalFactor, r.console.restartProcess), repeat(*orderInterval*withheldIntervalFactor, r.console.withholdSignature),
 		repeat(r.faultInterval*groupChangeIntervalFactor, r.changeGroups), repeat(*orderInterval*zoneOrderIntervalFactor, r.publishZoneOrder))
 	if r.isFlood() {
-		actors = append(r.listOrderActors()[:2], r.injectFaults)
+		actors = append(actors[:2], r.injectFaults) // Those of plain and rival orders.
 	}
 	if r.deployment.isHarsh {
 		actors = append(actors, r.runCeremonies)

@@ -146,7 +146,8 @@ type witnessStatus struct {
 func (w witnessStatus) getIndex() int { return int(w.Address.Addr().As4()[2]) - 1 }
 
 type evidence struct {
-	Awaited []string `json:"awaited,omitzero"`
+	Awaited   []string `json:"awaited,omitzero"`
+	FenceTime string   `json:"fence_time,omitzero"`
 }
 
 type problem struct {

@@ -26,9 +26,10 @@ func (c *checker) collectWitnessLists(events []event) {
 	c.witnessLists, c.listPeriods = []witnessList{{indexes: []int{0, 1, 2}}}, map[int][]listPeriod{}
 	requestedAt := map[int]time.Duration{}
 	for _, observed := range events {
-		if observed.Kind == kindListSigned {
+		switch observed.Kind {
+		case kindListSigned:
 			c.witnessLists = append(c.witnessLists, witnessList{observed.Entry.ID, observed.Witnesses})
-		} else if observed.Kind == kindStatus {
+		case kindStatus:
 			periods := c.getListPeriods(observed.Peer)
 			if last, listIndex := &periods[len(periods)-1], c.findListIndex(observed); listIndex >= 0 && listIndex != last.listIndex {
 				last.end = observed.Time
@@ -112,6 +113,16 @@ func (c *checker) checkListDeadline(observed event) {
 	}
 }
 
+// mayFenceForMove reports whether the peer on disk has a later list in its log than it had at its last start, and could not register
+// that start with a majority of its witnesses. It then fences, because it cannot tell whether its disk is old.
+func (c *checker) mayFenceForMove(disk *diskHistory, at time.Duration) bool {
+	startedAt := disk.findLastStart(at)
+	periods := c.getListPeriods(disk.peer)
+	listIndex := periods[slices.IndexFunc(periods, func(period listPeriod) bool { return period.end >= startedAt })].listIndex
+	return slices.ContainsFunc(c.witnessLists[listIndex+1:], func(list witnessList) bool { return disk.holdsOrder(list.id, at) }) &&
+		(!disk.isOnline(startedAt+overtakingMargin, at) || !c.hasServingMajority(disk.peer, startedAt, at))
+}
+
 // checkAppliedList requires that a peer had a list at some time during the survey that reports it as applied.
 func (c *checker) checkAppliedList(observed event) {
 	isListed := func(period listPeriod) bool {
@@ -162,6 +173,44 @@ func TestCheckerJudgesListsOfWitnesses(t *testing.T) {
 		h.events = append(h.events, testCase.events...)
 		if count := h.countViolations(testCase.rule); count != testCase.violationCount {
 			t.Errorf("%s: %d violations of rule %q, expected %d", testCase.name, count, testCase.rule, testCase.violationCount)
+		}
+	}
+}
+
+// The station has acknowledged a setpoint at 12 s, and restarts at 20 s. It gets that setpoint again at each of handoutSeconds.
+func TestOnlyAMoveWithoutTheOldWitnessesRepeatsASetpoint(t *testing.T) {
+	for _, testCase := range []struct {
+		name                      string
+		hasList, areWitnessesAway bool
+		handoutSeconds            []int64
+		violationCount            int
+	}{
+		{"move without the old witnesses", true, true, []int64{50}, 0},
+		{"twice", true, true, []int64{50, 60}, 1},
+		{"the old witnesses serve", true, false, []int64{50}, 1},
+		{"no move", false, true, []int64{50}, 1},
+	} {
+		setpoint, list := createCommand("setpoint", 10), entry{ID: "list", Subject: witnessesSubject, Generation: 1}
+		setpoint.OneShot = false
+		h := newStationHistory(setpoint, list)
+		h.addEvent(10, event{Kind: kindListSigned, Entry: list, Witnesses: []int{4, 5, 6}})
+		h.appendToLog(11, setpoint)
+		if testCase.hasList {
+			h.appendToLog(21, list)
+		}
+		if testCase.areWitnessesAway {
+			h.interruptWitnesses(15)
+		}
+		h.addEvent(20, event{Kind: kindStarted})
+		h.addEvent(12, event{Kind: kindHanded, Entry: entry{ID: setpoint.ID, Attempt: 1}, Detail: archiveConsumer})
+		for index, seconds := range append([]int64{12}, testCase.handoutSeconds...) {
+			setpoint.Attempt = index + 1
+			for _, kind := range []eventKind{kindHanded, kindAcknowledged} {
+				h.addEvent(seconds, event{Kind: kind, Entry: setpoint, Detail: actuatorConsumer})
+			}
+		}
+		if count := h.countViolations(ruleConsumer); count != testCase.violationCount {
+			t.Errorf("%s: %d repeated setpoints, expected %d", testCase.name, count, testCase.violationCount)
 		}
 	}
 }

@@ -211,7 +211,7 @@ func TestSecondStartDatesTheFenceOnlyIfTheFirstLackedTheTime(t *testing.T) {
 		for _, kind := range []eventKind{kindDiskReplaced, kindStarted, kindResumed} {
 			h.addEvent(20, event{Kind: kind, Detail: diskEmpty})
 		}
-		h.addEvent(21, event{Kind: kindStatus, Status: peerStatus{Evidence: evidence{[]string{awaited}}}})
+		h.addEvent(21, event{Kind: kindStatus, Status: peerStatus{Evidence: evidence{Awaited: []string{awaited}}}})
 		h.addEvent(40, event{Kind: kindStarted})
 		h.addEvent(41, event{Kind: kindStatus})
 		h.appendToLog(42, command)

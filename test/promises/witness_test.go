@@ -126,7 +126,7 @@ func (c *checker) mayAwaitWitnesses(id string, disk *diskHistory, at time.Durati
 		newFrom += startMargin
 	}
 	isNew := c.issuedAt[id] >= newFrom && c.issuedAt[id] <= max(at, c.signedAt[id])
-	if disk.disk > 0 && !isNew || order.OneShot && c.issuedAt[id] < startedAt+overtakingMargin {
+	if (disk.disk > 0 || disk.moveFencedAt > 0) && !isNew || order.OneShot && c.issuedAt[id] < startedAt+overtakingMargin {
 		return true
 	}
 	return (order.OneShot || c.expiresAt[id] != never || disk.disk > 0) &&

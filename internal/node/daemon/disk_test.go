@@ -266,7 +266,8 @@ func TestWriteThatNeverReturnsShowsInStatus(t *testing.T) {
 		}
 		return nil
 	}}
-	station.start()
+	station.start().client.SkipsConfirmation = true
+	station.publishOrders(newOrder("pump", 0, nil)) // Otherwise the creation of the log could block, instead of an append.
 	isStarted.Store(true)
 	station.Call(func(now time.Duration, core *peer.Peer) { core.Publish(now, 0, newOrder("intake", 0, nil).File) })
 	// The journal's writer syncs too, so a blocked sync does not prove that the disk writer has begun.

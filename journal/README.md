@@ -83,6 +83,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [A cgroup for each attempt, and other platform conventions](handler-cgroups.md)
 - [Heads, lower orders and complete seals](heads.md)
 - [The last known wrong actions](last-wrong-actions.md)
+- [The fixes that were left to try](remaining-wrong-actions.md)
 - [The local API on the core's actuators](local-api-on-actuators.md)
 - [The migration to cursors](migration-to-cursors.md)
 - [The Modbus bridge](modbus-bridge.md)

@@ -31,6 +31,11 @@ The estimate was wrong in three ways:
 - It gave heads 150 lines, as if the existing reconciliation could carry them. They got a second reconciliation and a second index.
 - It assumed one actuator with one ID. Names, filters, views, retries and reports stayed, and they are most of `actuator`.
 
+## A later count
+
+The same files at 5eb892c2, by the rows above: 490, 3,580, 648, 1,177, 1,386, 1,998, 320 and 696, which is **10,295** lines. Floors, reservations, reported values and the replacement of witnesses have been added to them.
+Starts without sessions (`starts`, `witness/{carrier,future_fence}`) and `daemon/hardware_clock` add 1,198, and the migration 504.
+
 ## What could be deleted or merged
 
 The savings are estimates from the sizes of the functions. None was tried.

@@ -106,4 +106,6 @@ Without cell settings, the reports of `smoke` and a small `basin-flood`, and the
 - A change of base is twice its floor. Joins arrive at random, so they can use only 60% of the channel, and late ones repeat the replay. Slots that the base assigns, or a session that stations keep with the standby, would remove most of that.
 - The extended deadline assumes half the channel's rate, and a narrow cell carries 40% to 48%. A signed list of hashes for each large block would save 8% of the air time.
 - Twenty wiped stations have their orders within 3 minutes, but their fences need about 10, since each asks three witnesses.
+- A wiped station asks no witness until its replay has ended, so it does not know the time, and new commands wait (R310). With 100 orders of 1,000 bytes, one took 42 s (simulated, one seed), and up to 115 s in a real promise check.
+  Asking at once took 61 s on that seed. Asking only for the time and the registration first was not tried.
 - A command makes each station register again, which takes a quarter of a narrow channel for some minutes. Orders keep their deadlines.

@@ -34,3 +34,24 @@ func TestFullCellMeetsTheExtendedDeadline(t *testing.T) {
 	knownbug.ExpectFailure(t, "R291", findLateCellOrders(t, scenario.NewPublishEvent(5, "wired", 1, scenario.NewStream(1, 65536)),
 		scenario.NewPublishEvent(10, "wired", 6, scenario.NewStream(12, 128))))
 }
+
+func TestWipedCellStationRunsANewCommandDuringItsReplay(t *testing.T) {
+	t.Parallel()
+	stop, start := scenario.NewEvent(700, scenario.EventStop, "radio"), scenario.NewEvent(710, scenario.EventStart, "radio")
+	stop.Percent, start.Disk = 5, scenario.DiskEmpty
+	command := scenario.NewStream(1, 128)
+	command.OneShotPercent = 100
+	description := buildNarrowCell(false, scenario.NewPublishEvent(1, "wired", 10, scenario.NewStream(100, 1000)),
+		stop, start, scenario.NewPublishEvent(720, "wired", 1, command))
+	description.DurationSeconds = 1500
+	result := finishRun(t, newSimulation(t, description, Options{WorkerCount: 1}))
+	stations := result.FindGroup("radio")
+	if result.Violations != (checker.Violations{}) || stations.Undelivered > 0 {
+		t.Fatalf("violations %v and %d undelivered orders, expected none", result.Violations, stations.Undelivered)
+	}
+	var violation error
+	if stations.Small.Max > 30_000 {
+		violation = fmt.Errorf("the slowest new order takes %.0f ms, limit 30 s", stations.Small.Max)
+	}
+	knownbug.ExpectFailure(t, "R310", violation)
+}

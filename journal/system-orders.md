@@ -56,7 +56,7 @@ So a new witness records who has handed over, and for which order. A start count
 | Let any one old witness suffice | An image repeats a command if that witness had missed the last token |
 | Count the handover of a superseded order | An image repeats a command: under a tombstone, the lost disk had gone on with the old witnesses |
 | Count a majority, for the highest order only (chosen) | No repetition in those cases. An offline station fences if a later order, even with an equal list, gets no handover |
-| Old witnesses forward every later token | Not built. It would end R282 and that fence, but needs a withdrawal when the old witness moves again |
+| Old witnesses forward every later token | Built later; see below |
 
 A device may register after the handover. With its slot of the move 295 s away, its image repeated a command, so a command now advances the move to the slot of any registration.
 That allows up to 1,000 handshakes a second at a new witness, which is calculated and not measured. A device that cannot reach the new witnesses remains (R282).
@@ -69,6 +69,43 @@ A station that moves without an answer or a recorded handover reports that a hea
 
 **A wrong list above a missed one.** An unconfirmed start alternates between the highest order and up to four superseded lists. Taking any that answers revived a cancelled list during an ordinary outage, and skipped a command.
 So it takes one only if a majority of its witnesses has handed over to it. That statement is not signed by them: it prevents mistakes, but a listed device can lie. A list without a handover must still be published again (R280).
+
+## A handover is a relation, not an event
+
+The sections above treat a handover as one copy. But from then on two lists can confirm a start, and their majorities do not intersect. R282 was one of three ways to repeat a command through that.
+The others were found with this principle: an image that reaches only the old witnesses, of a disk that had moved without them, and a disk that left the group of the list. The first also repeated on real processes.
+
+| Option | Result |
+|---|---|
+| The old witnesses refuse all registrations after the handover | Not built. A list that the witnesses reach and the stations do not, as with private addresses, would leave every restarted station unconfirmed |
+| They forward tokens in the background | Not built. It leaves R282 open while the new list is down, and does not expose an image at the old list |
+| They repeat each read and store at a majority of the new list before they answer (chosen) | None of the three repeats, on 25 simulated seeds each |
+| The same, ended by any higher order | An image at the old witnesses repeated after a tombstone, and after a list for its group. So they now also ask such a list, but wait only 3 s, once a minute |
+
+The forwarding must be on disk before any handover is recorded, and must not begin for a wrong list. So a majority first gets the heads, then the witness saves, and then it sends the tokens.
+That is one sequence for every list, where moves and the lists of other groups had two. Tokens still go only to a list that targets the witness: a group's witness may be a metered gateway.
+The first version answered with the time from before the forward. While the list was down, that made a new command wait over a second on 6 of 25 seeds. The whole answer is now built afterwards.
+
+**The cost** is that a station which has not moved is unconfirmed while a majority of the new list is down, as all moved ones are. Its old witnesses see the same in two histories:
+the station was off, or it moved, ran the command and was restored. Only the new list knows which. A higher order ends that wait, since a dead list must not be final. After one, these two histories remain equal:
+
+1. The station was off. The new list died, and the administrators cancelled it.
+2. The station moved while it could not reach the old witnesses, and ran a command. The list died and was cancelled, and the image was restored.
+
+The mirror case is an image that reaches only the new list, across a partition that hides both the old witnesses and the higher order. Both are an image whose work no answering witness has recorded.
+
+**R280: a station ends where it would have, had it been online.** It would have taken any list that was the highest for a while and whose witnesses answered.
+So those witnesses state that, whether or not the old ones were alive to hand over, and every peer keeps, seals and offers all lists, however old.
+A list that was cancelled before its publication was never the highest. The former rule also revived a list that a later one had replaced by the station's own witnesses, and skipped a command.
+Refusing every list below one that had got a handover would strand a station under a successor that only witnesses reach. So only a return to a majority of the station's own witnesses refuses it.
+A station still tries only 16 superseded lists, and a listed device can still lie.
+
+**The review of the fix for R283.** On real processes the old heads arrived, also with kills during the handover. Its changed test is right: it stops the old witnesses as soon as the manual allows, and a fence makes a setpoint attempt 2.
+But the station then reported for a week that a head might be missing, and each restart of a witness took its `applied` back while that list was down. Both ends now record a handover of heads too.
+3,000 old heads of 18 kB on average took 52 s, in one run on a loaded machine with 20% loss.
+
+**Random histories** with two more steps, which cut the station off from either set of witnesses, failed in 5 of 200 simulated runs. In four the station had run the repeated commands while it reached no witness.
+In the fifth it fenced after a move without its old witnesses. The checker knows neither case, so those steps are not in the test.
 
 ## Measured
 

@@ -44,7 +44,8 @@ type systemCluster struct {
 	maxLatency time.Duration
 }
 
-func startSystemCluster(t *testing.T) *systemCluster {
+// startSystemCluster with areUnrelated enrolls the new witnesses with each other instead.
+func startSystemCluster(t *testing.T, areUnrelated bool) *systemCluster {
 	c := &systemCluster{
 		cluster: enrollCluster(t, 7+*systemStationCount), directory: t.TempDir(),
 		expected: map[*localcluster.Peer]map[string]record.Header{}, attempts: map[*localcluster.Peer]map[string][]uint32{},
@@ -57,23 +58,46 @@ func startSystemCluster(t *testing.T) *systemCluster {
 		station.Certificate = c.issueCertificate(station, "north")
 		requireSuccess(t, datadir.Directory(station.Directory).Install(datadir.Identity{DeviceKey: key, Certificate: station.Certificate, Chain: c.Network.Chain}, nil))
 	}
-	var addresses []string
-	for _, witness := range c.oldWitnesses {
-		socket, err := net.ListenPacket("udp", witness.Address)
-		requireSuccess(t, err)
-		witness.Address, addresses = socket.LocalAddr().String(), append(addresses, socket.LocalAddr().String())
-		requireSuccess(t, socket.Close())
+	oldConfig := c.renderWitnessConfig(c.oldWitnesses)
+	newConfig := oldConfig
+	if areUnrelated {
+		newConfig = c.renderWitnessConfig(c.newWitnesses)
 	}
-	config, err := datadir.RenderConfig(addresses, nil)
-	requireSuccess(t, err)
 	for _, peer := range slices.Concat(c.Peers[1:], c.Peers[:1]) {
+		config := oldConfig
+		if slices.Contains(c.newWitnesses, peer) {
+			config = newConfig
+		}
 		requireSuccess(t, os.WriteFile(datadir.Directory(peer.Directory).ConfigPath(), config, 0o600))
 		requireSuccess(t, peer.Start(newContext(t, liveDeadline)))
 	}
+	var err error
 	c.fleet, err = c.BuildRoster()
 	requireSuccess(t, err)
 	c.waitForEvidence(c.Peers...)
 	return c
+}
+
+// renderWitnessConfig assigns a port to each of witnesses, and returns a configuration that names them.
+func (c *systemCluster) renderWitnessConfig(witnesses []*localcluster.Peer) []byte {
+	var addresses []string
+	for _, witness := range witnesses {
+		socket, err := net.ListenPacket("udp", witness.Address)
+		requireSuccess(c.t, err)
+		witness.Address, addresses = socket.LocalAddr().String(), append(addresses, socket.LocalAddr().String())
+		requireSuccess(c.t, socket.Close())
+	}
+	config, err := datadir.RenderConfig(addresses, nil)
+	requireSuccess(c.t, err)
+	return config
+}
+
+func (c *systemCluster) formatNewWitnesses() string {
+	var entries []string
+	for _, witness := range c.newWitnesses {
+		entries = append(entries, witness.Certificate.Name+"@"+strings.Replace(witness.Address, "127.0.0.1:", "localhost:", 1))
+	}
+	return strings.Join(entries, "\n")
 }
 
 func (c *systemCluster) issueCertificate(station *localcluster.Peer, group string) *record.Certificate {
@@ -185,11 +209,11 @@ func (c *systemCluster) writeFile(name string, content []byte) string {
 }
 
 // publishSystemOrder drafts and publishes with the command line, and returns the path of the signed file.
-func (c *systemCluster) publishSystemOrder(subject, payload string) string {
+func (c *systemCluster) publishSystemOrder(subject, payload string, flags ...string) string {
 	c.t.Helper()
 	path := filepath.Join(c.directory, filepath.Base(subject))
-	runProgram(c.t, executable, "order", "create", "--chain", c.writeFile("chain", c.Network.Chain.Armor()), "--data", c.desk.Directory,
-		"--roster", c.writeFile("roster.csv", c.fleet.Encode()), "--subject", subject, "--payload", c.writeFile("payload", []byte(payload)), "--out", path)
+	runProgram(c.t, executable, append([]string{"order", "create", "--chain", c.writeFile("chain", c.Network.Chain.Armor()), "--data", c.desk.Directory,
+		"--roster", c.writeFile("roster.csv", c.fleet.Encode()), "--subject", subject, "--payload", c.writeFile("payload", []byte(payload)), "--out", path}, flags...)...)
 	content, err := os.ReadFile(path)
 	requireSuccess(c.t, err)
 	document, err := record.ParseDocument(content)
@@ -218,7 +242,7 @@ func (c *systemCluster) waitForSystemOrders(peers ...*localcluster.Peer) {
 
 func TestSystemOrdersReplaceAllWitnessesAndChangeGroupsUnderLoad(t *testing.T) {
 	t.Parallel()
-	c, north, south := startSystemCluster(t), []string{"north"}, []string{"south"}
+	c, north, south := startSystemCluster(t, false), []string{"north"}, []string{"south"}
 	offline, wiped, online := c.stations[0], c.stations[1], c.stations[1:]
 	var tasks sync.WaitGroup
 	ctx, cancel := context.WithCancel(t.Context())
@@ -235,16 +259,12 @@ func TestSystemOrdersReplaceAllWitnessesAndChangeGroupsUnderLoad(t *testing.T) {
 	tasks.Go(func() { c.runLoad(ctx) })
 	c.waitForLoad(6)
 
-	var entries []string
-	for _, witness := range c.newWitnesses {
-		entries = append(entries, witness.Certificate.Name+"@"+strings.Replace(witness.Address, "127.0.0.1:", "localhost:", 1))
-	}
 	for _, station := range c.stations {
 		reissued := c.issueCertificate(station, "south")
 		requireSuccess(t, c.fleet.Put(roster.Device{Certificate: *reissued, Issued: reissued, EarlierCertificates: []*record.Certificate{station.Certificate}}))
 	}
 	startedAt := time.Now()
-	paths := []string{c.publishSystemOrder(record.WitnessesSubject, strings.Join(entries, "\n")), c.publishSystemOrder(record.CertificateSubject, "roster")}
+	paths := []string{c.publishSystemOrder(record.WitnessesSubject, c.formatNewWitnesses()), c.publishSystemOrder(record.CertificateSubject, "roster")}
 	c.waitForSystemOrders(slices.Concat(c.Peers[:7], online)...)
 	t.Logf("%d peers have applied the system orders after %v", len(c.Peers)-1, time.Since(startedAt))
 	for _, witness := range c.oldWitnesses {

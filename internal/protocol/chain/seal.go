@@ -136,7 +136,7 @@ func (s *Synchronizer) lookUpSeal(sealer *record.Generation, entry record.SetEnt
 // isExpectedInSeal predicts whether the rotation to generation seals a held order, so that its page can be rebuilt.
 func (s *Synchronizer) isExpectedInSeal(order *orderset.Entry, generation uint32) bool {
 	windowStart := orderset.ComputeSealedWindowStart(s.chain.At(generation).Rotation)
-	if order.IssuedAt < windowStart && !s.config.Index.IsHead(order, orderset.AllTargets, windowStart, nil) {
+	if order.IssuedAt < windowStart && !order.IsWitnessList() && !s.config.Index.IsHead(order, orderset.AllTargets, windowStart, nil) {
 		return false
 	}
 	if order.Generation >= generation-1 {
@@ -159,10 +159,15 @@ func (s *Synchronizer) IsSealPendingAt(issuedAt int64) bool {
 }
 
 // ListRetainedOrders returns the held orders that a seal must list, newest first: those inside the retention window, and the
-// heads among the older ones.
+// heads and lists of witnesses among the older ones.
 func (s *Synchronizer) ListRetainedOrders() []*orderset.Entry {
 	index, windowStart := s.config.Index, s.getWindowStart()
 	heads := index.ListHeads(orderset.AllTargets, windowStart, s.GetValidity)
+	for list := range index.IterateWitnessLists(orderset.AllTargets, s.GetValidity) {
+		if list.IssuedAt < windowStart && !slices.Contains(heads, list) {
+			heads = append(heads, list)
+		}
+	}
 	slices.SortFunc(heads, func(a, b *orderset.Entry) int { return b.Key().Compare(a.Key()) })
 	return append(slices.Collect(index.Descending(orderset.Range{From: orderset.Key{IssuedAt: windowStart}, To: orderset.MaxKey})), heads...)
 }

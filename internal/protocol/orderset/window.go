@@ -106,20 +106,20 @@ func (l *OrderSet) GetKeptScope() Scope {
 // GetValidity is Config.GetValidity.
 func (l *OrderSet) GetValidity(entry *Entry) Validity { return l.config.GetValidity.apply(entry) }
 
-// IsKept reports whether entry is a head that this peer keeps. One from before the window stays until the order that has
-// displaced it has left the window too, since a fence needs the heads as they were at its time.
+// IsKept reports whether entry is a list of witnesses, or a head that this peer keeps. One from before the window stays until the
+// order that has displaced it has left the window too, since a fence needs the heads as they were at its time.
 func (l *OrderSet) IsKept(entry *Entry) bool {
 	issuedBefore := int64(AnyTime)
 	if entry.IssuedAt < l.windowStart {
 		issuedBefore = l.windowStart
 	}
-	return l.index.IsHead(entry, l.GetKeptScope(), issuedBefore, l.config.GetValidity)
+	return entry.IsWitnessList() || l.index.IsHead(entry, l.GetKeptScope(), issuedBefore, l.config.GetValidity)
 }
 
 // checkAge returns an error that wraps ErrTooOld for an order from before the window that this peer does not keep.
 func (l *OrderSet) checkAge(entry *Entry, origin Origin) error {
 	scope := l.GetKeptScope()
-	if scope.IsAll = scope.IsAll || origin == OriginPublish; entry.IssuedAt >= l.windowStart {
+	if scope.IsAll = scope.IsAll || origin == OriginPublish; entry.IssuedAt >= l.windowStart || entry.IsWitnessList() {
 		return nil
 	} else if !scope.Includes(entry) {
 		return ErrTooOld

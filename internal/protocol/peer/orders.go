@@ -222,6 +222,7 @@ func (p *Peer) requireSeals() {
 	}
 	index, scope := p.orderSet.Index(), p.getKeptScope()
 	kept := slices.Concat(index.ListHeads(scope, orderset.AnyTime, assumeListed), index.ListHeads(scope, p.orderSet.WindowStart(), assumeListed))
+	kept = slices.AppendSeq(kept, index.IterateWitnessLists(orderset.AllTargets, nil))
 	for _, entry := range append(kept, p.successors.ListHeaderOnly(scope)...) {
 		if p.chain.GetValidity(entry) == orderset.SealAwaited {
 			p.chain.RequireSeal(entry)

@@ -31,7 +31,7 @@ func (p *Peer) startSystemOrders(now time.Duration, state map[string][]byte) {
 		SaveState: p.saveState, ReadOrder: p.orderSet.Read, FetchBody: p.fetchPrunedOrder, VerifyCertificate: p.chain.VerifyCertificate,
 		DescribeListWait: p.witnesses.DescribeMove, OnListsChanged: p.handleListsChanged, OnCertificate: p.replaceCertificate,
 		GetEvidence: p.GetEvidence, OnHoldEnded: p.handleEvidenceChanged, CheckList: p.checkWitnessList, IterateLists: p.iterateWitnessLists,
-		ListOtherLists: p.listOtherWitnessLists,
+		ListHeads: p.listWitnessHeads, DescribeHandover: p.witnesses.DescribeHandover,
 	})
 	if current, _ := p.system.GetWitnessLists(); current != nil {
 		p.updateContacts(now)
@@ -40,34 +40,37 @@ func (p *Peer) startSystemOrders(now time.Duration, state map[string][]byte) {
 
 // iterateWitnessLists is system.Config.IterateLists.
 func (p *Peer) iterateWitnessLists(yield func(decision.Order) bool) {
-	index, targets := p.orderSet.Index(), p.config.Certificate.ListTargets()
-	entries := index.ListCurrent(orderset.NewSubject(record.WitnessesSubject), targets, record.MaxRank, p.chain.GetValidity)
-	for len(entries) > 0 {
-		highest := entries[len(entries)-1:]
-		if !yield(p.describeOrders(highest)[0].ToDecisionOrder()) {
+	for entry := range p.orderSet.IterateWitnessLists(p.config.Certificate.ListTargets()) {
+		if order := p.describeOrder(entry); !yield(order.ToDecisionOrder()) {
 			return
 		}
-		entries = index.ListLower(highest[0], targets, 0, p.chain.GetValidity)
 	}
 }
 
-// listOtherWitnessLists is system.Config.ListOtherLists.
-func (p *Peer) listOtherWitnessLists() (orders []decision.Order) {
+// listWitnessHeads is system.Config.ListHeads.
+func (p *Peer) listWitnessHeads() []actuator.Order {
 	if !p.heads.NeedsFleetHeads() {
 		return nil
 	}
-	scope := orderset.Scope{IsAll: true, Subjects: []string{record.WitnessesSubject}}
-	for _, order := range p.describeOrders(p.orderSet.Index().ListHeads(scope, orderset.AnyTime, p.chain.GetValidity)) {
-		orders = append(orders, order.ToDecisionOrder())
+	var entries []*orderset.Entry
+	for _, head := range p.ListHeads(orderset.Scope{IsAll: true, Subjects: []string{record.WitnessesSubject}}) {
+		entries = append(entries, &head.Entry)
 	}
-	for own := range p.iterateWitnessLists { // The move to the highest one includes a handover.
-		return slices.DeleteFunc(orders, func(order decision.Order) bool { return order.Rank == own.Rank })
+	for entry := range p.orderSet.Index().IterateWitnessLists(orderset.AllTargets, p.chain.GetValidity) {
+		if p.witnesses.IsHandedOver(entry.ID) {
+			entries = append(entries, entry)
+		}
 	}
-	return orders
+	return actuatorDevice{p}.convertOrders(p.describeOrders(entries))
 }
 
-// GetHandoverRecipients is system.Service.GetRecipients.
-func (p *Peer) GetHandoverRecipients() system.WitnessList { return p.system.GetRecipients() }
+// GetHandoverRecipients returns the witnesses of system.Service.ListHeadLists.
+func (p *Peer) GetHandoverRecipients() (recipients system.WitnessList) {
+	for _, list := range p.system.ListHeadLists() {
+		recipients = append(recipients, list.Witnesses...)
+	}
+	return recipients
+}
 
 // HasUnverifiedMove is witness.Service.HasUnverifiedMove.
 func (p *Peer) HasUnverifiedMove(now time.Duration) bool { return p.witnesses.HasUnverifiedMove(now) }
@@ -111,11 +114,11 @@ func (p *Peer) handleListsChanged(now time.Duration, isReplaced bool) {
 // GetContactEntries returns the configured addresses, of which an ordered list replaces the bootstrap ones, and the devices of the next list
 // and of the handovers.
 func (p *Peer) GetContactEntries() (witness.Entries, []witness.Candidate) {
-	entries, candidates, recipients := p.resolveContacts()
-	return entries, append(candidates, recipients...)
+	entries, candidates, _ := p.resolveContacts()
+	return entries, append(candidates, p.witnesses.ListRecipients()...)
 }
 
-func (p *Peer) resolveContacts() (entries witness.Entries, candidates, recipients []witness.Candidate) {
+func (p *Peer) resolveContacts() (entries witness.Entries, candidates []witness.Candidate, lists []witness.OrderedList) {
 	entries = p.config.ContactEntries
 	if entries.Bootstrap == nil && entries.Pinned == nil {
 		entries.Bootstrap, entries.Pinned = slices.Collect(slices.Chunk(p.config.Bootstrap, 1)), slices.Collect(slices.Chunk(p.config.Pinned, 1))
@@ -147,17 +150,22 @@ func (p *Peer) resolveContacts() (entries witness.Entries, candidates, recipient
 		}
 		return devices
 	}
-	candidates, recipients = resolveList(next), resolveList(p.system.GetRecipients())
+	candidates = resolveList(next)
+	for _, list := range p.system.ListHeadLists() {
+		if isOwn := list.Targets.Matches(p.config.Certificate.ListTargets()); len(list.Witnesses) > 0 {
+			lists = append(lists, witness.OrderedList{OrderID: list.OrderID, Devices: resolveList(list.Witnesses), IsOwn: isOwn})
+		}
+	}
 	maps.Copy(hostNames, entries.HostNames)
 	entries.HostNames = hostNames
-	return entries, candidates, recipients
+	return entries, candidates, lists
 }
 
 // updateContacts must follow each change of GetContactEntries.
 func (p *Peer) updateContacts(now time.Duration) {
-	entries, candidates, recipients := p.resolveContacts()
+	entries, candidates, lists := p.resolveContacts()
 	bootstrap, own := slices.Concat(entries.Bootstrap...), p.config.Certificate.ComputeFingerprint()
-	for _, c := range slices.Concat(candidates, recipients) {
+	for _, c := range slices.Concat(candidates, p.witnesses.ListRecipients()) {
 		if c.Fingerprint != own {
 			bootstrap = append(bootstrap, c.Addresses...)
 		}
@@ -178,9 +186,10 @@ func (p *Peer) updateContacts(now time.Duration) {
 		}
 		p.overlay.SetOwnAddresses(ownAddresses)
 	}
-	orderID, isSuperseded := p.system.GetNextOrder()
-	p.witnesses.SetCandidates(now, candidates, orderID, isSuperseded)
-	p.witnesses.SetRecipients(now, recipients)
+	current, next, isSuperseded := p.system.GetListOrders()
+	p.witnesses.SetList(current)
+	p.witnesses.SetCandidates(now, candidates, next, isSuperseded)
+	p.witnesses.SetLists(now, lists)
 	p.checkpoints.HandleContactsChanged(now)
 }
 
@@ -197,11 +206,17 @@ func (p *Peer) replaceCertificate(now time.Duration, certificate *record.Certifi
 	p.witnesses.HandleOwnCertificateChanged(now)
 }
 
-// offerWitnessList offers a new neighbor its list of witnesses if that has left the retention window. Only a witness would
-// supply it otherwise, and a device that lacks it may know none that still runs.
+// offerWitnessList offers a new neighbor its lists of witnesses that have left the retention window, down to the one that
+// this peer has applied. Only a witness would supply the highest otherwise, and a device that lacks it may know none that still runs.
 func (p *Peer) offerWitnessList(now time.Duration, l *link.Link) {
-	orders := p.ListSubjectOrders(record.WitnessesSubject, l.Certificate().ListTargets(), record.MaxRank)
-	if last := len(orders) - 1; last >= 0 && orders[last].IsComplete && orders[last].IssuedAt < p.orderSet.WindowStart() {
-		p.transfer.Offer(now, l, orders[last].ID)
+	applied, _, _ := p.system.GetListOrders()
+	listCount := 0
+	for order := range p.orderSet.IterateWitnessLists(l.Certificate().ListTargets()) {
+		if p.orderSet.IsStored(order.ID) && order.IssuedAt < p.orderSet.WindowStart() {
+			p.transfer.Offer(now, l, order.ID)
+		}
+		if listCount++; order.Rank() == applied || listCount > system.MaxFallbackCount {
+			return
+		}
 	}
 }

@@ -1,16 +1,15 @@
 package peer
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/system"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -183,63 +182,264 @@ func TestStationThatMissedAListGetsWitnessesDespiteItsSuccessor(t *testing.T) {
 }
 
 func TestStationThatMissedAListForItsGroupGetsWitnessesDespiteAWrongSuccessor(t *testing.T) {
-	runSystemTest(t, func(f *systemFleet) {
-		f.moveOnlinePeers(f.newWitnesses)
-		f.moveOnlinePeers(f.oldWitnesses)
-		f.station.host.Offline = true
-		f.spread(f.signList(buildWitnessList(f.newWitnesses), "north"))
-		setOffline(true, f.oldWitnesses...)
-		wrong := f.spread(f.signWrongList())
-		f.issue("dose", plainCommand)
-		f.Run(liveDeadline)
-		f.restartAsEnrolled()
-		f.waitForReceipt(wrong, survey.StateHeld, "another device answers", f.station)
-		var violation error
-		if !f.runUntilConfirmed(moveDeadline, f.station) {
-			violation = errors.New("the start waits for witnesses that are gone")
-		}
-		knownbug.ExpectFailure(f.t, "R280", violation)
-		f.waitForReceipt(f.spread(f.signList(buildWitnessList(f.newWitnesses), "north")), survey.StateApplied, "", f.station)
-		f.settle()
-		f.requireOutcome(nil, "dose: fenced")
-	})
-}
-
-func TestImageRepeatsNoCommandOfADiskThatCouldNotFollowTheHandover(t *testing.T) {
-	for name, test := range map[string]struct{ isMoveAwaited, areOldWitnessesStopped bool }{
-		"old witnesses stopped before the move": {false, true},
-		"old witnesses stopped after the move":  {true, true},
-		"old witnesses running":                 {false, false},
+	for name, test := range map[string]struct {
+		areLostBefore bool
+		signSuccessor func(*systemFleet) credentials.Order
+	}{
+		"old witnesses stopped at once": {false, (*systemFleet).signWrongList},
+		"old witnesses lost":            {true, (*systemFleet).signWrongList},
+		"old witnesses lost, tombstone": {true, (*systemFleet).signListTombstone},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSystemTest(t, func(f *systemFleet) {
-				restoreImage := f.takeDiskImage(f.station)
+				f.moveOnlinePeers(f.newWitnesses)
+				f.moveOnlinePeers(f.oldWitnesses)
 				f.station.host.Offline = true
-				order := f.moveOnlinePeers(f.newWitnesses)
-				setOffline(true, f.newWitnesses...)
+				setOffline(test.areLostBefore, f.oldWitnesses...)
+				f.spread(f.signList(buildWitnessList(f.newWitnesses), "north"))
+				setOffline(true, f.oldWitnesses...)
+				successor := f.spread(test.signSuccessor(f))
 				f.issue("dose", plainCommand)
+				f.Run(liveDeadline)
 				f.restartAsEnrolled()
-				f.Run(registrationDelay)
-				f.requireOutcome([]string{"dose"})
-				f.waitForReceipt(order, survey.StateHeld, "awaits new witnesses", f.station)
-				if setOffline(false, f.newWitnesses...); test.isMoveAwaited {
-					f.waitForReceipt(order, survey.StateApplied, "", f.station)
+				if f.requireDelivery(successor, liveDeadline, f.station); !f.runUntilConfirmed(moveDeadline, f.station) {
+					f.t.Fatal("the start waits for witnesses that are gone")
 				}
-				setOffline(test.areOldWitnessesStopped, f.oldWitnesses...)
-				restoreImage(f.relays...)
-				f.waitForReceipt(order, survey.StateApplied, "", f.station)
-				if f.settle(); test.isMoveAwaited || !test.areOldWitnessesStopped {
-					f.requireOutcome([]string{"dose"}, "dose: fenced")
-					return
-				}
-				var violation error
-				if len(f.station.actuator.actions) != 1 {
-					violation = fmt.Errorf("actions %q, expected the command once", f.station.actuator.actions)
-				}
-				knownbug.ExpectFailure(f.t, "R282", violation)
+				f.settle()
+				f.requireWitnesses(f.newWitnesses)
+				f.requireOutcome(nil, "dose: fenced")
 			})
 		})
 	}
+}
+
+// The witnesses reach the second list, and hand over to it. No station does, as with private addresses.
+func TestStationThatMissedAListGetsWitnessesDespiteASuccessorOutOfItsReach(t *testing.T) {
+	runSystemTest(t, func(f *systemFleet) {
+		f.station.host.Offline = true
+		missed := f.replaceWitnesses()
+		unreachable := f.addPeers(1, wiredClass)
+		unreachable[0].config.Bootstrap = listAddresses(f.newWitnesses)
+		f.enrollAnew(unreachable[0], f.relays...)
+		f.settle()
+		f.moveOnlinePeers(unreachable)
+		f.blockStationFrom(unreachable...)
+		f.restartAsEnrolled()
+		f.waitForReceipt(missed, survey.StateApplied, "", f.station)
+		f.requireWitnesses(f.newWitnesses)
+	})
+}
+
+// No neighbor of the station is in its group, and both lists have left the retention window before the rotation.
+func TestSupersededListOutlastsTheRetentionWindowAndARotation(t *testing.T) {
+	runSystemTest(t, func(f *systemFleet) {
+		signOldList := func(list system.WitnessList, age time.Duration) credentials.Order {
+			return f.signPlantOrder(string(list.Encode()), 0, record.Header{
+				Subject: record.WitnessesSubject, System: true, TargetGroups: []string{"north"}, IssuedAt: credentials.Epoch - age.Milliseconds(),
+			})
+		}
+		f.issue("open", record.Header{})
+		f.station.host.Offline = true
+		list, others := buildWitnessList(f.newWitnesses), f.peers[:len(f.peers)-1]
+		missed := signOldList(list, 3*orderset.Retention)
+		f.publishAt(missed, others...)
+		f.waitForReceipt(missed, survey.StateApplied, "", f.oldWitnesses...)
+		list[0].Address, list[1].Address = list[1].Address, list[0].Address
+		f.publishAt(signOldList(list, 2*orderset.Retention), others...)
+		f.settle()
+		f.rotateAtWithHeads(f.oldWitnesses[0])
+		if f.settle(); !f.relays[0].IsHeadKept(missed.ID) {
+			f.t.Error("IsHeadKept is false for the superseded list at a relay, expected true")
+		}
+		setOffline(true, f.oldWitnesses...)
+		f.Run(5 * time.Minute)
+		f.restartAsEnrolled()
+		f.Run(moveDeadline)
+		f.waitForReceipt(missed, survey.StateApplied, "", f.station)
+		f.requireWitnesses(f.newWitnesses)
+	})
+}
+
+// The station is enrolled with the second list. A tombstone keeps it from applying that, so both are above its saved rank.
+func TestOutageOfTheWitnessesRevivesNoListThatTheyHaveReplaced(t *testing.T) {
+	runSystemTest(t, func(f *systemFleet) {
+		f.station.host.Offline = true
+		f.moveOnlinePeers(f.newWitnesses)
+		f.moveOnlinePeers(f.oldWitnesses)
+		tombstone := f.spread(f.signListTombstone())
+		f.issue("dose", plainCommand)
+		f.Run(liveDeadline)
+		setOffline(true, f.oldWitnesses...)
+		f.restartAsEnrolled()
+		f.requireDelivery(tombstone, liveDeadline, f.station)
+		f.Run(4 * moveDeadline)
+		setOffline(false, f.oldWitnesses...)
+		f.Run(moveDeadline)
+		f.requireWitnesses(f.oldWitnesses)
+		f.requireOutcome([]string{"dose"})
+	})
+}
+
+// blockStationFrom drops the packets between the station and peers, which stay in reach of all others.
+func (f *systemFleet) blockStationFrom(peers ...*testPeer) {
+	f.Filter = func(from, to *virtualnet.Host, _ []byte) bool {
+		isEnd := func(p *testPeer) bool { return p.host == from || p.host == to }
+		return !isEnd(f.station) || !slices.ContainsFunc(peers, isEnd)
+	}
+}
+
+// handOverBeforeACommand moves all peers but the station, which is off from before that until after the command "dose".
+func (f *systemFleet) handOverBeforeACommand() (order credentials.Order, restoreImage func(pinned ...*testPeer)) {
+	restoreImage, f.station.host.Offline = f.takeDiskImage(f.station), true
+	order = f.moveOnlinePeers(f.newWitnesses)
+	f.issue("dose", plainCommand)
+	f.Run(liveDeadline)
+	return order, restoreImage
+}
+
+func TestImageRepeatsNoCommandOfADiskThatCouldNotFollowTheHandover(t *testing.T) {
+	for name, test := range map[string]struct{ isMoveAwaited, areOldWitnessesStopped, areWitnessesRestarted bool }{
+		"old witnesses stopped before the move": {false, true, false},
+		"old witnesses stopped after the move":  {true, true, false},
+		"old witnesses running":                 {false, false, false},
+		"all witnesses restarted":               {false, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSystemTest(t, func(f *systemFleet) {
+				order, restoreImage := f.handOverBeforeACommand()
+				for _, w := range slices.Concat(f.oldWitnesses, f.newWitnesses) {
+					if test.areWitnessesRestarted {
+						f.restart(w, f.relays...)
+					}
+				}
+				f.blockStationFrom(f.newWitnesses...)
+				f.restartAsEnrolled()
+				if !f.RunUntil(liveDeadline, func() bool { return len(f.station.actuator.actions) > 0 }) {
+					f.t.Fatal("no action, expected the command: the old witnesses reach the new ones")
+				}
+				if test.isMoveAwaited {
+					f.waitForReceipt(order, survey.StateHeld, "awaits new witnesses", f.station)
+					f.Filter = nil
+					f.waitForReceipt(order, survey.StateApplied, "", f.station)
+				}
+				setOffline(test.areOldWitnessesStopped, f.oldWitnesses...)
+				f.Filter = nil
+				restoreImage(f.relays...)
+				f.waitForReceipt(order, survey.StateApplied, "", f.station)
+				f.settle()
+				f.requireOutcome([]string{"dose"}, "dose: fenced")
+			})
+		})
+	}
+}
+
+func TestImageAtTheOldWitnessesRepeatsNoCommandOfADiskThatMovedWithoutThem(t *testing.T) {
+	for name, signSuccessor := range map[string]func(*systemFleet) credentials.Order{
+		"no successor": nil, "wrong list": (*systemFleet).signWrongList, "tombstone": (*systemFleet).signListTombstone,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSystemTest(t, func(f *systemFleet) {
+				order, restoreImage := f.handOverBeforeACommand()
+				f.blockStationFrom(f.oldWitnesses...)
+				f.restartAsEnrolled()
+				f.waitForReceipt(order, survey.StateApplied, "", f.station)
+				if f.settle(); signSuccessor != nil {
+					f.spread(signSuccessor(f))
+				}
+				f.requireOutcome([]string{"dose"})
+				f.blockStationFrom(f.newWitnesses...)
+				restoreImage(f.relays...)
+				f.settle()
+				f.requireOutcome([]string{"dose"}, "dose: fenced")
+			})
+		})
+	}
+}
+
+// The list has only the heads, so the disk fences when it moves. It then runs a new command.
+func TestImageAtTheOldWitnessesRepeatsNoCommandOfADiskThatMovedToTheListOfItsGroup(t *testing.T) {
+	runSystemTest(t, func(f *systemFleet) {
+		restoreImage := f.takeDiskImage(f.station)
+		f.station.host.Offline = true
+		order := f.spread(f.signList(buildWitnessList(f.newWitnesses), "north"))
+		f.waitForReceipt(order, survey.StateApplied, "", f.oldWitnesses...)
+		f.blockStationFrom(f.oldWitnesses...)
+		f.restartAsEnrolled()
+		f.waitForReceipt(order, survey.StateApplied, "", f.station)
+		f.issue("dose", plainCommand)
+		f.settle()
+		f.blockStationFrom(f.newWitnesses...)
+		restoreImage(f.relays...)
+		f.settle()
+		f.requireOutcome([]string{"dose"}, "dose: fenced")
+	})
+}
+
+// Without the new list, the old witnesses cannot tell the intact disk from the image of one that has moved and run the command.
+func TestCommandWaitsForTheListThatHasTheTokensOrForAHigherOrder(t *testing.T) {
+	for name, endOutage := range map[string]func(*systemFleet){
+		"list returns": func(f *systemFleet) { setOffline(false, f.newWitnesses...) },
+		"tombstone":    func(f *systemFleet) { f.spread(f.signListTombstone()) },
+		"old list":     func(f *systemFleet) { f.spread(f.signList(buildWitnessList(f.oldWitnesses))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSystemTest(t, func(f *systemFleet) {
+				_, restoreImage := f.handOverBeforeACommand()
+				setOffline(true, f.newWitnesses...)
+				f.restartAsEnrolled()
+				f.Run(registrationDelay)
+				f.issue("flush", record.Header{Subject: "filter", OneShot: true})
+				f.requireOutcome([]string{"flush"})
+				endOutage(f)
+				f.Run(moveDeadline)
+				f.requireOutcome([]string{"flush", "dose"})
+				setOffline(false, f.newWitnesses...)
+				f.Run(moveDeadline)
+				setOffline(true, f.oldWitnesses...)
+				restoreImage(f.relays...)
+				if f.Run(2 * moveDeadline); len(f.station.actuator.actions) != 2 {
+					f.t.Errorf("actions %q, expected each command once", f.station.actuator.actions)
+				}
+			})
+		})
+	}
+}
+
+// The image has the group north, whose list has the old witnesses' tokens. Its disk has run the command in the group south.
+func TestImageRepeatsNoCommandOfADiskThatLeftTheGroupOfTheList(t *testing.T) {
+	runSystemTest(t, func(f *systemFleet) {
+		restoreImage, groups := f.takeDiskImage(f.station), []string{"north"}
+		f.station.host.Offline = true
+		for _, w := range f.oldWitnesses {
+			groups = append(groups, record.FormatDeviceTarget(w.GetCertificate().Name))
+		}
+		slices.Sort(groups)
+		order := f.spread(f.signList(buildWitnessList(f.newWitnesses), groups...))
+		f.waitForReceipt(order, survey.StateApplied, "", f.oldWitnesses...)
+		f.issue("dose", plainCommand)
+		f.Run(liveDeadline)
+		f.enrolled = f.issueCertificate("south")
+		f.restartAsEnrolled()
+		f.settle()
+		f.requireOutcome([]string{"dose"})
+		setOffline(true, f.oldWitnesses...)
+		restoreImage(f.relays...)
+		f.waitForReceipt(order, survey.StateApplied, "", f.station)
+		f.settle()
+		f.requireOutcome([]string{"dose"}, "dose: fenced")
+	})
+}
+
+func TestRestartDoesNotUndoAHandoverToAListThatIsDown(t *testing.T) {
+	runSystemTest(t, func(f *systemFleet) {
+		order := f.spread(f.signList(buildWitnessList(f.newWitnesses), "south"))
+		f.waitForReceipt(order, survey.StateApplied, "", f.oldWitnesses...)
+		f.Run(time.Second)
+		setOffline(true, f.newWitnesses...)
+		f.restart(f.oldWitnesses[0], f.relays...)
+		f.settle()
+		f.waitForReceipt(order, survey.StateApplied, "", f.oldWitnesses[0])
+	})
 }
 
 func TestOutageOfTheWitnessesRevivesNoCancelledList(t *testing.T) {
@@ -363,13 +563,17 @@ func TestOldWitnessHoldsEachListForOtherDevicesUntilItHasHandedOver(t *testing.T
 }
 
 func TestStationReportsAMoveWithoutTheOldWitnesses(t *testing.T) {
-	for name, isHandedOver := range map[string]bool{"old witnesses lost": false, "handover": true} {
+	for name, test := range map[string]struct {
+		isHandedOver bool
+		groups       []string
+	}{"old witnesses lost": {}, "handover": {true, nil}, "handover of only the heads": {true, []string{"north"}}} {
+		isHandedOver := test.isHandedOver
 		t.Run(name, func(t *testing.T) {
 			runSystemTest(t, func(f *systemFleet) {
 				f.enrollUnrelatedWitnesses()
 				f.station.host.Offline = true
 				setOffline(!isHandedOver, f.oldWitnesses...)
-				order := f.signList(buildWitnessList(f.newWitnesses))
+				order := f.signList(buildWitnessList(f.newWitnesses), test.groups...)
 				if f.publishAt(order, f.relays...); isHandedOver {
 					f.waitForReceipt(order, survey.StateApplied, "", f.oldWitnesses...)
 				}

@@ -40,8 +40,8 @@ func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand
 		State: config.State, SaveState: p.saveState, Journal: config.Journal, WriteJournal: p.WriteJournal,
 		VerifySignature: config.VerifySignature, IsCaughtUp: p.isCaughtUp, IsOrderWaiting: p.isOrderAwaitingWitnesses,
 		OnEvidenceChanged: p.reportEvidence, OnMoveCompleted: p.wakeSystemOrders,
-		OnHandedOver: func(fingerprint record.DeviceFingerprint) { p.system.HandleHandedOver(fingerprint) },
-		Heads:        p.heads, PublicKeyCost: config.PublicKeyCost, GetTokenNote: p.actuators.EncodeFloors, OnTokenNote: p.actuators.MergeFloors,
+		OnRecipientsChanged: func(now time.Duration) { p.handleListsChanged(now, false) }, OnNamed: p.wakeSystemOrders,
+		Heads: p.heads, PublicKeyCost: config.PublicKeyCost, GetTokenNote: p.actuators.EncodeFloors, OnTokenNote: p.actuators.MergeFloors,
 		NeedsCheckpoint: func(now time.Duration, address netip.AddrPort) bool { return p.checkpoints.NeedsAnswer(now, address) },
 		BuildCheckpoint: func(now time.Duration) []byte { return p.checkpoints.BuildAnswer(now) },
 		OnCheckpoint: func(now time.Duration, address netip.AddrPort, signer *record.Certificate, builtAfter time.Duration, encoded []byte) {

@@ -10,7 +10,7 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// KindPage is the kind of a Page. It shares the range of package witness, which carries it.
+// KindPage is the kind of a Page and of a Forward. It shares the range of package witness, which carries it.
 const KindPage = wire.KindWitness + 0xf
 
 const (
@@ -40,6 +40,8 @@ func buildSignedMessage(network record.NetworkID, serial uint32, token Token) []
 	message := binary.BigEndian.AppendUint32(slices.Concat([]byte(tokenContext), network[:]), serial)
 	return append(binary.BigEndian.AppendUint64(message, uint64(token.Value)), token.Note...)
 }
+
+func (t Token) getSize() int { return len(t.Note) + len(t.Signature) + len(t.Certificate) }
 
 func (t Token) appendTo(encoded []byte) []byte {
 	encoded = append(wire.AppendLengthPrefixed(appendValues(encoded, t.Value), t.Note), t.Signature...)
@@ -76,18 +78,50 @@ type Request struct {
 	Floor, Seen int64
 	Token       *Token
 	Handovers   *Handovers
+	// List is the rank of the order that has made the receiver the sender's witness. It is zero for a configured one.
+	List record.Rank
 }
 
 // Append appends the encoding of r.
 func (r *Request) Append(encoded []byte) []byte {
-	return appendOptional(appendValues(encoded, r.Floor, r.Seen), r.Token, r.Handovers)
+	return appendOptional(appendValues(encoded, r.Floor, r.Seen), r.Token, r.Handovers, r.List)
 }
 
 // ReadRequest is the inverse of Request.Append. The result aliases the input of reader.
 func ReadRequest(reader *wire.Reader) Request {
 	r := Request{Floor: readValue(reader), Seen: readValue(reader)}
-	r.Token, r.Handovers = readOptional(reader)
+	r.Token, r.Handovers, r.List = readOptional(reader)
 	return r
+}
+
+// appendOptional appends a byte of flags, and then each argument that is not nil or zero.
+func appendOptional(encoded []byte, token *Token, handovers *Handovers, list record.Rank) []byte {
+	hasList := list != record.Rank{}
+	if encoded = append(encoded, wire.EncodeFlags(token != nil, handovers != nil, hasList)); token != nil {
+		encoded = token.appendTo(encoded)
+	}
+	if handovers != nil {
+		encoded = handovers.appendTo(encoded)
+	}
+	if hasList {
+		encoded = append(appendValues(encoded, int64(list.Generation), list.Version), list.ID[:]...)
+	}
+	return encoded
+}
+
+func readOptional(reader *wire.Reader) (token *Token, handovers *Handovers, list record.Rank) {
+	var hasToken, hasHandovers, hasList bool
+	if reader.Flags(&hasToken, &hasHandovers, &hasList); hasToken {
+		token = new(readToken(reader))
+	}
+	if hasHandovers {
+		handovers = readHandovers(reader)
+	}
+	if hasList {
+		list.Generation, list.Version = uint32(reader.Count(record.MaxGeneration)), readValue(reader)
+		copy(list.ID[:], reader.Bytes(len(list.ID)))
+	}
+	return token, handovers, list
 }
 
 // Status is the result of a Request. A receiver treats a value that it does not know like StatusUnavailable.
@@ -119,13 +153,13 @@ type Answer struct {
 
 // Append appends the encoding of a.
 func (a *Answer) Append(encoded []byte) []byte {
-	return appendOptional(append(encoded, byte(a.Status)), a.Later, a.Handovers)
+	return appendOptional(append(encoded, byte(a.Status)), a.Later, a.Handovers, record.Rank{})
 }
 
 // ReadAnswer is the inverse of Answer.Append. The result aliases the input of reader.
 func ReadAnswer(reader *wire.Reader) Answer {
 	a := Answer{Status: Status(reader.Byte())}
-	a.Later, a.Handovers = readOptional(reader)
+	a.Later, a.Handovers, _ = readOptional(reader)
 	return a
 }
 
@@ -133,9 +167,9 @@ func ReadAnswer(reader *wire.Reader) Answer {
 type Page struct {
 	IsRequest, IsLast bool
 	// IsHandover marks a page that nobody has requested, and the request that acknowledges it with its IsLast.
-	// OrderID is that of the list to which the sender of such a page moves.
-	IsHandover bool
-	OrderID    record.OrderID
+	// OrderID is that of the receiver's list. OmitsTokens means that the sender hands over only its heads.
+	IsHandover, OmitsTokens bool
+	OrderID                 record.OrderID
 	// FirstSerial is the lowest serial number that the page covers, and NextSerial that of the next page.
 	FirstSerial, NextSerial uint32
 	// SizeLimit is set in a request, and Tokens in its answer.
@@ -145,13 +179,14 @@ type Page struct {
 
 // Encode returns the body of a message of KindPage.
 func (p Page) Encode() []byte {
-	encoded := binary.BigEndian.AppendUint32([]byte{wire.EncodeFlags(p.IsRequest, p.IsLast, p.IsHandover)}, p.FirstSerial)
+	encoded := binary.BigEndian.AppendUint32([]byte{wire.EncodeFlags(p.IsRequest, p.IsLast, p.IsHandover, p.OmitsTokens)}, p.FirstSerial)
+	if p.IsHandover {
+		encoded = append(encoded, p.OrderID[:]...)
+	}
 	if p.IsRequest {
 		return binary.AppendUvarint(encoded, uint64(p.SizeLimit))
 	}
-	if encoded = binary.BigEndian.AppendUint32(encoded, p.NextSerial); p.IsHandover {
-		encoded = append(encoded, p.OrderID[:]...)
-	}
+	encoded = binary.BigEndian.AppendUint32(encoded, p.NextSerial)
 	for _, token := range p.Tokens {
 		encoded = token.appendTo(encoded)
 	}
@@ -161,16 +196,16 @@ func (p Page) Encode() []byte {
 // DecodePage is the inverse of Page.Encode. The result aliases body.
 func DecodePage(body []byte) (p Page, err error) {
 	reader := wire.NewReader(body)
-	reader.Flags(&p.IsRequest, &p.IsLast, &p.IsHandover)
-	if p.FirstSerial = reader.Uint32(); p.IsRequest {
+	reader.Flags(&p.IsRequest, &p.IsLast, &p.IsHandover, &p.OmitsTokens)
+	if p.FirstSerial = reader.Uint32(); p.IsHandover {
+		copy(p.OrderID[:], reader.Bytes(len(p.OrderID)))
+	}
+	if p.IsRequest {
 		p.SizeLimit = reader.Count(MaxPageSize)
 		return p, reader.Finish()
 	}
 	if p.NextSerial = reader.Uint32(); !p.IsLast && p.NextSerial <= p.FirstSerial {
 		reader.Fail()
-	}
-	if p.IsHandover {
-		copy(p.OrderID[:], reader.Bytes(len(p.OrderID)))
 	}
 	for reader.Len() > 0 {
 		p.Tokens = append(p.Tokens, readToken(reader))

@@ -12,9 +12,9 @@ import (
 //
 // Only a majority of the present list can show that a disk is the latest. A copy of a token shows nothing, since the device
 // may have registered again. So an answer stands in for a present witness only if that has handed over its table for this
-// very order, from which on the device registers with both lists. Every other start that moves, fences.
+// very order, from which on it forwards the device's tokens. Every other start that moves, fences.
 type Move struct {
-	OrderID record.OrderID
+	Order record.Rank
 	// IsSuperseded means that a higher order has let the device register with only the present list again.
 	IsSuperseded bool
 	// Witnesses has the keys of the present witnesses by serial number.
@@ -30,7 +30,8 @@ type Move struct {
 
 // SetMove must precede Advance.
 func (r *Registrar) SetMove(move Move) {
-	if move.OrderID != r.move.OrderID {
+	if move.Order != r.move.Order {
+		r.wasInForce = false
 		if clear(r.handedOver); !r.isConfirmed && r.phase == phaseReading {
 			clear(r.statuses) // A witness that is in both lists must state the handovers too.
 		}
@@ -38,44 +39,46 @@ func (r *Registrar) SetMove(move Move) {
 	r.move = move
 }
 
+// SetList takes the rank of the order that has named the present witnesses, or the zero rank.
+func (r *Registrar) SetList(rank record.Rank) { r.list = rank }
+
 func (r *Registrar) isCandidate(witness [32]byte) bool {
 	return slices.Contains(r.move.Candidates, witness)
 }
 
 func (r *Registrar) buildHandoverQuestion() *Handovers {
-	if r.isConfirmed || len(r.move.Witnesses) == 0 {
+	if r.isConfirmed || r.move.Order == (record.Rank{}) {
 		return nil
 	}
 	serials := slices.Sorted(maps.Keys(r.move.Witnesses))
-	return &Handovers{r.move.OrderID, serials[:min(len(serials), MaxHandoverCount)]}
+	return &Handovers{OrderID: r.move.Order.ID, Serials: serials[:min(len(serials), MaxHandoverCount)]}
 }
 
 func (r *Registrar) addHandovers(stated *Handovers) {
-	if stated != nil && stated.OrderID == r.move.OrderID {
-		for serial := range r.move.Witnesses {
-			r.handedOver[serial] = r.handedOver[serial] || slices.Contains(stated.Serials, serial)
+	if stated == nil || stated.OrderID != r.move.Order.ID {
+		return
+	}
+	r.wasInForce = r.wasInForce || stated.WasInForce
+	for serial := range r.move.Witnesses {
+		if slices.Contains(stated.Serials, serial) {
+			r.handedOver[serial] = r.handedOver[serial] || slices.Contains(stated.TokenSerials, serial)
 		}
 	}
 }
 
-// CountHandovers returns the number of present witnesses whose handover an answer of this round has stated, and how many of
-// those have not answered themselves.
-func (r *Registrar) CountHandovers() (count, unreadCount int) {
-	for serial, key := range r.move.Witnesses {
-		if r.handedOver[serial] {
-			if count++; !r.HasRead(key) {
-				unreadCount++
-			}
-		}
-	}
-	return count, unreadCount
+// CountHandovers returns the number of present witnesses whose handover an answer of this round has stated, and whether one
+// has stated Handovers.WasInForce.
+func (r *Registrar) CountHandovers() (count int, wasInForce bool) {
+	return len(r.handedOver), r.wasInForce
 }
 
 // NeedsFence reports whether a start has yet to read majority present witnesses, directly or through their handovers.
 func (r *Registrar) NeedsFence(majority int) bool {
 	readCount := r.CountAnswers()
-	if _, unreadCount := r.CountHandovers(); !r.move.IsSuperseded {
-		readCount += unreadCount
+	for serial, key := range r.move.Witnesses {
+		if r.handedOver[serial] && !r.HasRead(key) && !r.move.IsSuperseded {
+			readCount++
+		}
 	}
 	return !r.isConfirmed && r.baseValue != 0 && readCount < majority
 }

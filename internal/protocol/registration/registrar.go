@@ -19,6 +19,9 @@ import (
 // JournalKey is the key of the values of the device's latest tokens.
 const JournalKey = "token"
 
+// UnreadValue is the argument of Config.OnLaterToken for a start that moves without having read a majority of its witnesses.
+const UnreadValue = maxValue
+
 const (
 	// maxKnownCount limits Registrar.knownValues.
 	maxKnownCount = 16
@@ -97,8 +100,12 @@ type Registrar struct {
 	visitAt, dueAt time.Duration
 	roundBudget    wire.Budget
 	move           Move
-	// handedOver has the serial numbers in Move.Witnesses whose handover an answer of this round has stated.
+	// handedOver has the serial numbers in Move.Witnesses whose handover an answer of this round has stated, with true for one
+	// with tokens. wasInForce is Handovers.WasInForce of any such answer.
 	handedOver map[uint32]bool
+	wasInForce bool
+	// list is Request.List for the present witnesses.
+	list record.Rank
 }
 
 // NewRegistrar returns a Registrar that has begun the round of a start.
@@ -133,7 +140,7 @@ func (r *Registrar) beginRound(now, visitAt time.Duration) {
 	}
 	r.baseValue, r.latestValue = r.token.Value, max(r.latestValue, r.token.Value)
 	r.phase, r.nonce, r.statuses, r.writeAt = phaseReading, r.config.Random.Uint64(), nil, now
-	r.move.HasMajority, r.handedOver = false, map[uint32]bool{}
+	r.move.HasMajority, r.handedOver, r.wasInForce = false, map[uint32]bool{}, false
 	r.isStart, r.isStored, r.visitAt, r.dueAt, r.seenValues = false, false, visitAt, wire.Never, map[[32]byte]int64{}
 }
 
@@ -159,7 +166,7 @@ func (r *Registrar) Advance(now time.Duration, majority int, minValue int64) (de
 			return r.writeAt
 		}
 		if r.CountAnswers() < majority && r.NeedsFence(majority) {
-			r.config.OnLaterToken(now, maxValue, true)
+			r.config.OnLaterToken(now, UnreadValue, true)
 		}
 		r.writeToken(min(max(minValue, r.latestValue+1), maxValue))
 	}
@@ -220,7 +227,10 @@ func (r *Registrar) CountMissing(majority int) (count int, visitAt time.Duration
 // which would replace the evidence.
 func (r *Registrar) BuildRequest(witness [32]byte) (request Request, isNeeded bool) {
 	status, isRead := r.statuses[witness]
-	request = Request{Nonce: r.nonce, Floor: slices.Min(r.knownValues), Seen: r.baseValue}
+	request = Request{Nonce: r.nonce, Floor: slices.Min(r.knownValues), Seen: r.baseValue, List: r.list}
+	if r.isCandidate(witness) {
+		request.List = r.move.Order
+	}
 	if !isRead {
 		request.Handovers = r.buildHandoverQuestion()
 		return request, true

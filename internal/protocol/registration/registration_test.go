@@ -433,9 +433,11 @@ func FuzzMessages(f *testing.F) {
 	token := Token{Value: 7, Signature: bytes.Repeat([]byte{1}, ed25519.SignatureSize), Certificate: []byte("certificate")}
 	f.Add(Page{NextSerial: 2, Tokens: []Token{token, token}}.Encode())
 	f.Add(Page{IsHandover: true, IsLast: true, OrderID: record.OrderID{1}, Tokens: []Token{token}}.Encode())
-	f.Add((&Request{Token: &token, Handovers: &Handovers{record.OrderID{1}, []uint32{4, 5}}}).Append(nil))
+	f.Add((&Request{Token: &token, Handovers: &Handovers{record.OrderID{1}, []uint32{4, 5}, []uint32{5}, true}, List: record.Rank{Generation: 1}}).Append(nil))
+	f.Add(Forward{Serial: 3, Nonce: 4, Value: 6, Token: &token}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		checkRoundTrip(t, body, DecodePage)
+		checkRoundTrip(t, body, DecodeForward)
 		reader := wire.NewReader(body)
 		if request := ReadRequest(reader); reader.Finish() == nil && !reflect.DeepEqual(ReadRequest(wire.NewReader(request.Append(nil))), request) {
 			t.Fatalf("request %+v changes in a round trip", request)

@@ -43,9 +43,10 @@ type Table struct {
 	unchecked  []*entry
 	checkAt    time.Duration
 	checkCount int
-	// handovers is indexed by the serial number of the witness that has handed over its table.
-	handovers        map[uint32]record.OrderID
+	// handovers is indexed by journal key, and is true for one with tokens. syncWaiters wait for the next batch.
+	handovers        map[string]bool
 	unsavedHandovers []wire.JournalWrite
+	syncWaiters      []func()
 }
 
 type entry struct {
@@ -204,7 +205,7 @@ func (t *Table) isExcluded(token Token) bool {
 func (t *Table) NextDeadline() time.Duration { return min(t.getBatchTime(), t.checkAt) }
 
 func (t *Table) getBatchTime() time.Duration {
-	if t.isWriting || len(t.unsaved)+len(t.unsavedHandovers) == 0 {
+	if t.isWriting || len(t.unsaved)+len(t.unsavedHandovers)+len(t.syncWaiters) == 0 {
 		return wire.Never
 	}
 	return t.batchAt
@@ -220,9 +221,21 @@ func (t *Table) WriteBatch(now time.Duration) {
 		e.isUnsaved = false
 		writes[index] = wire.JournalWrite{Key: TableKeyPrefix + strconv.FormatUint(uint64(e.serial), 10), Value: t.encodeEntry(e)}
 	}
-	writes = append(writes, t.unsavedHandovers...)
-	t.unsaved, t.unsavedHandovers, t.isWriting, t.batchAt = nil, nil, true, now+minBatchInterval
-	t.writeJournal(func(now time.Duration, err error) { t.finishBatch(now, batch, err) }, writes...)
+	handovers, waiters := t.unsavedHandovers, t.syncWaiters
+	t.unsaved, t.unsavedHandovers, t.syncWaiters, t.isWriting, t.batchAt = nil, nil, nil, true, now+minBatchInterval
+	onSynced := func(now time.Duration, err error) {
+		if t.finishBatch(now, batch, err); err != nil {
+			t.unsavedHandovers, waiters = append(handovers, t.unsavedHandovers...), nil
+		}
+		for _, waiter := range waiters {
+			waiter()
+		}
+	}
+	if writes = append(writes, handovers...); len(writes) == 0 { // The waiters have arrived during the previous batch.
+		onSynced(now, nil)
+	} else {
+		t.writeJournal(onSynced, writes...)
+	}
 }
 
 func (t *Table) encodeEntry(e *entry) []byte {
@@ -268,7 +281,7 @@ func (t *Table) BuildPage(request Page) Page {
 	index, _ := t.findIndex(request.FirstSerial)
 	for _, e := range t.entries[index:] {
 		t.checkToken(e)
-		if size += len(e.token.Note) + len(e.token.Signature) + len(e.token.Certificate); size > request.SizeLimit && len(page.Tokens) > 0 {
+		if size += e.token.getSize(); size > request.SizeLimit && len(page.Tokens) > 0 {
 			page.NextSerial = e.serial
 			return page
 		}
@@ -279,7 +292,8 @@ func (t *Table) BuildPage(request Page) Page {
 }
 
 // MergePage keeps the tokens of another witness that are later than its own, and that their devices have signed.
-func (t *Table) MergePage(page Page) {
+// It returns the size of those that it has had to verify.
+func (t *Table) MergePage(page Page) (verifiedSize int) {
 	for _, token := range page.Tokens {
 		claimed, err := record.DecodeCertificate(token.Certificate)
 		if err != nil {
@@ -288,9 +302,10 @@ func (t *Table) MergePage(page Page) {
 		e := t.findEntry(claimed.Serial)
 		if t.checkToken(e); token.Value > e.token.Value {
 			signer, _, err := t.authority.VerifyCertificate(token.Certificate)
-			if err == nil && t.authority.isSignedBy(signer, token) {
+			if verifiedSize += token.getSize(); err == nil && t.authority.isSignedBy(signer, token) {
 				t.setToken(e, token)
 			}
 		}
 	}
+	return verifiedSize
 }

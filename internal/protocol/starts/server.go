@@ -76,7 +76,7 @@ type Config struct {
 	// DeriveKey and DeriveAnswerKey take one public-key operation each.
 	DeriveKey       func(station *record.Certificate) (Key, error)
 	DeriveAnswerKey func(sharedKey Key, ephemeralKey [32]byte) (Key, error)
-	// Serve calls reply at most once, possibly after a sync. It returns its number of public-key operations.
+	// Serve calls reply at most once, possibly after a sync. Answer.HeldFor is its own delay. It returns its number of public-key operations.
 	Serve      func(now time.Duration, sender *record.Certificate, request *Request, reply func(Answer)) (operationCount float64)
 	SendSignal func(to netip.AddrPort, signal []byte)
 }
@@ -367,7 +367,7 @@ func (s *Server) serve(j *job) (operationCount float64) {
 	}
 	heldFor := s.now - j.receivedAt
 	return operationCount + packetCost + s.config.Serve(s.now, sender, &j.Request, func(answer Answer) {
-		answer.HeldFor, answer.IsBusy = heldFor, answer.IsBusy || heldFor >= minBusyDelay || s.IsBusy()
+		answer.HeldFor, answer.IsBusy = answer.HeldFor+heldFor, answer.IsBusy || heldFor >= minBusyDelay || s.IsBusy()
 		s.send(j, &answer, &s.uplinkBudget)
 	})
 }

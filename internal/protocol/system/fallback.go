@@ -8,15 +8,15 @@ import (
 )
 
 const (
-	// maxFallbackCount limits the superseded lists that are tried.
-	maxFallbackCount = 4
+	// MaxFallbackCount limits the superseded lists that are tried.
+	MaxFallbackCount = 16
 	// The time for each list doubles between these limits after every pass, so that a slow link finishes a move too.
 	minAttemptTime = 45 * time.Second
 	maxAttemptTime = 12 * time.Minute
 )
 
 // fallback alternates between the highest order and the lists that it has superseded, while no witnesses confirm a start.
-// They may have moved to one of those while the device was offline. Package witness takes such a list only if they have.
+// One of those may have replaced them while the device was offline. Package witness takes such a list only if it was in force.
 type fallback struct {
 	// index is 0 for the highest order, and counts the superseded lists downward.
 	index               int
@@ -28,7 +28,7 @@ func (s *Service) selectFallback(now time.Duration, highest record.Rank) (rank r
 	var ranks []record.Rank
 	if evidence := s.config.GetEvidence(now); !evidence.IsConfirmed && !evidence.IsStartAwaited {
 		for order := range s.config.IterateLists {
-			if !order.Rank.IsAbove(s.witnesses.applied.rank) || len(ranks) == maxFallbackCount {
+			if !order.Rank.IsAbove(s.witnesses.applied.rank) || len(ranks) == MaxFallbackCount {
 				break
 			} else if highest.IsAbove(order.Rank) && order.IsComplete && order.Kind != decision.KindTombstone && !order.IsSealAwaited {
 				ranks = append(ranks, order.Rank)
@@ -54,7 +54,7 @@ func (s *Service) selectFallback(now time.Duration, highest record.Rank) (rank r
 	return ranks[f.index-1], true
 }
 
-// GetNextOrder identifies the order of the second result of GetWitnessLists.
-func (s *Service) GetNextOrder() (id record.OrderID, isSuperseded bool) {
-	return s.witnesses.due.rank.ID, s.witnesses.due.isSuperseded
+// GetListOrders identifies the orders of the results of GetWitnessLists.
+func (s *Service) GetListOrders() (current, next record.Rank, isNextSuperseded bool) {
+	return s.witnesses.applied.rank, s.witnesses.due.rank, s.witnesses.due.isSuperseded
 }

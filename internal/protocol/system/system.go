@@ -54,15 +54,17 @@ type Config struct {
 	VerifyCertificate func(*record.Certificate) error
 	// IterateLists yields the stored orders of record.WitnessesSubject for this device by descending rank, even superseded ones.
 	IterateLists iter.Seq[decision.Order]
-	// ListOtherLists returns by ascending rank the heads of record.WitnessesSubject, for any targets, except this device's own.
-	// It returns none unless the device keeps the heads of all targets.
-	ListOtherLists func() []decision.Order
+	// ListHeads returns by ascending rank the heads of record.WitnessesSubject, for any targets, and the former ones that have
+	// got this peer's handover. It returns none unless the device keeps the heads of all targets.
+	ListHeads func() []actuator.Order
+	// DescribeHandover returns what the handover to an element of ListHeadLists waits for, or "".
+	DescribeHandover func(record.OrderID) string
 	// CheckList refuses a list that does not suit this device.
 	CheckList func(WitnessList) error
 	// DescribeListWait returns what the second result of GetWitnessLists waits for, or "" if it may replace the first.
 	DescribeListWait func() string
 
-	// OnListsChanged reports a change of GetWitnessLists or GetRecipients. isReplaced means that the list in force has changed.
+	// OnListsChanged reports a change of GetWitnessLists or ListHeadLists. isReplaced means that the list in force has changed.
 	OnListsChanged func(now time.Duration, isReplaced bool)
 	OnCertificate  func(now time.Duration, certificate *record.Certificate)
 	// OnHoldEnded reports that IsHoldingOrders has become false.
@@ -78,8 +80,8 @@ type Service struct {
 	deadline              time.Duration
 	isHoldingOrders       bool
 	fallback              fallback
-	handovers             []*handover
-	recipients            WitnessList
+	// reportedLists is ListHeadLists as of the latest Config.OnListsChanged.
+	headLists, reportedLists []*HeadList
 }
 
 // subject is the state of one subject of system orders.
@@ -142,7 +144,7 @@ func (s *Service) HandleTimer(now time.Duration) {
 			s.advanceSubject(now, sub)
 		}
 	}
-	s.advanceHandovers(now)
+	s.advanceHeadLists(now)
 	wasHolding, due := s.isHoldingOrders, &s.certificate.due
 	isApplying := due.rank != (record.Rank{}) && due.err == nil && s.certificate.retryAt <= due.since
 	if s.isHoldingOrders = isApplying || s.awaitsCertificateBody(now); wasHolding && !s.isHoldingOrders {
@@ -330,17 +332,16 @@ func (s *Service) GetReceipt(now time.Duration, order *actuator.Order) (state su
 	if order.Subject == s.certificate.name {
 		sub = &s.certificate
 	}
-	handoverWait, hasHandover := s.describeHandover(order.Rank.ID)
+	headList := s.findHeadList(order.Rank.ID)
+	handoverWait, isTargeted := s.describeHandover(headList), order.Targets.Matches(s.config.Certificate.ListTargets())
 	switch isApplied := order.Rank == sub.applied.rank; {
-	case handoverWait != "":
+	case handoverWait != "" && order.Rank != sub.due.rank:
 		return survey.StateHeld, handoverWait
 	case isApplied && sub == &s.certificate && !s.usesOrderedCertificate():
 		return survey.StateSkipped, "'device install' has replaced this certificate"
-	case isApplied:
+	case isApplied, headList != nil && !isTargeted:
 		return survey.StateApplied, ""
-	case hasHandover && !order.Targets.Matches(s.config.Certificate.ListTargets()):
-		return survey.StateApplied, ""
-	case !order.Targets.Matches(s.config.Certificate.ListTargets()):
+	case !isTargeted:
 		return survey.StateUntargeted, ""
 	case order.IsInvalid:
 		return survey.StateHeld, string(actuator.ReasonUnsealed)
@@ -394,9 +395,9 @@ func (s *Service) ListUnapplied() (orders []Unapplied) {
 			orders = append(orders, Unapplied{due.rank.ID, sub.name, state, reason, due.since})
 		}
 	}
-	for _, h := range s.handovers {
-		if wait := h.describeWait(); wait != "" {
-			orders = append(orders, Unapplied{h.id, s.witnesses.name, survey.StateHeld, wait, h.since})
+	for _, h := range s.headLists {
+		if wait := s.describeHandover(h); wait != "" && h.OrderID != s.witnesses.due.rank.ID {
+			orders = append(orders, Unapplied{h.OrderID, s.witnesses.name, survey.StateHeld, wait, h.since})
 		}
 	}
 	return orders

@@ -218,12 +218,19 @@ func (s *Service) updateAnswer(now time.Duration, w *contact) (answer fence.Answ
 }
 
 func (s *Service) handlePage(now time.Duration, l *link.Link, body []byte) error {
+	if registration.IsForward(body) {
+		message, err := registration.DecodeForward(body)
+		if err == nil {
+			s.handleForward(now, l, message)
+		}
+		return err
+	}
 	page, err := registration.DecodePage(body)
 	switch w := s.contacts.findByLink(l); {
 	case err != nil:
 		return err
 	case page.IsHandover:
-		s.handleHandoverPage(now, l, page, len(body))
+		s.handleHandoverPage(now, l, page)
 	case page.IsRequest:
 		s.servePage(now, l, page)
 	case w != nil && w.exchange.pageRequest.sentCount > 0 && page.FirstSerial == w.exchange.nextSerial:

@@ -43,9 +43,10 @@ type Candidate struct {
 // move is the registration at the next list. It uses links, since the handshake proves each candidate's key and address
 // without a change of the directory, and compares the chains.
 type move struct {
-	orderID record.OrderID
-	// A superseded list is taken only once isHandedOver: a majority of the present witnesses has moved to it.
-	isSuperseded, isHandedOver bool
+	order record.Rank
+	// A superseded list is taken only once wasInForce: one of its witnesses has stated registration.Handovers.WasInForce.
+	// This device would then have taken it if it had been online.
+	isSuperseded, wasInForce bool
 	// hasOldRecords means that a present witness has confirmed this start, has answered, or has handed over for this order.
 	hasOldRecords bool
 	// candidates omits this peer.
@@ -70,12 +71,14 @@ type candidate struct {
 	asked     registration.Request
 	nonce     uint64
 	keptUntil time.Duration
-	handover  handover
 }
+
+// SetList takes the rank of the order that has named this peer's witnesses, or the zero rank.
+func (s *Service) SetList(rank record.Rank) { s.start.registrar.SetList(rank) }
 
 // SetCandidates begins the registration at the next list, or only updates its addresses. An empty list ends it.
 // The overlay must have their addresses among its bootstrap peers.
-func (s *Service) SetCandidates(now time.Duration, list []Candidate, orderID record.OrderID, isSuperseded bool) {
+func (s *Service) SetCandidates(now time.Duration, list []Candidate, order record.Rank, isSuperseded bool) {
 	s.wakeAt(now)
 	if len(list) == 0 {
 		s.move = nil
@@ -84,7 +87,7 @@ func (s *Service) SetCandidates(now time.Duration, list []Candidate, orderID rec
 	} else if s.move == nil {
 		s.beginMove(now)
 	}
-	s.move.orderID, s.move.isSuperseded = orderID, isSuperseded
+	s.move.order, s.move.isSuperseded = order, isSuperseded
 	for _, update := range list {
 		index := slices.IndexFunc(s.move.candidates, func(c *candidate) bool { return c.Fingerprint == update.Fingerprint })
 		switch {
@@ -124,7 +127,7 @@ func (s *Service) hastenMove(now time.Duration) {
 
 // omitCandidates removes from the overlay's bootstrap peers the addresses that only the next list or a recipient has.
 func (s *Service) omitCandidates(configured []overlay.Contact) []overlay.Contact {
-	if s.move == nil && len(s.recipients) == 0 {
+	if s.move == nil && len(s.handovers.recipients) == 0 {
 		return configured
 	}
 	present := slices.Concat(s.config.Entries.Bootstrap...)
@@ -139,7 +142,7 @@ func (s *Service) advanceMove(now time.Duration, oldMajority int, distinct []*co
 	}
 	m.isOldListAwaited = now >= m.askAt && now < m.oldListDeadline && !registrar.IsStored()
 	configured, _ := s.config.Overlay.ListContacts()
-	next := registration.Move{OrderID: m.orderID, IsSuperseded: m.isSuperseded, Witnesses: map[uint32]linkKey{}}
+	next := registration.Move{Order: m.order, IsSuperseded: m.isSuperseded, Witnesses: map[uint32]linkKey{}}
 	for _, w := range distinct {
 		if certificate := cmp.Or(w.certificate, s.FindWitness(w.Address)); certificate != nil {
 			next.Witnesses[certificate.Serial] = certificate.LinkKey
@@ -157,8 +160,8 @@ func (s *Service) advanceMove(now time.Duration, oldMajority int, distinct []*co
 		isStoring = isStoring || c.link != nil && isDue && !registrar.HasStored(c.key)
 	}
 	majority := fence.CountMajority(len(m.candidates))
-	handoverCount, _ := registrar.CountHandovers()
-	m.isHandedOver = m.isHandedOver || handoverCount >= oldMajority
+	handoverCount, wasInForce := registrar.CountHandovers()
+	m.wasInForce = m.wasInForce || wasInForce
 	m.hasOldRecords = m.hasOldRecords || handoverCount > 0 || registrar.CountAnswers() > 0
 	// A fence skips commands, so the present witnesses get one more wait first.
 	fenceAt := m.askAt + fence.MaxWaitTime
@@ -170,7 +173,7 @@ func (s *Service) advanceMove(now time.Duration, oldMajority int, distinct []*co
 	registrar.SetMove(next)
 }
 
-func (m *move) isEligible() bool { return !m.isSuperseded || m.isHandedOver }
+func (m *move) isEligible() bool { return !m.isSuperseded || m.wasInForce }
 
 // findCandidateLink accepts only a link to the listed device that has answered at one of its listed addresses.
 func (s *Service) findCandidateLink(c *candidate, configured []overlay.Contact) {
@@ -187,9 +190,6 @@ func (s *Service) findCandidateLink(c *candidate, configured []overlay.Contact) 
 			if c.link, c.key = l, l.Certificate().LinkKey; l != previous {
 				c.request, c.attempts.delay = request{}, min(c.attempts.delay, candidateLinkRetention)
 				c.attempts.failedAt -= 2 * c.attempts.delay // The question follows the visit at once.
-				if !c.handover.hasTokens {                  // A restart of the candidate may have lost the earlier pages.
-					c.handover.nextSerial = 0
-				}
 			}
 			return
 		}
@@ -206,15 +206,17 @@ func (s *Service) askCandidates(now time.Duration) {
 		return
 	}
 	for _, c := range m.candidates {
-		if !s.hasStored(c) {
+		if !registrar.HasStored(c.key) {
 			s.askCandidate(now, c)
 		}
 	}
 	// A list of this peer alone leaves it no witness to copy from.
 	hasMajority := s.countStoringCandidates() >= fence.CountMajority(len(m.candidates)) || len(m.candidates) == 0 && s.CanServe()
-	if m.isComplete = hasMajority && m.isEligible() && (registrar.IsStored() || now >= m.oldListDeadline); m.isComplete {
+	// So a peer that shows the list as its own may be stopped.
+	needsHandover := s.config.Heads.NeedsFleetHeads() && s.CanServe() && !m.isSuperseded && !s.handovers.states[m.order.ID].isHandedOver
+	if m.isComplete = hasMajority && m.isEligible() && !needsHandover && (registrar.IsStored() || now >= m.oldListDeadline); m.isComplete {
 		if !m.hasOldRecords {
-			s.config.Logger.Warn("moved without the old witnesses; an order that only they had is missing", "order_id", m.orderID.String())
+			s.config.Logger.Warn("moved without the old witnesses; an order that only they had is missing", "order_id", m.order.ID.String())
 			s.unverifiedMoveUntil = now + unverifiedMoveReportTime
 		}
 		s.config.OnMoveCompleted()
@@ -224,14 +226,9 @@ func (s *Service) askCandidates(now time.Duration) {
 	}
 }
 
-// hasStored reports whether c has this round's token and this peer's handover. A present witness may get the token first.
-func (s *Service) hasStored(c *candidate) bool {
-	return s.start.registrar.HasStored(c.key) && s.isHandoverDone(c)
-}
-
 func (s *Service) countStoringCandidates() (count int) {
 	for _, c := range s.move.candidates {
-		if s.hasStored(c) {
+		if s.start.registrar.HasStored(c.key) {
 			count++
 		}
 	}
@@ -244,7 +241,6 @@ func (s *Service) getMoveRetryDelay() time.Duration {
 
 func (s *Service) askCandidate(now time.Duration, c *candidate) {
 	question, isNeeded := s.start.registrar.BuildRequest(c.key)
-	isNeeded = isNeeded || s.start.registrar.HasStored(c.key) // Only the handover is missing.
 	retryAt := c.attempts.getRetryTime(s.getMoveRetryDelay())
 	if isNeeded && retryAt < now+candidateLinkRetention {
 		c.keptUntil = now + candidateLinkRetention
@@ -264,8 +260,6 @@ func (s *Service) askCandidate(now time.Duration, c *candidate) {
 		c.request = request{}
 		c.attempts.addFailure(now, s.config.Random, 2, s.getMoveRetryDelay())
 		s.wakeAt(now)
-		return
-	case question.Token != nil && !s.advanceHandover(now, c):
 		return
 	case question.Nonce != c.asked.Nonce || question.Seen != c.asked.Seen || c.request.sentCount == 0:
 		c.asked, c.nonce, c.request = question, s.config.Random.Uint64(), request{}
@@ -291,7 +285,11 @@ func (s *Service) isCandidateBusy(now time.Duration, l *link.Link) bool {
 	isBusy := func(c *candidate) bool {
 		return now < c.keptUntil && (c.link == l || c.link == nil && slices.Contains(c.Addresses, l.Address()))
 	}
-	return s.move != nil && slices.ContainsFunc(s.move.candidates, isBusy) || slices.ContainsFunc(s.recipients, isBusy)
+	hasBusyRecipient := func(h *handover) bool {
+		return slices.ContainsFunc(h.recipients, func(r *recipient) bool { return isBusy(&r.candidate) })
+	}
+	return s.move != nil && slices.ContainsFunc(s.move.candidates, isBusy) ||
+		len(s.handovers.recipients) > 0 && slices.ContainsFunc(s.handovers.lists, hasBusyRecipient)
 }
 
 // handleCandidateAnswer reports whether answer belongs to the move. Its error is proof of misbehavior.
@@ -337,13 +335,13 @@ func (s *Service) DescribeMove() string {
 	for _, c := range m.candidates {
 		if len(c.Addresses) == 0 {
 			obstacles = append(obstacles, c.Name+": name does not resolve")
-		} else if !s.hasStored(c) {
+		} else if !s.start.registrar.HasStored(c.key) {
 			obstacles = append(obstacles, c.Name+": "+c.obstacle)
 		}
 	}
 	storedCount, majority := s.countStoringCandidates(), fence.CountMajority(len(m.candidates))
 	if storedCount >= majority {
-		return "awaits the old witnesses"
+		return cmp.Or(s.DescribeHandover(m.order.ID), "awaits the old witnesses")
 	}
 	return fmt.Sprintf("awaits new witnesses, %d of %d (%s)", storedCount, majority, strings.Join(obstacles, ", "))
 }

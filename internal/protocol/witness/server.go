@@ -77,6 +77,23 @@ func (s *Service) handleTimeRequest(now time.Duration, l *link.Link, body []byte
 
 // serveStart is starts.Config.Serve.
 func (s *Service) serveStart(now time.Duration, sender *record.Certificate, request *starts.Request, reply func(starts.Answer)) (operationCount float64) {
+	orderID, isForwarded, isOptional := s.findForwardedList(now, sender, request.Token)
+	if !isForwarded {
+		return s.answerStart(now, sender, request, true, reply)
+	}
+	s.forwardRequest(now, orderID, sender, request.Token, func(finishedAt time.Duration, hasMajority bool) {
+		s.answerStart(finishedAt, sender, request, hasMajority || isOptional, func(answer starts.Answer) {
+			answer.HeldFor = finishedAt - now
+			reply(answer)
+		})
+	})
+	return forwardOperationCount
+}
+
+// answerStart refuses the registration unless isTableCurrent.
+func (s *Service) answerStart(
+	now time.Duration, sender *record.Certificate, request *starts.Request, isTableCurrent bool, reply func(starts.Answer),
+) (operationCount float64) {
 	answer := starts.Answer{WallTime: uint64(s.start.clock.ReadWallClock(now)), UnverifiedFor: s.start.clock.GetUnverifiedTime(now)}
 	if request.NeedsHead {
 		answer.Head = s.config.Chain.BuildHello()
@@ -97,7 +114,9 @@ func (s *Service) serveStart(now time.Duration, sender *record.Certificate, requ
 	}
 	answer.IsBusy = answer.Heads != heads.VerdictDifferent && s.config.Heads.IsDeferring(now)
 	replyWithToken := func(token registration.Answer) {
-		answer.Token = &token
+		if answer.Token = &token; token.Handovers != nil {
+			s.completeHandovers(token.Handovers, sender, request.Token.Handovers.Serials)
+		}
 		reply(answer)
 	}
 	isOwnWitness := func(w *contact) bool { return w.key == sender.LinkKey }
@@ -108,6 +127,8 @@ func (s *Service) serveStart(now time.Duration, sender *record.Certificate, requ
 		replyWithToken(registration.Answer{Status: registration.StatusCapped})
 	case !s.CanServe():
 		replyWithToken(registration.Answer{Status: registration.StatusRecovering})
+	case !isTableCurrent:
+		replyWithToken(registration.Answer{Status: registration.StatusUnavailable})
 	case s.isDiskUnchecked() && !slices.ContainsFunc(s.contacts.list, isOwnWitness): // The station repeats its request.
 		reply(answer)
 	default:

@@ -132,7 +132,11 @@ func (s *Service) writeWithFence(onSynced func(time.Duration, error), writes ...
 func (s *Service) handleLaterToken(now time.Duration, value int64, isFromStart bool) {
 	st := &s.start
 	before := st.tracker.GetScope()
-	if st.tracker.HandleLaterToken(now, value, isFromStart); st.tracker.GetScope() != before {
+	switch st.tracker.HandleLaterToken(now, value, isFromStart); {
+	case st.tracker.GetScope() == before:
+	case value == registration.UnreadValue:
+		s.config.Logger.Warn("too few old witnesses have answered or handed over their tokens to show that the disk is the latest; fencing")
+	default:
 		s.config.Logger.Warn("a witness has a later token of this device, so the disk is old or another unit has run; fencing")
 	}
 	st.wasUnregistered = false

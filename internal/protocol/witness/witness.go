@@ -95,8 +95,9 @@ type Config struct {
 	Compare func(now time.Duration, l *link.Link)
 	// OnStored reports that the remote peer of l has confirmed the record with the given ID prefix.
 	OnStored func(l *link.Link, prefix uint64)
-	// OnHandedOver reports that a device of SetRecipients has all heads of this peer.
-	OnHandedOver func(record.DeviceFingerprint)
+	// OnRecipientsChanged reports a change of ListRecipients, and OnNamed that IsNamed has become true.
+	OnRecipientsChanged func(now time.Duration)
+	OnNamed             func()
 	// OnMoveCompleted reports that DescribeMove now returns "".
 	OnMoveCompleted func()
 	// OnEvidenceChanged reports a change of GetEvidence other than by the passing of time. isTimeChanged includes its Time.
@@ -112,7 +113,7 @@ type Service struct {
 	directory      directory
 	start          start
 	move           *move // nil unless another list of witnesses is due
-	recipients     []*candidate
+	handovers      handovers
 	server         server
 	confirmations  confirmations
 	republications republications
@@ -132,7 +133,7 @@ const clientTimeout = time.Minute
 
 // New returns a Service that starts to ask at its first HandleTimer.
 func New(now time.Duration, config Config) *Service {
-	s := &Service{config: config, deadline: now, unverifiedMoveUntil: wire.Past}
+	s := &Service{config: config, deadline: now, handovers: loadHandovers(config.Journal), unverifiedMoveUntil: wire.Past}
 	s.config.State, s.config.Journal, s.config.Published = nil, nil, nil
 	s.restoreDirectory(config.State[DirectoryStateName])
 	s.restoreStart(now, config.Journal)
@@ -211,7 +212,7 @@ func (s *Service) IsBusy(now time.Duration, l *link.Link) bool {
 
 // Wake makes the Service reconsider unfinished work, after a change of the links, the chain or the log.
 func (s *Service) Wake(now time.Duration) {
-	if s.needsHead() || s.start.isActive || s.move != nil || len(s.recipients) > 0 ||
+	if s.needsHead() || s.start.isActive || s.move != nil || len(s.handovers.recipients) > 0 ||
 		s.config.Heads.IsDue(now) || len(s.confirmations.jobs) > 0 || s.clients.Len() > 0 {
 		s.wakeAt(now)
 	}
@@ -244,7 +245,7 @@ func (s *Service) HandleTimer(now time.Duration) {
 	s.saveRepublications()
 	s.answerWatches(now)
 	s.advanceStart(now)
-	s.advanceRecipients(now)
+	s.advanceHandovers(now)
 }
 
 // send sends a message that the remote peer waits for, with a second copy if that is cheap for both.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -41,11 +42,20 @@ func TestOrderThatWasRunningInABackupBlocksNoSubjectOfAnObserver(t *testing.T) {
 	station.requireNoOrder("logger") // A restart without a restore keeps the attempt.
 }
 
+// waitForRelease returns once command no longer waits for a lower order, during which an observer passes it.
+func (p *testPeer) waitForRelease(command credentials.Order) {
+	p.t.Helper()
+	p.waitForStatus("the end of the command's wait for a lower order", func(client.Status) bool {
+		order, err := p.log.GetOrder(command.ID.String())
+		return err == nil && order.Held == ""
+	})
+}
+
 func TestNewProcessOfAnObserverRepeatsARunningSetpointAndNoCommand(t *testing.T) {
 	t.Parallel()
 	station := startStation(t)
 	observer := station.connectConsumer("logger", observerOptions)
-	station.issueOrder(record.Header{Subject: "intake/1", OneShot: true}, "flush")
+	station.waitForRelease(station.issueOrder(record.Header{Subject: "intake/1", OneShot: true}, "flush"))
 	station.issueOrder(record.Header{Subject: "intake/2"}, "open")
 	for _, payload := range []string{"flush", "open"} {
 		station.acknowledgeRunning(observer, station.requireNext(observer, payload, 1))
@@ -89,10 +99,7 @@ func TestObserverLosesNoCommandToAFailedWriteOrAnEarlyAcknowledgement(t *testing
 	if !client.HasCode(err, client.CodeInvalidRequest) {
 		t.Errorf("error %v, expected a refusal before the handout", err)
 	}
-	station.waitForStatus("the end of the command's wait for a lower order", func(client.Status) bool {
-		order, err := station.log.GetOrder(command.ID.String())
-		return err == nil && order.Held == ""
-	})
+	station.waitForRelease(command)
 	isFailing.Store(true)
 	if _, isFound, err := station.takeNext("logger"); isFound || err == nil {
 		t.Fatalf("order found %t, error %v, expected only the error of the disk", isFound, err)

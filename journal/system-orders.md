@@ -125,4 +125,7 @@ In the two of those that were traced, one station was late by about the 20 s for
 With the recorded handovers it was 3 to 26 s in 19 runs on an overloaded machine, 7 of them over 16 s, against 10 s in two runs without. One traced run again had a station that was 20 s late, for an unknown cause.
 In the simulated fleet of nine, 50 seeds took 1.0 to 7.7 s with them and 1.0 to 7.4 s without.
 
+With forwarding, at cd90c267, three successive runs at a load average of about 100 took 9.5, 3.3 and 8.5 s for the first row, 20.2 to 20.3 s for the second, and 5.5, 10.7 and 6.9 s for the third.
+None missed or repeated any of 5,627, 6,330 and 6,331 orders. The forwards of 60,000 moving stations are not measured.
+
 The wiped station repeats its setpoints once, as attempt 2, as after any wipe. The load pauses during that wipe, whose fence would skip the commands of that time.

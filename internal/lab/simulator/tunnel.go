@@ -129,8 +129,8 @@ func (t *tunnels) DialConnection(id route.ConnectionID) {
 	t.node.tunnelCount++
 	port := uint16(firstTunnelPort + t.node.tunnelCount%tunnelPortCount)
 	tunnelPort := port
-	if id.Index > 0 {
-		tunnelPort = t.findConnection(func(c *connection) bool { return c.id.Address == id.Address }).tunnelPort
+	if sibling := t.findConnection(func(c *connection) bool { return c.id.Address == id.Address }); sibling != nil {
+		tunnelPort = sibling.tunnelPort
 	}
 	c := t.addConnection(id, id.Address, port, tunnelPort)
 	c.isClient, c.flightIndex = true, 1

@@ -114,8 +114,8 @@ func (p *paths) DialConnection(id route.ConnectionID) {
 		host = id.Address.Addr().String()
 	}
 	token := rand.Text()
-	if id.Index > 0 {
-		token = p.findConnection(id.Address).Token
+	if sibling := p.findConnection(id.Address); sibling != nil {
+		token = sibling.Token
 	}
 	c, hostPort := tunnel.New(p.daemon.ctx, id, token), net.JoinHostPort(host, fmt.Sprint(p.daemon.options.Config.Tunnel.Port))
 	p.connections[id] = c
@@ -139,14 +139,13 @@ func (p *paths) callIfCurrent(c *tunnel.Connection, use func(now time.Duration, 
 	})
 }
 
-// acceptConnection adds c to the tunnel that its token names, or with index 0, opens a tunnel.
+// acceptConnection adds c to the tunnel that its token names, or opens a tunnel with it.
 func (p *paths) acceptConnection(now time.Duration, c *tunnel.Connection) {
 	address, isKnown := p.inboundAddresses[c.Token]
-	if isKnown != (c.ID.Index > 0) {
-		return
-	}
 	if isKnown {
 		c.ID.Address = address
+	} else if p.router.HasTunnel(c.ID.Address) { // Another tunnel has outlived its first connection from that port.
+		return
 	}
 	if p.router.HandleAccepted(now, c.ID) {
 		if p.connections[c.ID] = c; c.Token != "" {

@@ -117,7 +117,7 @@ func TestQueueIsLimited(t *testing.T) {
 
 func TestListenerGetsTheTokenAndRefusesAnInvalidIndex(t *testing.T) {
 	for header, expected := range map[string]string{
-		"": " 0", "abc 0": "abc 0", "abc 24": "abc 24", "abc 25": "", "abc -1": "", "abc": "", strings.Repeat("a", maxTokenSize+1) + " 1": "",
+		"": " 0", "abc 0": "abc 0", "abc 26": "abc 26", "abc 27": "", "abc -1": "", "abc": "", strings.Repeat("a", maxTokenSize+1) + " 1": "",
 	} {
 		reader, events := bufio.NewReader(strings.NewReader(upgradeRequest)), newRecorder()
 		request, err := http.ReadRequest(reader)
@@ -209,7 +209,7 @@ const upgradeRequest = "GET /quorumcast/7450 HTTP/1.1\r\nHost: a\r\nConnection: 
 // FuzzListener passes the listener a request and the frames after it. The recorder checks each datagram.
 func FuzzListener(f *testing.F) {
 	f.Add([]byte(upgradeRequest + "\x82\x82\x00\x00\x00\x00hi\x89\x80\x00\x00\x00\x00"))
-	f.Add([]byte(upgradeRequest + "\x82\xfe\x05\xf9\x00\x00\x00\x00" + strings.Repeat("a", route.MaxMessageSize+1)))
+	f.Add([]byte(upgradeRequest + "\x82\xfe\x05\xfb\x00\x00\x00\x00" + strings.Repeat("a", route.MaxMessageSize+1)))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		reader, events := bufio.NewReader(bytes.NewReader(input)), newRecorder()
 		request, err := http.ReadRequest(reader)

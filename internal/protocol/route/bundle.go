@@ -12,8 +12,10 @@ const (
 	// second of its downlink.
 	maxSharedConnectionCount = 24
 	minConnectionRate        = 2500
-	// MaxConnectionIndex allows one tunnel all of them after its first connection has ended.
-	MaxConnectionIndex = maxSharedConnectionCount
+	// Up to OpeningIndexCount dials race to open a peer's first tunnel, since each loss doubles the wait of one.
+	OpeningIndexCount = 3
+	// MaxConnectionIndex allows one tunnel all shared connections after its first has ended.
+	MaxConnectionIndex = OpeningIndexCount + maxSharedConnectionCount - 1
 	// maxAddedInboundCount limits the connections of accepted tunnels besides their first.
 	maxAddedInboundCount = 4096
 
@@ -36,9 +38,11 @@ const (
 type ConnectionID struct {
 	// Address is the UDP address of a peer that is dialed, or the TCP address of the first connection of one that has dialed.
 	Address netip.AddrPort
-	// Index is 0 only for the connection that opens the tunnel, and at most MaxConnectionIndex.
+	// Index is below OpeningIndexCount for a dial that may open the tunnel, and at most MaxConnectionIndex.
 	Index int
 }
+
+func (id ConnectionID) isAdded() bool { return id.Index >= OpeningIndexCount }
 
 // connection counts messages modulo 256. TCP's own acknowledgements would end at a proxy.
 type connection struct {
@@ -55,6 +59,8 @@ type bundle struct {
 	connections []connection
 	// sendsReports is set at the dialing end while the tunnel is busy, and at the listener if the last message had a report.
 	sendsReports bool
+	// heardIndex is the connection of the last message. Without reports, the remote end may have closed the others.
+	heardIndex int
 	// creditCount is the number of added connections that the dialing end has requested, or the listener has granted, modulo 256.
 	creditCount uint8
 }
@@ -82,6 +88,9 @@ func (b *bundle) countConnections(s state) (count int) {
 
 // selectConnection returns the open connection with the fewest unconfirmed messages, so a stalled one gets few.
 func (b *bundle) selectConnection() (bestIndex int) {
+	if !b.sendsReports && b.getState(b.heardIndex) == stateOpen {
+		return b.heardIndex
+	}
 	for index, c := range b.connections {
 		if best := &b.connections[bestIndex]; c.state == stateOpen && (best.state != stateOpen || c.countUnconfirmed() < best.countUnconfirmed()) {
 			bestIndex = index
@@ -107,7 +116,7 @@ func (r *Router) closeConnection(id ConnectionID, b *bundle) {
 }
 
 func (r *Router) forgetConnection(id ConnectionID, b *bundle) {
-	if b.resetConnection(id.Index, stateClosed); id.Index > 0 && r.inbound[id.Address] != nil {
+	if b.resetConnection(id.Index, stateClosed); id.isAdded() && r.inbound[id.Address] != nil {
 		r.addedInboundCount--
 	}
 }
@@ -141,6 +150,7 @@ func (r *Router) sendMessage(now time.Duration, to netip.AddrPort, b *bundle, da
 // The datagram is empty if the report is truncated.
 func (r *Router) receiveMessage(now time.Duration, from ConnectionID, b *bundle, message []byte) (datagram []byte, creditCount uint8, hasReport bool) {
 	b.connections[from.Index].receivedCount++
+	b.heardIndex = from.Index
 	if len(message) == 0 || message[0] != reportType {
 		return message, 0, false
 	}
@@ -171,7 +181,7 @@ func (o *outbound) recordTraffic(now time.Duration, size int) {
 func (r *Router) addConnections(now time.Duration, to netip.AddrPort, tunnel *outbound, grantedCount uint8) {
 	for grantedCount != tunnel.dialCount && grantedCount-tunnel.dialCount <= tunnel.creditCount-tunnel.dialCount {
 		tunnel.dialCount++
-		index := 1
+		index := OpeningIndexCount
 		for tunnel.getState(index) != stateClosed {
 			index++
 		}

@@ -148,7 +148,7 @@ func TestListenerGrantsConnectionsOnlyToLinksAndWithinItsShare(t *testing.T) {
 	p := connectPair(t, listener, stationAddress)
 	delete(listener.links, p.address)
 	p.exchangeDatagrams(5*time.Second, piece, 10)
-	if p.requireConnectionCount(1); listener.HandleAccepted(listener.now, ConnectionID{p.address, 1}) {
+	if p.requireConnectionCount(1); listener.HandleAccepted(listener.now, ConnectionID{p.address, OpeningIndexCount}) {
 		t.Fatal("a connection without a grant was accepted")
 	}
 

@@ -31,6 +31,7 @@ const (
 
 const (
 	// Tunnels are dialed after UDP has been silent for minFallbackDelay plus the uplink's time for fallbackBytes.
+	// After as long again, a further dial races the first.
 	minFallbackDelay = 2 * time.Second
 	fallbackBytes    = 16000
 
@@ -100,7 +101,7 @@ type outbound struct {
 	// isInterrupted makes any datagram dial again, so that the link survives its connection.
 	isInterrupted bool
 	// usedAt is when the tunnel opened or was last seen with a link.
-	usedAt, retryAt time.Duration
+	usedAt, retryAt, raceAt time.Duration
 	// answerBy is StallTimeout after the first ping or initiation since the last datagram that the tunnel has brought, or 0.
 	answerBy time.Duration
 	pending  [][]byte
@@ -221,7 +222,7 @@ func (r *Router) needsTunnel(now time.Duration, to netip.AddrPort, datagram []by
 		return false
 	}
 	r.askedAt = min(r.askedAt, now)
-	if now-r.askedAt < minFallbackDelay+r.core.GetAccessEstimate().Uplink.ComputeTransmitTime(fallbackBytes) {
+	if now-r.askedAt < r.computeFallbackDelay() {
 		return false
 	}
 	for address, isWorking := range r.core.ListLinkAddresses() {
@@ -231,6 +232,10 @@ func (r *Router) needsTunnel(now time.Duration, to netip.AddrPort, datagram []by
 		}
 	}
 	return true
+}
+
+func (r *Router) computeFallbackDelay() time.Duration {
+	return minFallbackDelay + r.core.GetAccessEstimate().Uplink.ComputeTransmitTime(fallbackBytes)
 }
 
 func (r *Router) queueForDial(now time.Duration, to netip.AddrPort, datagram []byte) {
@@ -251,10 +256,19 @@ func (r *Router) queueForDial(now time.Duration, to netip.AddrPort, datagram []b
 		}
 		r.outbound[to] = tunnel
 		tunnel.state, tunnel.bundle, tunnel.dialCount = stateDialing, bundle{}, 0
-		tunnel.resetConnection(0, stateDialing)
-		r.driver.DialConnection(ConnectionID{Address: to})
+		r.dialOpeningConnection(now, to, tunnel)
+	} else if now >= tunnel.raceAt && len(tunnel.connections) < OpeningIndexCount && r.IsContact(to) &&
+		r.countOutbound()[stateOpen] == 0 && r.takeDialBudget(now, &r.addedDialBudget) {
+		r.dialOpeningConnection(now, to, tunnel)
 	}
 	tunnel.pending = append(slices.Delete(tunnel.pending, 0, len(tunnel.pending)/maxPendingCount), slices.Clone(datagram))
+}
+
+func (r *Router) dialOpeningConnection(now time.Duration, to netip.AddrPort, tunnel *outbound) {
+	id := ConnectionID{to, len(tunnel.connections)}
+	tunnel.resetConnection(id.Index, stateDialing)
+	tunnel.raceAt = now + r.computeFallbackDelay()
+	r.driver.DialConnection(id)
 }
 
 func (r *Router) countOutbound() (counts [stateOpen + 1]int) {
@@ -331,8 +345,12 @@ func (r *Router) closeInbound(address netip.AddrPort) {
 // HandleAccepted reports a connection that a remote peer has opened. If the result is false, the driver must close it.
 func (r *Router) HandleAccepted(now time.Duration, id ConnectionID) bool {
 	from := id.Address
-	if id.Index > 0 {
+	if id.isAdded() {
 		return r.acceptAddedConnection(id)
+	}
+	if tunnel := r.inbound[from]; tunnel != nil && tunnel.getState(id.Index) == stateClosed { // The dialing end closes all but one.
+		tunnel.resetConnection(id.Index, stateOpen)
+		return true
 	}
 	if r.HasTunnel(from) || r.outbound[from] != nil || r.IsContact(from) {
 		return false
@@ -344,7 +362,7 @@ func (r *Router) HandleAccepted(now time.Duration, id ConnectionID) bool {
 		r.inbound = map[netip.AddrPort]*inbound{}
 	}
 	r.inbound[from] = &inbound{usedAt: now}
-	r.inbound[from].resetConnection(0, stateOpen)
+	r.inbound[from].resetConnection(id.Index, stateOpen)
 	return true
 }
 
@@ -365,9 +383,10 @@ func (r *Router) evictInbound(now time.Duration) bool {
 // HandleOpened reports the success of Driver.DialConnection.
 func (r *Router) HandleOpened(now time.Duration, id ConnectionID) {
 	tunnel := r.outbound[id.Address]
-	if tunnel.resetConnection(id.Index, stateOpen); id.Index > 0 {
+	if tunnel.resetConnection(id.Index, stateOpen); id.isAdded() {
 		return
 	}
+	r.closeConnections(id.Address, &tunnel.bundle, id.Index)
 	if r.countOutbound()[stateOpen] == 0 { // The failures of an outage say nothing about their addresses.
 		maps.DeleteFunc(r.outbound, func(_ netip.AddrPort, tunnel *outbound) bool { return tunnel.state == stateClosed })
 	}
@@ -409,7 +428,8 @@ func (r *Router) HandleTunneled(now time.Duration, id ConnectionID, message []by
 	return datagram
 }
 
-// HandleClosed reports the failure of a dial, or the end of a connection. A tunnel ends with its last open connection.
+// HandleClosed reports the failure of a dial, or the end of a connection. A tunnel ends with its last open connection,
+// and fails with its last dial.
 func (r *Router) HandleClosed(now time.Duration, id ConnectionID) {
 	if tunnel := r.inbound[id.Address]; tunnel != nil {
 		if r.forgetConnection(id, &tunnel.bundle); tunnel.countConnections(stateOpen) == 0 {
@@ -418,7 +438,7 @@ func (r *Router) HandleClosed(now time.Duration, id ConnectionID) {
 		return
 	}
 	tunnel := r.outbound[id.Address]
-	if r.forgetConnection(id, &tunnel.bundle); tunnel.countConnections(stateOpen) == 0 {
+	if r.forgetConnection(id, &tunnel.bundle); tunnel.countConnections(tunnel.state) == 0 {
 		r.failOutbound(now, id.Address, tunnel)
 	}
 }

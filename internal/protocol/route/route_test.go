@@ -294,3 +294,33 @@ func TestFailingAddressesDoNotKeepAMeteredPeerFromItsContact(t *testing.T) {
 		t.Error("the contact was not dialed after its tunnel had ended")
 	}
 }
+
+func TestFurtherDialsRaceOnlyForTheFirstTunnel(t *testing.T) {
+	f := newFixture()
+	if f.repeatPings(contact, HandshakeTimeout, nil); f.dialCount != OpeningIndexCount {
+		t.Fatalf("%d dials to a silent contact, expected %d", f.dialCount, OpeningIndexCount)
+	}
+	delete(f.connections, ConnectionID{Address: contact})
+	f.HandleClosed(f.now, ConnectionID{Address: contact})
+	winner := ConnectionID{contact, 2}
+	f.HandleOpened(f.now, winner)
+	if !maps.Equal(f.connections, map[ConnectionID]bool{winner: true}) || len(f.sent) == 0 || f.sent[0].index != winner.Index {
+		t.Fatalf("connections %v and messages %v, expected only %v with the pending datagrams", f.connections, f.sent, winner)
+	}
+	f.HandleTunneled(f.now, winner, data)
+	f.SetContacts([]netip.AddrPort{contact, hub})
+	if f.repeatPings(hub, HandshakeTimeout, nil); f.dialCount != OpeningIndexCount+1 {
+		t.Errorf("%d dials to a second contact, expected 1", f.dialCount-OpeningIndexCount)
+	}
+
+	listener, loser := newFixture(), ConnectionID{Address: stationAddress}
+	winner.Address = stationAddress
+	isAccepted := listener.HandleAccepted(0, loser) && listener.HandleAccepted(0, winner) && !listener.HandleAccepted(0, winner)
+	listener.HandleTunneled(0, winner, ping)
+	if listener.Send(0, stationAddress, pong); listener.sent[0].index != winner.Index {
+		t.Errorf("the listener answered on index %d, expected %d", listener.sent[0].index, winner.Index)
+	}
+	if listener.HandleClosed(0, loser); !isAccepted || !listener.HasTunnel(stationAddress) {
+		t.Errorf("each index accepted once: %t, tunnel kept: %t, expected both", isAccepted, listener.HasTunnel(stationAddress))
+	}
+}

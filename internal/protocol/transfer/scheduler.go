@@ -195,7 +195,9 @@ func (p *pass) serveRecentBodies() {
 }
 
 func (p *pass) serveCatchUp() {
-	if p.config.OrderSet.UnwrittenBytes() > orderset.MaxCatchUpBacklogBytes-maxPartialBytes {
+	// A lossy tunnel carries far less than the downlink, so the credit that live bodies leave is not spare.
+	yieldsTunnel := p.getAccess().IsTunneled && len(p.missing.getQueue(stageLiveBody, false)) > 0
+	if yieldsTunnel || p.config.OrderSet.UnwrittenBytes() > orderset.MaxCatchUpBacklogBytes-maxPartialBytes {
 		if len(p.missing.byPrefix) > 0 {
 			p.wakeAt(p.now + pollInterval)
 		}

@@ -137,8 +137,9 @@ func (c *checker) reportEarlierActuation(rule string, observed event, actuations
 // That excuses no repeated command, because the fence covers those by their issue time.
 func (c *checker) isUnsupplied(observed event, disk *diskHistory, previous actuation) bool {
 	id := observed.Entry.ID
+	needsFence := c.issuedAt[id] < disk.startedAt && disk.imageCreatedAt == never
 	return previous.order.ID != id && !disk.holdsOrder(previous.order.ID, disk.decidedAfter[id]) &&
-		c.mayLackOrder(previous.order.ID, disk, previous.disk, observed.Time)
+		c.mayLackOrder(previous.order.ID, disk, previous.disk, observed.Time, needsFence)
 }
 
 // isUnsuppliedAbovePostdated reports whether a postdated order looks newer than disk, and so needs no fence, while no majority of
@@ -173,7 +174,7 @@ func (c *checker) listBacklog(disk *diskHistory) (backlog []entry) {
 	_, reference := c.getHistories(event{Peer: controlRoomIndex})
 	for id, seenAt := range reference.seenAt {
 		isUnsealed := c.isUnsealed[id] && c.orders[id].Generation < c.generation
-		if disk.disk > 0 && !isUnsealed && seenAt+liveDeadline < disk.startedAt && !c.mayLackOrder(id, disk, 0, disk.startedAt) {
+		if disk.disk > 0 && !isUnsealed && seenAt+liveDeadline < disk.startedAt && !c.mayLackOrder(id, disk, 0, disk.startedAt, false) {
 			backlog = append(backlog, c.orders[id])
 		}
 	}

@@ -52,9 +52,7 @@ func (c *checker) checkNotCurrent(events []event) {
 
 // countRunningWitnesses counts the witnesses of a peer whose daemon may have run at some time from start to end.
 func (c *checker) countRunningWitnesses(askingIndex int, start, end time.Duration) []witnessTally {
-	return c.countWitnesses(askingIndex, start, end, func(witness *diskHistory) bool {
-		return witness.startedAt <= end && !slices.ContainsFunc(witness.downtimes, func(d downtime) bool { return d.start <= start && end <= d.end })
-	})
+	return c.countWitnesses(askingIndex, start, end, func(witness *diskHistory) bool { return witness.hasRun(start, end) })
 }
 
 // The station is synchronized at 10 s. The stopped witnesses are down from 20 s.

@@ -241,6 +241,7 @@ func TestLateFaultExcusesNoReversalOnAnImage(t *testing.T) {
 
 // The station runs a command at 11 s, starts on an empty disk at 15 s, and gets a lower setpoint at 60 s.
 func TestUnsuppliedOrderExcusesALowerOneOnlyUntilItCanArrive(t *testing.T) {
+	const oneIsDown = "one of the two is down, so the third has answered"
 	for _, testCase := range []struct {
 		name string
 		// Two witnesses have the command from witnessSeconds on, and the new log from logSeconds on.
@@ -250,6 +251,7 @@ func TestUnsuppliedOrderExcusesALowerOneOnlyUntilItCanArrive(t *testing.T) {
 		violationCount int
 	}{
 		{"the witnesses lack it", 20, 70, nil, 0},
+		{oneIsDown, 20, 70, nil, 1},
 		{"the witnesses have it", 14, 70, nil, 1},
 		{"it has arrived", 20, 30, nil, 1},
 		{"they have it before they can answer", 20, 70, []int{witnessCount}, 1},
@@ -265,6 +267,9 @@ func TestUnsuppliedOrderExcusesALowerOneOnlyUntilItCanArrive(t *testing.T) {
 			}
 		}
 		h.handOut(11, command)
+		if testCase.name == oneIsDown {
+			h.events = append(h.events, event{Kind: kindStopped, Peer: 2, Time: 12 * time.Second})
+		}
 		for _, index := range testCase.partitioned {
 			h.events = append(h.events, event{Kind: kindOffline, Peer: index, Time: 14 * time.Second, Detail: faultPartition},
 				event{Kind: kindOnline, Peer: index, Disk: index / witnessCount, Time: 50 * time.Second})

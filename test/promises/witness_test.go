@@ -34,8 +34,8 @@ func (c *checker) countWitnesses(askingIndex int, start, end time.Duration, isMa
 
 // mayLackOrder reports whether most witnesses of the peer on disk lacked the order id when that log began, and still did when
 // they could first answer it, or at end. A witness that had lost its own log is no part of a majority before it has recovered,
-// and then has what the control room held at its start.
-func (c *checker) mayLackOrder(id string, disk *diskHistory, heldDisk int, end time.Duration) bool {
+// and then has what the control room held at its start. With needsAnswers, neither is one that was down until end.
+func (c *checker) mayLackOrder(id string, disk *diskHistory, heldDisk int, end time.Duration, needsAnswers bool) bool {
 	if disk == nil || disk.disk <= heldDisk {
 		return false
 	}
@@ -47,10 +47,25 @@ func (c *checker) mayLackOrder(id string, disk *diskHistory, heldDisk int, end t
 		return witness.holdsOrder(id, at) || hasLostLog && c.disks[[2]int{controlRoomIndex, 0}].holdsOrder(id, min(witness.startedAt, at))
 	}
 	tallies := c.countWitnesses(disk.peer, disk.startedAt, end, func(witness *diskHistory) bool {
-		return holdsOrder(witness, disk.startedAt) || holdsOrder(witness, c.findFirstContact(disk.peer, witness.peer, disk.startedAt, end))
+		return needsAnswers && !c.hasRun(witness.peer, disk.startedAt, end) ||
+			holdsOrder(witness, disk.startedAt) || holdsOrder(witness, c.findFirstContact(disk.peer, witness.peer, disk.startedAt, end))
 	})
 	return slices.ContainsFunc(tallies, func(t witnessTally) bool { return 2*(t.totalCount-t.matchCount) > t.totalCount }) ||
-		disk.mayBeIntact && c.mayLackOrder(id, c.findPreviousDisk(disk), heldDisk, end)
+		disk.mayBeIntact && c.mayLackOrder(id, c.findPreviousDisk(disk), heldDisk, end, needsAnswers)
+}
+
+func (c *checker) hasRun(peerIndex int, start, end time.Duration) bool {
+	for _, disk := range c.disks {
+		if disk.peer == peerIndex && disk.hasRun(start, end) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasRun reports whether a daemon may have run on the disk at some time from start to end.
+func (d *diskHistory) hasRun(start, end time.Duration) bool {
+	return d.startedAt <= end && !slices.ContainsFunc(d.downtimes, func(period downtime) bool { return period.start <= start && end <= period.end })
 }
 
 // findFirstContact returns the first time from start on at which two peers are on one side of the partition, or end if that is earlier.

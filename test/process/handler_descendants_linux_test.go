@@ -122,3 +122,20 @@ func TestServiceOfSuccessfulHandlerOutlivesItsBridge(t *testing.T) {
 		t.Error("the service was killed at the end of the bridge")
 	}
 }
+
+// A service manager kills the reaper with the bridge, but no service that has left their cgroup.
+func TestNextBridgeKillsNoServiceOfASuccessfulHandler(t *testing.T) {
+	t.Parallel()
+	c, servicePath := startCluster(t, 2), filepath.Join(t.TempDir(), "service")
+	arguments := []string{"sh", "-c", descendantScript, servicePath, "setsid", `echo $PPID >"$0.reaper"`}
+	bridge := c.startConsumer("exec", arguments...)
+	c.publishText("intake", "open")
+	c.waitForResults(1, 0)
+	_ = bridge.endWithSignal(syscall.SIGKILL)
+	runProgram(t, "sh", "-c", `reaper=$(cat "$0.reaper"); ! grep -qs attempt-reaper "/proc/$reaper/cmdline" || kill -9 "$reaper" || true`, servicePath)
+	bridge = c.startConsumer("exec", arguments...)
+	c.publishText("intake", "close")
+	if bridge.waitForOutput("child: "); !strings.Contains(bridge.output.String(), "alive") {
+		t.Error("the next bridge has killed the service")
+	}
+}

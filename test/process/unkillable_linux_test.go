@@ -171,3 +171,19 @@ func TestCommandWaitsForTheRunningHandlerOfAStoppingBridgeBeyondItsOwnTimeout(t 
 	requireSuccess(t, f.lifetime.Close())
 	bridge.waitForOutput("started flush")
 }
+
+// Any account can read the mark of a survivor in /proc, and set it.
+func TestUnrelatedProcessOfAnotherUserCannotHoldTheNextBridge(t *testing.T) {
+	t.Parallel()
+	f := newUnkillableFixture(t)
+	first := f.startConsumer("exec", "prlimit", "--locks", "--noheadings", "--output=SOFT")
+	f.publishCurrentSetpoint("valve", "open")
+	f.waitForResults(1, 0)
+	requireSuccess(t, first.endWithSignal(syscall.SIGTERM))
+	mark := strings.TrimSpace(first.output.String())
+	startProcess(t, exec.Command("setpriv", "--reuid=65534", "prlimit", "--locks="+mark+":", "sh", "-c", "echo marked; exec sleep 600")).waitForOutput("marked")
+	bridge := f.startBridge()
+	f.publishCurrentSetpoint("pump", "stop")
+	bridge.waitForOutput("killing the processes")
+	bridge.waitForOutput("started stop")
+}

@@ -53,7 +53,8 @@ func listChildren() []process {
 	return slices.DeleteFunc(listProcesses(), func(p process) bool { return p.parentID != ownID })
 }
 
-// orphans are the processes that the bridge inherits from a reaper that was killed.
+// orphans are the processes that the bridge inherits from a reaper: the services of a successful attempt, and all of an
+// attempt whose reaper was killed.
 var orphans struct {
 	// mutex is held during the start of a reaper, and while an ID that listChildren has returned must not be reused.
 	mutex     sync.Mutex
@@ -89,7 +90,7 @@ func examineOrphans(isKilling bool) (orphanCount int) {
 	return orphanCount
 }
 
-// killOrphans follows the loss of a reaper.
+// killOrphans follows the loss of a reaper. Like a service manager, it does not spare the services of earlier attempts.
 func killOrphans() {
 	for deadline := time.Now().Add(killTimeout); examineOrphans(true) > 0 && time.Now().Before(deadline); {
 		time.Sleep(lockPollInterval)

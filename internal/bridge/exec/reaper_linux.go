@@ -25,6 +25,8 @@ const (
 	streamCount = 3
 	// processPollInterval is the longest pause between two examinations of the children. A call of setsid raises no signal.
 	processPollInterval = 100 * time.Millisecond
+	// maxServicePollInterval is that for services which keep their mark.
+	maxServicePollInterval = 10 * time.Second
 )
 
 // attemptRequest starts a handler. A byte without descriptors confirms its success, and is read as the zero value.
@@ -38,7 +40,7 @@ type attemptRequest struct {
 
 // attemptEvent is sent after the handler's start and, unless that has failed, after its exit and after the attempt's end.
 type attemptEvent struct {
-	// HasServices marks the last event of a reaper, which then only remains as the parent of the attempt's services.
+	// HasServices marks the last event of a reaper, whose attempt has left only services.
 	HasServices bool
 	ProcessID   int
 	Failure     string
@@ -77,18 +79,23 @@ func runReaper() error {
 		if request.streams == nil { // The confirmed attempt has ended already.
 			continue
 		} else if isReusable := r.runAttempt(request); !isReusable {
-			return r.waitForServices()
+			return r.releaseServices()
 		}
 	}
 	return nil
 }
 
-// waitForServices releases the locks. A service without a reaper would count as a survivor.
-func (r *reaper) waitForServices() error {
-	err := syscall.Close(reaperDirectoryDescriptor)
+// releaseServices releases the locks, and returns once no service has the mark, with which it would count as a survivor.
+// So the reaper remains as the parent of another user's service.
+func (r *reaper) releaseServices() error {
+	mark, err := computeMark(reaperDirectoryDescriptor)
+	unmarkDescendants(mark)
+	err = errors.Join(err, syscall.Close(reaperDirectoryDescriptor))
 	r.sendEvent(attemptEvent{HasServices: true})
-	for reapChildren(func(int, unix.WaitStatus) {}) {
-		<-r.childExits
+	for interval := processPollInterval; reapChildren(func(int, unix.WaitStatus) {}); interval = min(2*interval, maxServicePollInterval) {
+		if time.Sleep(interval); unmarkDescendants(mark) == 0 { // A fork that was in progress has completed meanwhile.
+			break
+		}
 	}
 	return err
 }

@@ -67,7 +67,7 @@ func startSupervisor(ctx context.Context, options Options) (*supervisor, error) 
 		err = s.lockConsumer(ctx, options)
 	}
 	if err == nil {
-		err = killSurvivors(ctx, directory, options.Logger)
+		err = killSurvivors(ctx, directory, options)
 	}
 	if err != nil {
 		_, _ = directory.Close(), s.privateDirectory.Close() // Nothing was written.

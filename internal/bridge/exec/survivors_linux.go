@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
-	"log/slog"
 	"os"
 	"strconv"
 	"strings"
@@ -40,6 +39,29 @@ func hasMark(processID int, mark uint64) bool {
 	return strings.HasPrefix(strings.TrimSpace(values), strconv.FormatUint(mark, 10)+" ")
 }
 
+// unmarkDescendants removes the mark from every descendant of this process, and returns how many had it.
+// That fails for the processes of another user.
+func unmarkDescendants(mark uint64) (markedCount int) {
+	childIDs := map[int][]int{}
+	for _, p := range listProcesses() {
+		childIDs[p.parentID] = append(childIDs[p.parentID], p.processID)
+	}
+	for processIDs := childIDs[os.Getpid()]; len(processIDs) > 0; processIDs = processIDs[1:] {
+		processID := processIDs[0]
+		processIDs = append(processIDs, childIDs[processID]...)
+		delete(childIDs, processID) // A reused ID must not form a cycle.
+		if !hasMark(processID, mark) {
+			continue
+		}
+		markedCount++
+		var limit unix.Rlimit
+		if unix.Prlimit(processID, unix.RLIMIT_LOCKS, nil, &limit) == nil {
+			_ = unix.Prlimit(processID, unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: limit.Max, Max: limit.Max}, nil) // The next call counts a failure.
+		}
+	}
+	return markedCount
+}
+
 // listSurvivors also reports whether an ancestor of a marked process has ended during the search, which must then be repeated.
 func listSurvivors(mark uint64) (processIDs []int, isUncertain bool) {
 	for _, p := range listProcesses() {
@@ -67,17 +89,21 @@ func isReaper(processID int) bool {
 }
 
 // killSurvivors returns once none is left. Their subjects are unknown, so one that it may not signal delays every subject.
-func killSurvivors(ctx context.Context, directory *os.File, logger *slog.Logger) error {
+// Any account can set the mark, so that delay is limited to the duration of an attempt.
+func killSurvivors(ctx context.Context, directory *os.File, options Options) error {
 	mark, err := computeMark(int(directory.Fd()))
 	var logOnce sync.Once
-	for ; err == nil; err = ctx.Err() {
+	for startTime := time.Now(); err == nil; err = ctx.Err() {
 		processIDs, isUncertain := listSurvivors(mark)
 		if len(processIDs) == 0 && !isUncertain {
+			return nil
+		} else if time.Since(startTime)-killTimeout > options.Timeout {
+			options.Logger.Error("cannot kill the processes that a killed bridge may have left; orders now run beside them", "process_ids", processIDs)
 			return nil
 		}
 		for _, processID := range processIDs {
 			logOnce.Do(func() {
-				logger.Warn("killing the processes that a killed bridge has left; no order runs until they have ended", "process_ids", processIDs)
+				options.Logger.Warn("killing the processes that a killed bridge has left; no order runs until they have ended", "process_ids", processIDs)
 			})
 			_ = syscall.Kill(processID, syscall.SIGKILL) // The next search finds one that survives, and its children.
 		}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"os"
 	osexec "os/exec"
 	"slices"
 	"strings"
@@ -67,6 +68,20 @@ func (f *consumerFlags) setEquipment(kind string, fields ...string) {
 	f.options.Equipment = fmt.Sprintf("%s:%x", kind, hash[:8])
 }
 
+// invocationVariables differ between two starts of one handler by systemd or a shell.
+var invocationVariables = []string{"INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_EXEC_PID", "MEMORY_PRESSURE_WATCH", "OLDPWD", "SHLVL", "_"}
+
+// listHandlerInputs returns all that can select a handler's equipment: its arguments, working directory and environment.
+func listHandlerInputs(arguments []string) []string {
+	workingDirectory, _ := os.Getwd() // A deleted one selects nothing.
+	environment := slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		name, _, _ := strings.Cut(variable, "=")
+		return slices.Contains(invocationVariables, name)
+	})
+	slices.Sort(environment)
+	return slices.Concat(arguments, []string{workingDirectory}, environment)
+}
+
 // runConsumer opens the consumer and calls consume, until a signal arrives.
 func (f *consumerFlags) runConsumer(command *cobra.Command, consume func(context.Context, *client.Consumer, *slog.Logger) error) error {
 	f.options.RetryDelaySeconds, f.options.OneShotRetry = cmp.Or(f.retryDelay, time.Millisecond).Seconds(), client.OneShotRetryNever
@@ -121,7 +136,7 @@ func newConsumerExecCommand() *cobra.Command {
 			if _, err := osexec.LookPath(arguments[0]); err != nil {
 				return err
 			}
-			flags.setEquipment("exec", arguments...)
+			flags.setEquipment("exec", listHandlerInputs(arguments)...)
 			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
 				options.Command, options.Output, options.ErrorOutput = arguments, command.OutOrStdout(), command.ErrOrStderr()
 				options.DataDirectory, options.ConsumerName, options.Logger = flags.dataDirectory, flags.name, logger

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -52,7 +53,11 @@ Equipment that leaves its setpoint is reported as drifted, and is not moved back
 					return err
 				}
 			}
-			flags.setEquipment("modbus", mapPath)
+			absolutePath, err := filepath.Abs(mapPath)
+			if err != nil {
+				return err
+			}
+			flags.setEquipment("modbus", absolutePath)
 			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
 				options.Logger = logger
 				return modbus.Run(ctx, consumer, options)

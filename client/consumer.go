@@ -35,8 +35,10 @@ type Consumer struct {
 	path    string
 	options ConsumerOptions
 
-	// reopenMutex serializes calls of reopen.
+	// reopenMutex serializes calls of reopen, and guards isReopenUnconfirmed.
 	reopenMutex sync.Mutex
+	// isReopenUnconfirmed follows a failed request of reopen, which may have begun a new epoch all the same.
+	isReopenUnconfirmed bool
 	// mutex guards the fields below, and is not held during requests.
 	mutex   sync.Mutex
 	opening opening
@@ -98,10 +100,9 @@ func (c *Consumer) retryRequest(ctx context.Context, request func(opening) error
 	return c.client.retryWhileUnavailable(ctx, func() error {
 		used := c.getOpening()
 		err := request(used)
-		if HasCode(err, CodeConsumerReplaced) && c.hasReopened(used) { // A concurrent request of this process has replaced used.
-			return request(c.getOpening())
-		}
-		if refusal, isRefusal := errors.AsType[*Error](err); !isRefusal || !refusal.Reopen {
+		refusal, isRefusal := errors.AsType[*Error](err)
+		isLost := isRefusal && (refusal.Reopen || refusal.Code == CodeConsumerReplaced && c.mayHaveReplaced(used))
+		if !isLost {
 			return err
 		}
 		if err := c.reopen(ctx, used); err != nil {
@@ -117,11 +118,11 @@ func (c *Consumer) getOpening() opening {
 	return c.opening
 }
 
-// hasReopened waits for a call of reopen that is in progress, and reports whether used is no longer the present opening.
-func (c *Consumer) hasReopened(used opening) bool {
+// mayHaveReplaced waits for a call of reopen that is in progress, and reports whether this process may have replaced used.
+func (c *Consumer) mayHaveReplaced(used opening) bool {
 	c.reopenMutex.Lock()
 	defer c.reopenMutex.Unlock()
-	return c.getOpening() != used
+	return c.isReopenUnconfirmed || c.getOpening() != used
 }
 
 // reopen replaces the opening lost, unless another goroutine has done so.
@@ -134,7 +135,8 @@ func (c *Consumer) reopen(ctx context.Context, lost opening) error {
 	options := c.options
 	options.StartAtEnd = false // The consumer is not new, so it must not ignore the orders that it has missed.
 	var status ConsumerStatus
-	if err := c.client.Call(ctx, http.MethodPut, c.path, options, &status); err != nil {
+	err := c.client.Call(ctx, http.MethodPut, c.path, options, &status)
+	if c.isReopenUnconfirmed = err != nil; err != nil {
 		return err
 	}
 	c.mutex.Lock()

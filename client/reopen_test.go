@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 )
 
@@ -25,5 +26,28 @@ func TestOnlyAnotherProcessReplacesAConsumer(t *testing.T) {
 		if err := consumer.CheckEpoch(t.Context()); isOwnOpening && err != nil || !isOwnOpening && !HasCode(err, CodeConsumerReplaced) {
 			t.Errorf("own opening %t: error %v, expected %s only after that of another process", isOwnOpening, err, CodeConsumerReplaced)
 		}
+	}
+}
+
+// The daemon applies the first PUT, but its response is lost or reports a failed write.
+func TestOwnUnconfirmedOpeningDoesNotReplaceAConsumer(t *testing.T) {
+	var epoch atomic.Uint64
+	consumer := &Consumer{path: getConsumerPath("valve"), opening: opening{epoch: 7}}
+	consumer.client = serveHandler(t, func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.Method == http.MethodPut && epoch.Add(1) == 1:
+			panic(http.ErrAbortHandler)
+		case request.Method == http.MethodPut, request.URL.Query().Get("epoch") == fmt.Sprint(epoch.Load()):
+			fmt.Fprintf(writer, `{"epoch": %d}`, epoch.Load())
+		default:
+			http.Error(writer, fmt.Sprintf(`{"code": %q, "reopen": %t}`, CodeConsumerReplaced, epoch.Load() == 0), http.StatusConflict)
+		}
+	})
+	if err := consumer.CheckEpoch(t.Context()); err != nil || consumer.getOpening().epoch != 2 {
+		t.Fatalf("error %v and epoch %d, expected no error and epoch 2", err, consumer.getOpening().epoch)
+	}
+	epoch.Add(1)
+	if err := consumer.CheckEpoch(t.Context()); !HasCode(err, CodeConsumerReplaced) {
+		t.Errorf("error %v after the opening of another process, expected %s", err, CodeConsumerReplaced)
 	}
 }

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -10,7 +11,7 @@ import (
 )
 
 const (
-	// maxProbeCount limits the copies of a probe's request.
+	// maxProbeCount limits the rounds of a probe once the actuators no longer wait.
 	maxProbeCount = 4
 	// maxProbeWaitTime limits the wait of the actuators, and maxCommandProbeWaitTime that after the arrival of a command.
 	maxProbeWaitTime        = time.Second
@@ -19,9 +20,9 @@ const (
 
 // probe asks the newest link for its clock if no link from before the last probe shows that the process has run without a gap.
 // A resumed snapshot of a running machine has the clocks of its past, and sees only that its sessions have ended.
-// The actuators wait for the answer.
+// The actuators wait for the answer. Each further round also asks one more link, since the newest may close or stay silent.
 type probe struct {
-	link                *link.Link
+	links               []*link.Link // empty once it has ended
 	request             request
 	beganAt, waitEndsAt time.Duration
 	isAwaited           bool
@@ -38,7 +39,7 @@ func (s *Service) probeForCommand(now time.Duration, header *record.Header) {
 		return
 	}
 	s.probeUnlessContinuous(now, true)
-	if p := &s.start.probe; p.link != nil {
+	if p := &s.start.probe; len(p.links) > 0 {
 		p.isAwaited, p.waitEndsAt = true, p.beganAt+maxCommandProbeWaitTime
 		s.wakeAt(now)
 		s.reportEvidence(now)
@@ -67,7 +68,7 @@ func (s *Service) probeUnlessContinuous(now time.Duration, mustBeHeard bool) {
 		}
 	}
 	if newest != nil && heardAt < newest.OpenedAt() {
-		st.probe = probe{link: newest, beganAt: now, waitEndsAt: now + maxProbeWaitTime, isAwaited: true}
+		st.probe = probe{links: []*link.Link{newest}, beganAt: now, waitEndsAt: now + maxProbeWaitTime, isAwaited: true}
 		s.wakeAt(now)
 		s.reportEvidence(now)
 	}
@@ -79,12 +80,28 @@ func (s *Service) advanceProbe(now time.Duration) {
 		s.wakeAt(p.waitEndsAt)
 	}
 	switch {
-	case p.link == nil:
-	case !p.link.IsOpen() || p.request.sentCount >= maxProbeCount && now >= p.request.retryAt:
-		p.link = nil
-	case s.takeTurn(now, p.link, &p.request):
-		s.requestTime(now, p.link)
+	case len(p.links) == 0:
+	case !p.isAwaited && p.request.sentCount >= maxProbeCount && now >= p.request.retryAt:
+		p.links = nil
+	case s.takeTurn(now, p.links[len(p.links)-1], &p.request):
+		if next := s.selectProbeLink(); next != nil && p.request.sentCount > 1 {
+			p.links = append(p.links, next)
+		}
+		for _, l := range p.links {
+			s.requestTime(now, l)
+		}
 	}
+}
+
+// selectProbeLink returns the link that was heard last among those that the probe has not asked, or nil.
+func (s *Service) selectProbeLink() (selected *link.Link) {
+	for l := range s.config.Endpoint.Links() {
+		isEligible := l.IsResponsive() && !s.config.Chain.IsChainOnly(l) && !slices.Contains(s.start.probe.links, l)
+		if isEligible && (selected == nil || l.LastHeard() > selected.LastHeard()) {
+			selected = l
+		}
+	}
+	return selected
 }
 
 func (s *Service) requestTime(now time.Duration, l *link.Link) {
@@ -93,8 +110,8 @@ func (s *Service) requestTime(now time.Duration, l *link.Link) {
 
 // finishProbe takes a clock from l. A false one costs only the wait of a start.
 func (s *Service) finishProbe(now time.Duration, l *link.Link, wallTime uint64) {
-	if st := &s.start; st.probe.link == l {
-		st.probe.link, st.probe.isAwaited = nil, false
+	if st := &s.start; slices.Contains(st.probe.links, l) {
+		st.probe.links, st.probe.isAwaited = nil, false
 		st.clock.CheckForMissedTime(now, wallTime)
 		s.ObserveClock(now, false)
 		s.reportEvidence(now)

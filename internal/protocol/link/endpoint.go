@@ -140,6 +140,7 @@ func NewEndpoint(config Config, handler Handler) *Endpoint {
 	e.initializeAccess()
 	config.Session.Link.UplinkKbit = e.access.estimate.Uplink.Kbit()
 	config.Session.IsBusy, config.Session.GetSendTime = e.isOverloaded, e.GetSessionlessSendTime
+	config.Session.GetResponseDelay = e.getResponseDelay
 	e.sessions = session.New(config.Session, sessionHost{Handler: handler, endpoint: e})
 	return e
 }

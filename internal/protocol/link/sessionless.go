@@ -16,6 +16,8 @@ const (
 	sessionlessShare = 0.5
 	// They may run ahead of the pacer by maxSessionlessLead, so that they are first when it has room.
 	maxSessionlessLead = 100 * time.Millisecond
+	// maxResponseDelay is the queue of a typical radio modem.
+	maxResponseDelay = 4 * time.Second
 )
 
 func newSessionlessBudget(access AccessEstimate) wire.Budget {
@@ -24,7 +26,7 @@ func newSessionlessBudget(access AccessEstimate) wire.Budget {
 
 // GetSessionlessSendTime returns the earliest time, not before now, at which the uplink has room for an initiation or a signal.
 func (e *Endpoint) GetSessionlessSendTime(now time.Duration) time.Duration {
-	if e.access.estimate.Uplink > maxSessionlessPacedRate || e.config.HasAirTimeBudget {
+	if !e.pacesSessionless() {
 		return now
 	}
 	sendAt := e.pacer.ReadyAt(now, 0)
@@ -32,6 +34,19 @@ func (e *Endpoint) GetSessionlessSendTime(now time.Duration) time.Duration {
 		sendAt = max(sendAt, e.sessionlessBudget.ReadyAt(now, 0))
 	}
 	return max(now, sendAt-maxSessionlessLead)
+}
+
+func (e *Endpoint) pacesSessionless() bool {
+	return e.access.estimate.Uplink <= maxSessionlessPacedRate && !e.config.HasAirTimeBudget
+}
+
+// getResponseDelay returns an upper bound of the queue of the downlink, since timestamps do not show it on new links.
+// A peer without a link has no orders that a duplicate response could delay.
+func (e *Endpoint) getResponseDelay() time.Duration {
+	if !e.pacesSessionless() || len(e.bySerial) == 0 {
+		return 0
+	}
+	return min(e.now-e.GetDownlinkIdleAt(), maxResponseDelay)
 }
 
 // hasWaitingLinks reports whether the last Flush has left packets for the pacer.

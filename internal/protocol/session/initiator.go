@@ -149,6 +149,9 @@ func (t *Table) sendInitiation(now time.Duration, s *Session) {
 		t.setDeadline(s, min(now+h.interval/2, h.expiresAt))
 		return
 	}
+	if t.config.GetResponseDelay != nil {
+		now += t.config.GetResponseDelay()
+	}
 	t.scheduleRetransmission(now, s)
 }
 

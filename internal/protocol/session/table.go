@@ -46,8 +46,10 @@ type Config struct {
 	IsBusy func() bool
 	// GetSendTime, if not nil, returns the earliest time, not before now, at which the uplink has room for an initiation.
 	GetSendTime func(now time.Duration) time.Duration
-	Link        record.LinkClass
-	Logger      *slog.Logger
+	// GetResponseDelay, if not nil, returns how long a response may wait in the queue of the downlink.
+	GetResponseDelay func() time.Duration
+	Link             record.LinkClass
+	Logger           *slog.Logger
 }
 
 // Host is the layer above a Table. Its Handle methods may call the Table and its sessions, except

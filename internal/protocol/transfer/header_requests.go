@@ -28,6 +28,8 @@ const (
 	minHedgedCount = 2
 	// Few envelopes fail repeatedly, so each failure allows a request at any load, up to maxFailureHedgeCount at once.
 	maxFailureHedgeCount = 4
+	// While envelopes wait for a slow downlink, each copy displaces one of them, so it takes backlogHedgeFailureCount failures.
+	backlogHedgeFailureCount = 2
 	// A source that answers less often than minHedgeProbability is asked only while no better one is awaited.
 	minHedgeProbability = 0.05
 	// speculationDivisor limits the requests for orders that only one doubtful neighbor claims to 1% of the uplink.
@@ -165,6 +167,9 @@ func (p *pass) getHedgeBurst() time.Duration {
 
 // computeMaxRequestCount returns the number of requests for the envelope of it that may be due at once.
 func (p *pass) computeMaxRequestCount(it *item) int {
+	if p.getAccess().IsSlow() && p.now < p.window.backlogUntil {
+		return min(1+it.failureCount/backlogHedgeFailureCount, minHedgedCount)
+	}
 	missingBytes := p.headers.missingBytes
 	if it.isOther {
 		missingBytes += len(p.missing.getQueue(stageLiveHeader, true)) * typicalEnvelopeSize

@@ -149,10 +149,11 @@ func (r *Reconciler) advanceComparisons(now time.Duration) {
 }
 
 // yieldsToLiveOrders reports whether the next query of p waits. During a backlog, a difference from a partner that
-// has once been confirmed is mostly that backlog, and the answer would only delay it.
+// has once been confirmed is mostly that backlog, and the answer would only delay it. Own bodies precede
+// the listing of any partner, which would name mostly other orders.
 func (r *Reconciler) yieldsToLiveOrders(now time.Duration, p *partner) bool {
-	hasBacklog := r.transfer.HasLiveBacklog(now) || r.transfer.HasOwnBodyBacklog()
-	return p.isConfirmed && hasBacklog && now < max(r.queriedAt, p.comparison.startedAt)+maxYieldTime
+	hasBacklog := p.isConfirmed && r.transfer.HasLiveBacklog(now) || r.transfer.HasOwnBodyBacklog()
+	return hasBacklog && now < max(r.queriedAt, p.comparison.startedAt)+maxYieldTime
 }
 
 // computeQueryDelay returns how long next waits for another partner's answer to active. The wait only saves

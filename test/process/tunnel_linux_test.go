@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
@@ -98,6 +99,7 @@ func TestPeerWithoutUDPUsesTunnelsAndReturns(t *testing.T) {
 }
 
 // startInspectingProxy serves CONNECT to hosts, a map from names to addresses. It ends TLS with a certificate of its own.
+// Each connection stalls at times, as on a lossy path.
 // busyCount counts the connections that have brought more from a listener than its answer to the upgrade.
 func startInspectingProxy(t *testing.T, address string, hosts map[string]string) (busyCount *atomic.Int32) {
 	busyCount = new(atomic.Int32)
@@ -124,7 +126,9 @@ func startInspectingProxy(t *testing.T, address string, hosts map[string]string)
 		goroutines.Go(func() {
 			if _, err := io.CopyN(inspected, upstream, 2000); err == nil {
 				busyCount.Add(1)
-				_, _ = io.Copy(inspected, upstream)
+				for ; err == nil; time.Sleep(time.Second) {
+					_, err = io.CopyN(inspected, upstream, 30_000)
+				}
 			}
 			_ = inspected.Close()
 		})

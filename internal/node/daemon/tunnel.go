@@ -108,16 +108,21 @@ func (p *paths) findConnection(address netip.AddrPort) *tunnel.Connection {
 	return nil
 }
 
-func (p *paths) DialConnection(id route.ConnectionID) {
-	host, _, err := net.SplitHostPort(p.entries.HostNames[id.Address]) // A proxy's rules may need the name.
+// formatListener returns the host and the TCP port at which the peer with address accepts tunnels.
+func (p *paths) formatListener(address netip.AddrPort) string {
+	host, _, err := net.SplitHostPort(p.entries.HostNames[address]) // A proxy's rules may need the name.
 	if err != nil {
-		host = id.Address.Addr().String()
+		host = address.Addr().String()
 	}
+	return net.JoinHostPort(host, fmt.Sprint(p.daemon.options.Config.Tunnel.Port))
+}
+
+func (p *paths) DialConnection(id route.ConnectionID) {
 	token := rand.Text()
 	if sibling := p.findConnection(id.Address); sibling != nil {
 		token = sibling.Token
 	}
-	c, hostPort := tunnel.New(p.daemon.ctx, id, token), net.JoinHostPort(host, fmt.Sprint(p.daemon.options.Config.Tunnel.Port))
+	c, hostPort := tunnel.New(p.daemon.ctx, id, token), p.formatListener(id.Address)
 	p.connections[id] = c
 	p.daemon.goroutines.Go(func() { c.Dial(hostPort, p) })
 }
@@ -161,6 +166,9 @@ func (p *paths) HandleOpened(c *tunnel.Connection) (isAccepted bool) {
 		}
 		if isAccepted = p.connections[c.ID] == c; isAccepted && !c.IsInbound {
 			p.dialError = nil
+			if tunnel.HasProxy(p.formatListener(c.ID.Address)) {
+				p.router.MarkProxied(c.ID.Address)
+			}
 			p.router.HandleOpened(now, c.ID)
 		}
 	})

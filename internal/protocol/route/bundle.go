@@ -22,6 +22,10 @@ const (
 	// A tunnel is busy for busyDuration after its traffic has exceeded this token bucket, in bytes.
 	idleRate, idleBurst = 1000, 6 << 10
 	busyDuration        = 30 * time.Second
+	// A proxy has few connections for all its stations. So a tunnel through one adds connections only for lossyDuration after
+	// a round trip of over maxHealthyRoundTrip.
+	maxHealthyRoundTrip = 500 * time.Millisecond
+	lossyDuration       = 5 * time.Minute
 
 	// A report precedes the datagram in each message of a busy tunnel: reportType, which starts no datagram, the sender's
 	// bundle.creditCount, the number of connections, and the receivedCount of each.
@@ -50,6 +54,8 @@ type connection struct {
 	sentCount, confirmedCount, receivedCount uint8
 	// waitingSince is the time of the last confirmation, or of the first message after all were confirmed.
 	waitingSince time.Duration
+	// sentAt is the time of the last message.
+	sentAt time.Duration
 }
 
 func (c *connection) countUnconfirmed() uint8 { return c.sentCount - c.confirmedCount }
@@ -61,6 +67,10 @@ type bundle struct {
 	sendsReports bool
 	// heardIndex is the connection of the last message. Without reports, the remote end may have closed the others.
 	heardIndex int
+	// isProxied is known only at the dialing end.
+	isProxied bool
+	// lossyUntil is lossyDuration after the last report that showed a stall.
+	lossyUntil time.Duration
 	// creditCount is the number of added connections that the dialing end has requested, or the listener has granted, modulo 256.
 	creditCount uint8
 }
@@ -139,7 +149,7 @@ func (r *Router) sendMessage(now time.Duration, to netip.AddrPort, b *bundle, da
 	if c.countUnconfirmed() == 0 {
 		c.waitingSince = now
 	}
-	if c.sentCount++; !b.sendsReports {
+	if c.sentCount, c.sentAt = c.sentCount+1, now; !b.sendsReports {
 		c.confirmedCount = c.sentCount
 	} else if c.countUnconfirmed() > maxUnconfirmedCount {
 		c.confirmedCount++
@@ -159,12 +169,17 @@ func (r *Router) receiveMessage(now time.Duration, from ConnectionID, b *bundle,
 	}
 	counts := message[reportHeaderSize : reportHeaderSize+int(message[2])]
 	for index, count := range counts[:min(len(counts), len(b.connections))] {
-		switch c := &b.connections[index]; {
+		c := &b.connections[index]
+		switch {
 		case c.countUnconfirmed() == 0:
 		case count != c.confirmedCount && count-c.confirmedCount <= c.countUnconfirmed(): // Reports overtake each other.
 			c.confirmedCount, c.waitingSince = count, now
 		case index != from.Index && now-c.waitingSince > StallTimeout:
 			r.closeConnection(ConnectionID{from.Address, index}, b)
+		}
+		// The oldest unconfirmed message was sent no later than either time.
+		if c.countUnconfirmed() > 0 && now-min(c.waitingSince, c.sentAt) > maxHealthyRoundTrip {
+			b.lossyUntil = now + lossyDuration
 		}
 	}
 	return message[reportHeaderSize+len(counts):], message[1], true
@@ -176,6 +191,9 @@ func (o *outbound) recordTraffic(now time.Duration, size int) {
 		o.sendsReports, o.busyUntil = true, now+busyDuration
 	}
 }
+
+// MarkProxied precedes HandleOpened if the connection passes a proxy.
+func (r *Router) MarkProxied(address netip.AddrPort) { r.outbound[address].isProxied = true }
 
 // addConnections dials the connections that the listener has granted, and requests those that the tunnel still lacks.
 func (r *Router) addConnections(now time.Duration, to netip.AddrPort, tunnel *outbound, grantedCount uint8) {
@@ -189,6 +207,9 @@ func (r *Router) addConnections(now time.Duration, to netip.AddrPort, tunnel *ou
 			tunnel.resetConnection(index, stateDialing)
 			r.driver.DialConnection(ConnectionID{to, index})
 		}
+	}
+	if tunnel.isProxied && now >= tunnel.lossyUntil {
+		return
 	}
 	sharedCount := min(int(r.core.GetAccessEstimate().Downlink/minConnectionRate), maxSharedConnectionCount)
 	limit := 1 + (sharedCount-1)/r.countOutbound()[stateOpen]

@@ -2,9 +2,12 @@ package route
 
 import (
 	"bytes"
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 const exchangeInterval = 100 * time.Millisecond
@@ -110,6 +113,45 @@ func TestTunnelHasSeveralConnectionsOnlyWhileBusy(t *testing.T) {
 		p.exchangeDatagrams(5*time.Second, piece, 10)
 		p.requireConnectionCount(maxSharedConnectionCount)
 	}
+}
+
+// delayMessages makes one round trip last over maxHealthyRoundTrip.
+func (p *tunnelPair) delayMessages() {
+	p.station.Send(p.station.now, contact, data)
+	p.listener.Send(p.listener.now, p.address, piece)
+	p.station.now, p.listener.now = p.station.now+time.Second, p.listener.now+time.Second
+	p.passMessages(piece)
+}
+
+func TestTunnelThroughAProxyAddsConnectionsOnlyAfterAStall(t *testing.T) {
+	p := connectPair(t, newFixture(), stationAddress)
+	p.station.MarkProxied(contact)
+	for range 2 {
+		p.exchangeDatagrams(time.Minute, piece, 10)
+		p.requireConnectionCount(1)
+		p.delayMessages()
+		p.exchangeDatagrams(5*time.Second, piece, 10)
+		p.requireConnectionCount(maxSharedConnectionCount)
+		p.exchangeDatagrams(lossyDuration, data, 1)
+	}
+}
+
+func TestStationsOnLossyPathsLeaveAProxyRoomForAnother(t *testing.T) {
+	const stationCount, proxyLimit = 5, 100
+	listener, connectionCount := newFixture(), 0
+	for index := range uint16(stationCount) {
+		p := connectPair(t, listener, netip.AddrPortFrom(stationAddress.Addr(), 1+index))
+		p.station.MarkProxied(contact)
+		p.exchangeDatagrams(time.Second, piece, 10)
+		p.delayMessages()
+		p.exchangeDatagrams(5*time.Second, piece, 10)
+		connectionCount += len(p.station.connections)
+	}
+	var violation error
+	if connectionCount >= proxyLimit {
+		violation = fmt.Errorf("%d stations hold %d connections, expected fewer than %d", stationCount, connectionCount, proxyLimit)
+	}
+	knownbug.ExpectFailure(t, "R320", violation)
 }
 
 func TestConnectionsAreLimitedByTheDownlinkAndSharedByTunnels(t *testing.T) {

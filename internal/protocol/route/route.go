@@ -218,20 +218,29 @@ func (r *Router) needsTunnel(now time.Duration, to netip.AddrPort, datagram []by
 		return r.IsContact(to) || tunnel != nil && tunnel.isInterrupted ||
 			overlay.IsDialDatagram(datagram) && !r.isBeforeFirewall(to)
 	}
-	if !session.IsSessionless(datagram) || !r.IsContact(to) {
+	// The core sends a contact nothing outside its session until that has timed out, so failing links begin the wait too.
+	if !r.IsContact(to) || !session.IsSessionless(datagram) && r.hasWorkingLink() {
 		return false
 	}
 	r.askedAt = min(r.askedAt, now)
 	if now-r.askedAt < r.computeFallbackDelay() {
 		return false
 	}
-	for address, isWorking := range r.core.ListLinkAddresses() {
-		if isWorking && !r.isBeforeFirewall(address) { // Only the contacts are down.
-			r.askedAt = now
-			return false
-		}
+	if r.hasWorkingLink() { // Only the contacts are down.
+		r.askedAt = now
+		return false
 	}
 	return true
+}
+
+// hasWorkingLink reports whether a link beyond the firewall is responsive.
+func (r *Router) hasWorkingLink() bool {
+	for address, isWorking := range r.core.ListLinkAddresses() {
+		if isWorking && !r.isBeforeFirewall(address) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Router) computeFallbackDelay() time.Duration {

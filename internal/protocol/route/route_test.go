@@ -324,3 +324,22 @@ func TestFurtherDialsRaceOnlyForTheFirstTunnel(t *testing.T) {
 		t.Errorf("each index accepted once: %t, tunnel kept: %t, expected both", isAccepted, listener.HasTunnel(stationAddress))
 	}
 }
+
+// Regression: the wait began only with a sessionless datagram, which followed the failure of all links by up to 8 s.
+func TestSessionOfAContactCausesADialOnlyOnceAllLinksFail(t *testing.T) {
+	f := newFixture()
+	sendFor := func(duration time.Duration) {
+		for end := f.now + duration; f.now < end; f.now += 500 * time.Millisecond {
+			f.Send(f.now, contact, data)
+		}
+	}
+	f.links[contact], f.links[hub] = false, true
+	sendFor(time.Minute)
+	f.links[hub] = false
+	if sendFor(minFallbackDelay); f.dialCount != 0 {
+		t.Errorf("dial count %d within minFallbackDelay of the last link's failure, expected 0", f.dialCount)
+	}
+	if sendFor(time.Second); f.dialCount != 1 {
+		t.Errorf("dial count %d a second later, expected 1", f.dialCount)
+	}
+}

@@ -159,7 +159,8 @@ func (s *Set) evaluateSubject(a *actuator, subject string, selected scope) evalu
 	}
 	if fence := e.evidence.Fence; fence.Time != 0 && !fence.IsFirst {
 		for _, order := range device.ListUnsealedOrders(subject, a.View.Targets, cursor.Rank) {
-			if order.IssuedAt < fence.Time && order.Rank.IsAbove(e.Floor) { // It may have run while it was valid.
+			// It may have run while it was valid. Only a command waits for its issue time.
+			if (order.Kind != decision.KindCommand || order.IssuedAt < fence.Time) && order.Rank.IsAbove(e.Floor) {
 				e.Floor = order.Rank
 			}
 		}

@@ -72,10 +72,9 @@ func (s *Set) raiseFloor(hash subjectHash, floor record.Rank) bool {
 	return true
 }
 
-// updateFloor raises the floor of a subject, or deletes it once the heads suffice or a pin has abandoned its order.
+// updateFloor raises the floor of a subject, or deletes it once it is redundant or a pin has abandoned its order.
 func (s *Set) updateFloor(a *actuator, e *evaluation) {
-	cursor, count := e.Decision.Cursor.Rank, len(e.Orders)
-	if count > 0 && e.Orders[count-1].Kind == decision.KindSetpoint && cursor.IsAbove(e.Orders[count-1].Rank) && !e.IsCursorVoid {
+	if cursor := e.Decision.Cursor.Rank; e.isCursorAboveHeads() && !e.IsCursorVoid {
 		// An unknown order may be a head that has yet to arrive.
 		_, isKnown := s.config.Device.FindOrder(cursor.ID)
 		if isKnown && a.Options.movesEquipment() && s.raiseFloor(hashSubject(e.subject), cursor) {
@@ -85,20 +84,44 @@ func (s *Set) updateFloor(a *actuator, e *evaluation) {
 		hash := hashSubject(e.subject)
 		floor, exists := s.floors[hash]
 		isAbandoned := e.IsCursorVoid && !floor.IsAbove(e.Subject.Cursor.Rank) && s.config.Device.IsCursorInvalid(e.Subject.Cursor.Rank)
-		if exists && (isAbandoned || s.areHeadsAbove(e.subject, floor)) {
+		if exists && (isAbandoned || s.isFloorRedundant(e.subject, floor)) {
 			delete(s.floors, hash)
 			s.journal.changedKeys.add(journalKey{kind: keyFloor, hash: hash})
 		}
 	}
 }
 
-// areHeadsAbove reports whether each actuator of subject has a sealed order that is not below floor.
-func (s *Set) areHeadsAbove(subject string, floor record.Rank) bool {
-	isAbove := func(order Order) bool { return !order.IsSealAwaited && !floor.IsAbove(order.Rank) }
+// isCursorAboveHeads reports whether the cursor is above the setpoint in force, at an order that a fence would not find.
+// A higher command changes nothing: it supersedes no order, and may be issued after that fence.
+func (e *evaluation) isCursorAboveHeads() bool {
+	cursor := e.Decision.Cursor.Rank
+	for _, order := range slices.Backward(e.Orders) {
+		if order.Kind != decision.KindCommand || order.Rank == cursor {
+			return order.Kind == decision.KindSetpoint && cursor.IsAbove(order.Rank)
+		}
+	}
+	return false
+}
+
+// isFloorRedundant reports whether each actuator of subject has a sealed order that is not below floor, and that excludes
+// every lower one. That is the order at its cursor, or a stored setpoint or tombstone that no change of groups removes.
+func (s *Set) isFloorRedundant(subject string, floor record.Rank) bool {
 	return !slices.ContainsFunc(s.actuators, func(a *actuator) bool {
-		return MatchesSubject(a.View.Subjects, subject) &&
-			!slices.ContainsFunc(s.config.Device.ListOrders(subject, a.View.Targets, record.MaxRank), isAbove)
+		if !MatchesSubject(a.View.Subjects, subject) {
+			return false
+		}
+		cursor := s.getCursor(a, subject).Rank
+		return !slices.ContainsFunc(s.config.Device.ListOrders(subject, a.View.Targets, cursor), func(order Order) bool {
+			return !order.IsSealAwaited && !floor.IsAbove(order.Rank) &&
+				(order.Rank == cursor || order.Kind != decision.KindCommand && order.IsComplete && !s.isTargetedByGroup(&order))
+		})
 	})
+}
+
+// isTargetedByGroup reports whether order would not target the device without its groups.
+func (s *Set) isTargetedByGroup(order *Order) bool {
+	names := slices.DeleteFunc(slices.Clone(s.config.Targets), func(target string) bool { return !record.IsDeviceTarget(target) })
+	return !order.Targets.Matches(names)
 }
 
 // HandleUnsealedHead takes an order that a seal omits, and that a lost disk may have run.
@@ -124,19 +147,20 @@ func (s *Set) updateGroupCommand(a *actuator, e *evaluation) {
 	for _, order := range slices.Backward(e.Orders) {
 		if order.Kind == decision.KindCommand {
 			continue
-		} else if order.Kind == decision.KindTombstone || order.Rank.IsAbove(cursor.Rank) {
-			return
 		}
 		command, _ := s.config.Device.FindOrder(cursor.Rank.ID)
-		setpoint, _ := s.config.Device.FindOrder(order.Rank.ID)
-		names := slices.DeleteFunc(slices.Clone(s.config.Targets), func(target string) bool { return !record.IsDeviceTarget(target) })
-		if !command.Targets.Matches(names) && command.Targets != setpoint.Targets {
-			setElement(&a.groupCommands, hashSubject(e.subject), cursor.Rank)
-			if cursor.Result == decision.ResultFenced && previous != cursor.Rank { // A handout registers by itself.
-				s.config.OnFloorRaised(s.now)
+		lower, _ := s.config.Device.FindOrder(order.Rank.ID)
+		if order.Kind == decision.KindSetpoint && cursor.Rank.IsAbove(order.Rank) && command.Targets != lower.Targets {
+			if s.isTargetedByGroup(&command) {
+				setElement(&a.groupCommands, hashSubject(e.subject), cursor.Rank)
+				if cursor.Result == decision.ResultFenced && previous != cursor.Rank { // A handout registers by itself.
+					s.config.OnFloorRaised(s.now)
+				}
 			}
+			return
+		} else if !s.isTargetedByGroup(&lower) { // Otherwise a change of groups can put the next lower setpoint in force.
+			return
 		}
-		return
 	}
 }
 

@@ -60,6 +60,69 @@ func TestFloorOutlastsNamesAndDisks(t *testing.T) {
 	}
 }
 
+func TestOrderThatHasNotRunReleasesNoSetpointBelowAFloor(t *testing.T) {
+	omit := func(d *testDevice, order *Order) {
+		d.invalid[order.Rank.ID] = true
+		d.HandleAllSubjectsChanged()
+	}
+	for name, event := range map[string]func(*testDevice){
+		"expired command": func(d *testDevice) { d.publish("gate/0", "flush", asCommand, withLifetime(-time.Millisecond)) },
+		"postdated command and a lost disk": func(d *testDevice) {
+			d.publish("gate/0", "flush", asCommand, withAge(-time.Hour))
+			d.tokenNote = d.EncodeFloors()
+			d.replaceDisk()
+		},
+		"tombstone of a group that the device leaves": func(d *testDevice) {
+			d.setGroups("south")
+			d.publish("gate/0", "cancel", asTombstone, withTargets("south"))
+			d.setGroups()
+		},
+		"omitted tombstone": func(d *testDevice) { omit(d, d.publish("gate/0", "cancel", asTombstone)) },
+		"omitted header":    func(d *testDevice) { omit(d, d.publish("gate/0", "reopen", asIncomplete)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDeviceAfterAFormerCommand(t, 1)
+			d.replaceDisk()
+			d.advance(time.Second)
+			event(d)
+			d.restart()
+			d.requireActions("a")
+		})
+	}
+}
+
+func TestFloorEndsOnceAHigherCommandHasRun(t *testing.T) {
+	d := newDeviceAfterAFormerCommand(t, 1)
+	d.replaceDisk()
+	d.advance(time.Second)
+	d.publish("gate/0", "flush", asCommand)
+	if d.requireActions("a", "flush"); len(d.floors) > 0 {
+		t.Fatalf("floors %v, expected none below a cursor that is at a head", d.floors)
+	}
+	d.replaceDisk()
+	d.requireActions("a")
+}
+
+func TestPostdatedCommandPreventsNoFloor(t *testing.T) {
+	d := newDeviceAfterGroupCommands(t, 1)
+	d.publish("gate/0", "flush", asCommand, withAge(-time.Hour))
+	d.setGroups()
+	d.remove("a")
+	d.open("b", Options{})
+	d.requireActions("b")
+}
+
+func TestPostdatedUnsealedSetpointWithholdsALowerOne(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	d.publish("gate", "open")
+	omitted := d.publish("gate", "close", withAge(-time.Hour))
+	d.requireActions("a", "close")
+	d.remove("a")
+	d.invalid[omitted.Rank.ID] = true
+	d.open("b", Options{})
+	d.requireActions("b")
+}
+
 func TestDeviceThatNeverRanTheCommandGetsItsSetpointAfterALostDisk(t *testing.T) {
 	d := newOpenDevice(t, Options{})
 	d.publish("gate", "open")

@@ -181,12 +181,12 @@ func (c *Comparer) listHeads(
 	}
 	devices.IsAll = scope.IsFleet
 	var entries []*orderset.Entry
+	hasUnsealed := scope.includesUnsealed() && c.config.Chain.HasUnsealedOrders()
 	for _, issuedBefore := range times {
 		entries = append(entries, orders.Index().ListHeads(devices, issuedBefore, orders.GetValidity)...)
-	}
-	hasUnsealed := scope.includesUnsealed() && c.config.Chain.HasUnsealedOrders()
-	if hasUnsealed {
-		entries = append(entries, orders.Index().ListHeads(devices, scope.Before, nil)...)
+		if hasUnsealed {
+			entries = append(entries, slices.DeleteFunc(orders.Index().ListHeads(devices, issuedBefore, nil), scope.isLaterCommand)...)
+		}
 	}
 	if len(times) > 1 || hasUnsealed {
 		slices.SortFunc(entries, orderset.CompareRanks)

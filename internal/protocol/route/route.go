@@ -335,7 +335,8 @@ func (r *Router) returnToUDP(now time.Duration) {
 
 func (r *Router) setTunneled(now time.Duration, isTunneled bool) {
 	if isTunneled != r.isTunneled {
-		r.isTunneled, r.dialBudget, r.probeAt, r.probeInterval = isTunneled, wire.Budget{}, now, minProbeInterval
+		r.isTunneled, r.probeAt, r.probeInterval = isTunneled, now, minProbeInterval
+		r.dialBudget, r.addedDialBudget = wire.Budget{}, wire.Budget{} // takeDialBudget sets the limits of the new path.
 		r.core.SetTunneled(now, isTunneled)
 	}
 }

@@ -343,3 +343,16 @@ func TestSessionOfAContactCausesADialOnlyOnceAllLinksFail(t *testing.T) {
 		t.Errorf("dial count %d a second later, expected 1", f.dialCount)
 	}
 }
+
+func TestRacingDialsLeaveTheFullBudgetForAddedConnections(t *testing.T) {
+	f := newFixture()
+	f.repeatPings(contact, HandshakeTimeout, nil)
+	id := ConnectionID{Address: contact}
+	f.HandleOpened(f.now, id)
+	for range 10 {
+		f.HandleTunneled(f.now, id, piece)
+	}
+	if count := f.outbound[contact].creditCount; count != maxSharedConnectionCount-1 {
+		t.Errorf("%d connections requested, expected %d", count, maxSharedConnectionCount-1)
+	}
+}

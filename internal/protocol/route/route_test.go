@@ -1,6 +1,7 @@
 package route
 
 import (
+	"errors"
 	"iter"
 	"maps"
 	"net/netip"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 var (
@@ -355,4 +357,15 @@ func TestRacingDialsLeaveTheFullBudgetForAddedConnections(t *testing.T) {
 	if count := f.outbound[contact].creditCount; count != maxSharedConnectionCount-1 {
 		t.Errorf("%d connections requested, expected %d", count, maxSharedConnectionCount-1)
 	}
+}
+
+func TestPeerThatStartsInAnOutageDialsSoonAfterIt(t *testing.T) {
+	f := newFixture()
+	f.isMetered = true
+	f.repeatPings(contact, time.Minute, f.failDials)
+	var violation error
+	if f.repeatPings(contact, 30*time.Second, nil); !f.tunnels[contact] {
+		violation = errors.New("no dial within 30 s of the return of the contact")
+	}
+	knownbug.ExpectFailure(t, "R340", violation)
 }

@@ -285,3 +285,38 @@ func TestUnsuppliedOrderExcusesALowerOneOnlyUntilItCanArrive(t *testing.T) {
 		}
 	}
 }
+
+// The station starts on an empty disk at 100 s. Peer 4 fetches the setpoint of its backlog at 160 s.
+func TestThirdPeerDoesNotShortenTheWaitForWitnesses(t *testing.T) {
+	for _, testCase := range []struct {
+		// If areWitnessesAway, they return at 150 s.
+		areWitnessesAway bool
+		handoutSeconds   int64
+		violationCount   int
+	}{{false, 190, 0}, {false, 191, 1}, {true, 270, 0}, {true, 281, 1}} {
+		setpoint := createCommand("setpoint", 10)
+		setpoint.OneShot = false
+		h := newStationHistory(setpoint)
+		if testCase.areWitnessesAway {
+			h.interruptWitnesses(90)
+			h.events = append(h.events, event{Kind: kindOnline, Peer: 1, Time: 150 * time.Second})
+		}
+		h.events = append(h.events, event{Kind: kindOnline, Peer: 4, Time: 155 * time.Second}, event{Kind: kindFollowed, Peer: 4, Entry: setpoint, Time: 160 * time.Second})
+		h.addEvent(11, event{Kind: kindOffline})
+		h.disk++
+		for _, kind := range []eventKind{kindDiskReplaced, kindStarted, kindResumed} {
+			h.addEvent(100, event{Kind: kind, Detail: diskEmpty})
+		}
+		h.appendToLog(100, setpoint)
+		h.addEvent(101, event{Kind: kindOnline})
+		h.handOut(testCase.handoutSeconds, setpoint)
+		for index := range 5 { // The other peers act at once.
+			if index != witnessCount {
+				h.events = append(h.events, event{Kind: kindHanded, Peer: index, Entry: setpoint, Detail: actuatorConsumer, Time: 10 * time.Second})
+			}
+		}
+		if count := h.countViolations(ruleArrival); count != testCase.violationCount {
+			t.Errorf("%+v: %d late handouts", testCase, count)
+		}
+	}
+}

@@ -150,7 +150,13 @@ func (c *checker) mayAwaitWitnesses(id string, disk *diskHistory, at time.Durati
 
 // postponeForWitnesses gives the consumer catchUpDeadline from when its peer can reach enough witnesses, if the order needs them.
 func (c *checker) postponeForWitnesses(due obligation, disk *diskHistory) (postponed obligation, isDue bool) {
-	if !c.mayAwaitWitnesses(due.id, disk, due.start) || c.canReachWitnesses(disk.peer, due.start, due.start+due.limit) {
+	if !c.mayAwaitWitnesses(due.id, disk, due.start) {
+		return due, true
+	}
+	// A wiped third peer that fetches an order of the backlog does not shorten the time from the return of the witnesses.
+	isRefetched := due.limit == liveDeadline && c.isHeldBefore(due.id, disk.findLastStart(due.start)) &&
+		!c.canReachWitnesses(disk.peer, disk.findLastStart(due.start), due.start)
+	if !isRefetched && c.canReachWitnesses(disk.peer, due.start, due.start+due.limit) {
 		return due, true
 	}
 	starts := []time.Duration{due.start}

@@ -156,6 +156,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Review of starts, retirement, shared syncs and tunnels](review-of-starts-and-retirement.md)
 - [Review of the tests that ranks and fences replaced](review-of-tests-for-ranks.md)
 - [A review of the time, the registration and the fence](review-of-the-evidence.md)
+- [Review of the last fixes](review-of-the-last-fixes.md)
 - [Review of the last wrong actions](review-of-the-last-wrong-actions.md)
 - [Review of the start exchange](review-of-the-start-exchange.md)
 - [Review of recovery and of slow-link failover](slow-link-review.md)

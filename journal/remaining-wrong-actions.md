@@ -2,6 +2,7 @@
 
 A [review](review-of-the-last-wrong-actions.md) had named one untried fix each for K16, K90, R102 and R103. All four were built. Only R102 is closed; the others keep a narrower row.
 "Table" is [What no design can prevent](../docs/decision.md#what-no-design-can-prevent). Each new test was seen to fail without its change.
+A [later review](review-of-the-last-fixes.md) changed the fixes of K16 and R103.
 
 ## R102: a cancellation that repeats a replaced setpoint
 

@@ -167,6 +167,10 @@ func (l *Link) takeAcknowledgementToken(now time.Duration) bool {
 	return true
 }
 
+// RefillAcknowledgementBudget follows a delivery that cannot be forged or repeated. A flood exhausts the shared budget,
+// and deferred acknowledgements make the remote peer take the link for unresponsive, and hold back its next order.
+func (l *Link) RefillAcknowledgementBudget() { l.receiver.budgetFullAt = 0 }
+
 func (l *Link) handleFrames(now time.Duration, packetNumber uint64, plaintext []byte) (needsAcknowledgement bool, err error) {
 	reader := wire.NewReader(plaintext)
 	for reader.Len() > 0 && err == nil && !l.closed {

@@ -248,6 +248,7 @@ func (t *Transfer) acceptHeader(now time.Duration, it *item, order *record.Verif
 	t.recordProgress(now, it)
 	t.setListing(it, Listing{ID: order.ID(), IssuedAt: header.IssuedAt, PayloadSize: header.PayloadSize})
 	if it.isNew && !isBacklogged {
+		d.sender.link.RefillAcknowledgementBudget()
 		t.recordNewOrder(now, it, d)
 	}
 	if header.Body == nil {

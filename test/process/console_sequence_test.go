@@ -10,6 +10,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/admin/console"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // proposeCommands proposes count commands of one subject, and returns their IDs and payloads by ascending rank.
@@ -94,5 +95,29 @@ func TestOnlyAWithdrawalAtOneConsoleStopsTheSigningAtAnother(t *testing.T) {
 		announce(faulty) // The signer has processed the claim before it shows this one.
 		signer.typeLine(fmt.Sprint("sign ", number-1))
 		signer.waitForOutput(fmt.Sprintf(outcome, number-1))
+	}
+}
+
+func TestConsoleKnowsTheReplacedOrdersOfAFullSheetWithTheLongestSubjects(t *testing.T) {
+	t.Parallel()
+	c := startConsoleCluster(t)
+	p, sheet := c.startConsole(0), []byte("subject,payload,devices\n")
+	formatSubject := func(index int) string {
+		return fmt.Sprintf("%s%03d", strings.Repeat("ü", (record.MaxSubjectSize-3)/2), index)
+	}
+	for index := range record.MaxBatchOrderCount {
+		if sheet = fmt.Appendf(sheet, "%s,close,station-3\n", formatSubject(index)); index%100 == 0 {
+			c.publishOrder(c.Peers[0], c.Network.NewOrder(formatSubject(index), time.Now().UnixMilli(), []byte("open")))
+		}
+	}
+	var draft console.Draft
+	requireSuccess(t, p.operator.Call(t.Context(), http.MethodPost, "/v1/drafts", console.DraftRequest{Sheet: sheet}, &draft))
+	if len(draft.Orders) != record.MaxBatchOrderCount {
+		t.Fatalf("the draft has %d orders, expected %d", len(draft.Orders), record.MaxBatchOrderCount)
+	}
+	for index, order := range draft.Orders {
+		if isReplacing := len(order.Replaces) == 1; isReplacing != (index%100 == 0) {
+			t.Errorf("order %d replaces %+v", index, order.Replaces)
+		}
 	}
 }

@@ -33,15 +33,17 @@ func (s *Server) readHeads(ctx context.Context, subjects map[string]bool) (map[s
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	var heads []*inforce.Order
-	for order, err := range s.peer.ReadHeads(ctx, slices.Collect(maps.Keys(subjects))...) {
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", client.NewError(client.CodeUnavailable, "read the orders in force"), err)
-		} else if subjects[order.Subject] {
-			head, err := inforce.ConvertOrder(&order)
+	for chunk := range slices.Chunk(slices.Collect(maps.Keys(subjects)), client.MaxRunningCount) { // More may not fit a URL.
+		for order, err := range s.peer.ReadHeads(ctx, chunk...) {
 			if err != nil {
-				return nil, err
+				return nil, fmt.Errorf("%w: %w", client.NewError(client.CodeUnavailable, "read the orders in force"), err)
+			} else if slices.Contains(chunk, order.Subject) { // A subject with '*' matches others too.
+				head, err := inforce.ConvertOrder(&order)
+				if err != nil {
+					return nil, err
+				}
+				heads = append(heads, head)
 			}
-			heads = append(heads, head)
 		}
 	}
 	return inforce.GroupBySubject(heads), nil

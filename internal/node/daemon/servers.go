@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	maxHeaderSize       = 16 << 10
+	// maxHeaderSize admits a query with client.MaxRunningCount subjects of the largest size, in percent-encoding.
+	maxHeaderSize       = 64 << 10
 	readHeaderTimeout   = 10 * time.Second
 	idleTimeout         = 5 * time.Minute
 	listenRetryInterval = time.Second

@@ -106,6 +106,11 @@ func runStateSurvey(command *cobra.Command, options *stateOptions) error {
 	if err != nil {
 		return err
 	}
+	stationCount := 0
+	for _, count := range summary.Counts {
+		stationCount += count
+	}
+	query.OmitsOK = !options.isJSON && !options.isCSV && !options.includesEnded && stationCount > maxFullStateCount
 	states, _ := stations.ListStates(query) // Summarize has checked the query.
 	output := bufio.NewWriter(command.OutOrStdout())
 	switch {
@@ -114,7 +119,7 @@ func runStateSurvey(command *cobra.Command, options *stateOptions) error {
 	case options.isCSV:
 		err = fleet.WriteCSV(output, states)
 	default:
-		err = printResultTable(output, states, &summary, options.includesEnded)
+		err = printResultTable(output, states, &summary, query.OmitsOK)
 	}
 	err = cmp.Or(err, output.Flush())
 	for _, alarm := range slices.Concat(summary.StationAlarms, summary.Alarms) {
@@ -152,18 +157,11 @@ func writeResultLines(ctx context.Context, output io.Writer, peer *client.Client
 }
 
 // printResultTable ends with the totals, which a long list would otherwise push off the screen.
-func printResultTable(output io.Writer, states iter.Seq[fleet.Station], summary *fleet.Summary, listsAll bool) error {
-	table, stationCount, omittedCount := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0), 0, 0
-	for _, count := range summary.Counts {
-		stationCount += count
-	}
+func printResultTable(output io.Writer, states iter.Seq[fleet.Station], summary *fleet.Summary, omitsOK bool) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "STATION\tREGION\tSUBJECT\tID\tPAYLOAD\tSTATE\tAS OF\tNOTES")
 	explanations := map[string]string{}
 	for station := range states {
-		if !listsAll && stationCount > maxFullStateCount && station.Condition == fleet.ConditionOK {
-			omittedCount++
-			continue
-		}
 		if len(station.Results) == 0 {
 			station.Results = []fleet.Result{{State: "-", Detail: "no order in force", AsOf: station.LastContact}}
 		}
@@ -184,7 +182,8 @@ func printResultTable(output io.Writer, states iter.Seq[fleet.Station], summary 
 			fmt.Fprint(table, "\t", region.Counts[condition])
 		}
 	}
-	if fmt.Fprintln(table); omittedCount > 0 {
+	fmt.Fprintln(table)
+	if omittedCount := summary.Counts[fleet.ConditionOK]; omitsOK && omittedCount > 0 {
 		fmt.Fprintf(table, "--all adds %s in the condition ok.\n", formatCount(omittedCount, "station"))
 	}
 	for _, reason := range slices.Sorted(maps.Keys(explanations)) {

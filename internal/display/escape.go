@@ -36,7 +36,19 @@ func isVisible(character rune) bool {
 		!unicode.In(character, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector)
 }
 
+func isPlainASCII(text string) bool {
+	for _, character := range []byte(text) {
+		if character < ' ' || character > '~' || character == '\\' {
+			return false
+		}
+	}
+	return true
+}
+
 func escapeRunes(text string, isLiteral func(rune) bool) string {
+	if isPlainASCII(text) {
+		return text
+	}
 	var escaped strings.Builder
 	for len(text) > 0 {
 		character, size := utf8.DecodeRuneInString(text)

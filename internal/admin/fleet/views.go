@@ -45,6 +45,8 @@ type Query struct {
 	Subject string `json:"subject,omitempty"`
 	// OrderID selects the stations that this order targets.
 	OrderID string `json:"order,omitempty"`
+	// OmitsOK makes ListStates skip the stations in ConditionOK.
+	OmitsOK bool `json:"-"`
 }
 
 // Order is an order as a person identifies it.
@@ -240,9 +242,11 @@ func (f *Fleet) listRows(s *station, query Query) []row {
 	}
 	orders := f.log.listSubjectOrders(s, query.Subject)
 	if query.Subject == "" {
-		orders = slices.SortedFunc(slices.Values(f.log.listOrders(s)), compareOrders)
+		orders = f.log.listOrders(s)
 	}
-	return slices.DeleteFunc(s.evaluateOrders(orders), func(r row) bool { return !r.isHead && !r.state.NeedsAttention() || r.isEnded })
+	rows := slices.DeleteFunc(s.evaluateOrders(orders), func(r row) bool { return !r.isHead && !r.state.NeedsAttention() || r.isEnded })
+	slices.SortFunc(rows, func(a, b row) int { return compareOrders(a.order, b.order) })
+	return rows
 }
 
 // ListStates iterates over the stations that query selects, in the sequence of the roster and each with all its results.
@@ -250,12 +254,14 @@ func (f *Fleet) ListStates(query Query) (iter.Seq[Station], error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	stations, err := f.selectStations(query)
+	stations = slices.DeleteFunc(stations, func(s *station) bool { return query.OmitsOK && f.getSummary(s).condition == ConditionOK })
 	return func(yield func(Station) bool) {
 		for _, s := range stations {
 			f.mutex.Lock()
-			described := f.describeStation(s)
-			for _, r := range f.listRows(s, query) {
-				described.Results = append(described.Results, r.describe())
+			described, rows := f.describeStation(s), f.listRows(s, query)
+			described.Results = slices.Grow(described.Results, len(rows))
+			for index := range rows {
+				described.Results = append(described.Results, rows[index].describe())
 			}
 			if f.mutex.Unlock(); !yield(described) {
 				return
@@ -542,7 +548,7 @@ func WriteCSV(output io.Writer, stations iter.Seq[Station]) error {
 	for s := range stations {
 		for _, r := range append(s.Results, make([]Result, countIf(len(s.Results) == 0))...) {
 			cells := []string{
-				s.Name, fmt.Sprint(s.Serial), s.Region, string(s.Condition), strconv.FormatBool(s.Silent), formatTime(s.LastContact), s.Version,
+				s.Name, strconv.FormatUint(uint64(s.Serial), 10), s.Region, string(s.Condition), strconv.FormatBool(s.Silent), formatTime(s.LastContact), s.Version,
 				strings.Join(s.Alarms, " "), r.Subject, r.ID, r.Text, string(r.State), r.Detail, r.Value, formatTime(r.AsOf), formatTime(r.AppliedAt),
 			}
 			for index, cell := range cells {

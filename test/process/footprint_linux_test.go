@@ -28,12 +28,14 @@ var benchmarkProgram = flag.String("program", "", "quorumcast binary for benchma
 type history struct {
 	name                      string
 	orderCount, largeInterval int
+	// buildHeader, unless it is nil, replaces the subject and the issue time of the order with index.
+	buildHeader func(index int) record.Header
 }
 
 var (
-	ordinaryHistory = history{"9000_ordinary_orders", 9000, 32}
-	tenfoldHistory  = history{"90000_ordinary_orders", 90_000, 32}
-	largestHistory  = history{"9000_largest_orders", 9000, 1}
+	ordinaryHistory = history{"9000_ordinary_orders", 9000, 32, nil}
+	tenfoldHistory  = history{"90000_ordinary_orders", 90_000, 32, nil}
+	largestHistory  = history{"9000_largest_orders", 9000, 1, nil}
 )
 
 // enrollWithHistory returns stopped peers of the real program, which is smaller
@@ -62,7 +64,11 @@ func enrollWithHistory(b *testing.B, options localcluster.Options, holderCount i
 			payload = largePayload
 		}
 		age := 30 * 24 * time.Hour / time.Duration(h.orderCount) * time.Duration(h.orderCount-index)
-		order := c.Network.NewOrder(fmt.Sprint("intake/", index%1000), credentials.Epoch-age.Milliseconds(), payload)
+		header := record.Header{Subject: fmt.Sprint("intake/", index%1000), IssuedAt: credentials.Epoch - age.Milliseconds()}
+		if h.buildHeader != nil {
+			header = h.buildHeader(index)
+		}
+		order := c.Network.SignOrder(header, payload)
 		if batch = append(batch, store.Order{Order: order.Verified, Payload: payload}); len(batch) == 50 || index == h.orderCount-1 {
 			for _, orderStore := range stores {
 				_, err := orderStore.Append(time.Now(), batch)

@@ -30,7 +30,7 @@ func BenchmarkInterfaces(b *testing.B) {
 			})
 		}
 	}
-	for _, h := range []history{{"100_orders", 100, 32}, ordinaryHistory, tenfoldHistory, largestHistory} {
+	for _, h := range []history{{"100_orders", 100, 32, nil}, ordinaryHistory, tenfoldHistory, largestHistory} {
 		b.Run("log/"+h.name, func(b *testing.B) {
 			p := newTimedPeer(b, h)
 			p.timeStatus()
@@ -41,6 +41,18 @@ func BenchmarkInterfaces(b *testing.B) {
 	}
 	for _, count := range []int{10, 60_000} {
 		b.Run(fmt.Sprintf("roster/%d_devices", count), func(b *testing.B) { newTimedPeer(b, history{}).timeRoster(count) })
+	}
+	for _, f := range timedFleets {
+		b.Run("fleet/"+f.name, func(b *testing.B) {
+			p := f.start(b)
+			p.timeState()
+			p.timeDrafts()
+			p.timeSystemOrders()
+			p.timeCourier()
+		})
+	}
+	for _, count := range []int{10, 1000, 10_000} {
+		b.Run(fmt.Sprintf("modbus/%d_subjects", count), func(b *testing.B) { newTimedCluster(b, history{}, 2).timeModbus(count) })
 	}
 }
 
@@ -70,9 +82,9 @@ type timedPeer struct {
 
 func newTimedPeer(b *testing.B, h history) *timedPeer { return newTimedCluster(b, h, 1) }
 
-// newTimedCluster starts peerCount peers, and returns the first.
+// newTimedCluster starts peerCount peers, and returns the first. Of several, the last starts without the history.
 func newTimedCluster(b *testing.B, h history, peerCount int) *timedPeer {
-	c := enrollWithHistory(b, localcluster.Options{PeerCount: peerCount}, 1, h)
+	c := enrollWithHistory(b, localcluster.Options{PeerCount: peerCount}, max(1, peerCount-1), h)
 	requireSuccess(b, c.Start(b.Context(), func() {}))
 	p := &timedPeer{cluster: c, b: b, workingDirectory: b.TempDir(), dataDirectory: c.Peers[0].Directory}
 	p.writeFile("chain", c.Network.Chain.Armor())
@@ -122,7 +134,7 @@ func measureMedian(runCount int, run func(runIndex int)) time.Duration {
 
 // printMedian does not use b.Log, which drops all but ten lines.
 func (p *timedPeer) printMedian(name string, floor time.Duration, runCount int, run func(runIndex int)) {
-	fmt.Printf("  %-44s %10.2f ms   floor %10.2f ms\n", name, 1000*measureMedian(runCount, run).Seconds(), 1000*floor.Seconds())
+	fmt.Printf("  %-52s %10.2f ms   floor %10.2f ms\n", name, 1000*measureMedian(runCount, run).Seconds(), 1000*floor.Seconds())
 }
 
 // printCommandMedian times a command that can be repeated. work is its floor without the process start.
@@ -145,6 +157,17 @@ func (p *timedPeer) runExecutable(path string, arguments ...string) {
 	if err := command.Run(); err != nil {
 		p.b.Fatalf("%.200s: %v\n%.2000s", command, err, &errorOutput)
 	}
+}
+
+// printRefusalMedian times a command whose input is past a limit, which expectedMessage names.
+func (p *timedPeer) printRefusalMedian(name, expectedMessage string, arguments ...string) {
+	p.printMedian(name, p.processStart, runCount, func(int) {
+		command := exec.Command(p.program, arguments...)
+		command.Dir = p.workingDirectory
+		if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), expectedMessage) {
+			p.b.Errorf("%.200s: error %v, expected %q:\n%.2000s", command, err, expectedMessage, output)
+		}
+	})
 }
 
 func (p *timedPeer) runCommand(arguments ...string) { p.runExecutable(p.program, arguments...) }

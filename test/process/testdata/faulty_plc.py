@@ -1,7 +1,7 @@
 """A pymodbus server for unit 1 with scripted faults. Usage: faulty_plc.py PORT [TERMINAL_LINK]
 
 With TERMINAL_LINK it speaks RTU on a pseudo-terminal at that path. It prints a line for each write request.
-Each table has 1,024 elements. A write also sets the input or discrete input with the same address, unless that is "jammed".
+Each table has 1,024 elements, or $TABLE_SIZE. A write also sets the input or discrete input with the same address, unless that is "jammed".
 
 A line of standard input is "set TABLE ADDRESS VALUE", or "FAULT ADDRESS" for the writes to that address:
   refuse     the next one gets an exception
@@ -35,7 +35,7 @@ FUNCTION_CODES = {"coil": 1, "discrete": 2, "holding": 3, "input": READ_INPUT_RE
 
 class FaultyUnit(ModbusSlaveContext):
     def __init__(self):
-        super().__init__(zero_mode=True, **{name: ModbusSequentialDataBlock(0, [0] * 1024) for name in ("co", "di", "hr", "ir")})
+        super().__init__(zero_mode=True, **{name: ModbusSequentialDataBlock(0, [0] * int(os.environ.get("TABLE_SIZE", 1024))) for name in ("co", "di", "hr", "ir")})
         self.faults, self.reply_fault, self.read_count, self.reads_until_recovery = {}, None, 0, 0
         self.is_busy, self.controller = False, None
 

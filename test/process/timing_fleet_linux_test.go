@@ -235,8 +235,8 @@ func (p *timedPeer) timeModbus(subjectCount int) {
 	p.printMedian("order create --map", p.processStart+p.sync, runCount, func(index int) {
 		p.runCommand("order", "create", "--chain", "chain", "--map", mapPath, "--subject", "valve/1", "--payload", p.writeFile("payload", []byte("5")), "--out", fmt.Sprint("draft-", index))
 	})
-	waitForAppliedCount := func(expectedCount int) {
-		for ctx := newContext(p.b, 5*catchUpDeadline); ; time.Sleep(time.Duration(1+subjectCount/200) * time.Millisecond) {
+	waitForAppliedCount := func(expectedCount int, interval time.Duration) {
+		for ctx := newContext(p.b, 5*catchUpDeadline); ; time.Sleep(interval) {
 			consumers, err := p.Peers[0].Client.ListConsumers(ctx)
 			if requireSuccess(p.b, err); len(consumers) == 1 && consumers[0].AppliedCount >= uint64(expectedCount) {
 				return
@@ -245,12 +245,12 @@ func (p *timedPeer) timeModbus(subjectCount int) {
 	}
 	p.printMedian("consumer modbus, until all are applied", p.processStart+time.Duration(1+subjectCount/64)*2*p.sync, 1, func(int) {
 		startProcess(p.b, exec.Command(p.program, "consumer", "modbus", "--data", p.dataDirectory, "--name", "plc", "--map", mapPath, "--subject", "valve/*"))
-		waitForAppliedCount(subjectCount)
+		waitForAppliedCount(subjectCount, time.Duration(subjectCount)*20*time.Microsecond)
 	})
 	p.Peers[0].Client.SkipsConfirmation = true
 	p.printMedian("publish until the PLC has applied it", credentials.Threshold*p.verify+3*p.sync, 11, func(index int) {
 		_, err := p.Peers[0].Client.Publish(p.b.Context(), p.Network.NewOrder("valve/1", time.Now().UnixMilli(), fmt.Append(nil, index)).File.Armor())
 		requireSuccess(p.b, err)
-		waitForAppliedCount(subjectCount + index + 1)
+		waitForAppliedCount(subjectCount+index+1, time.Millisecond)
 	})
 }

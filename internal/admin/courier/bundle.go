@@ -12,7 +12,6 @@ import (
 	"slices"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -55,7 +54,10 @@ func ParseBundle(input io.Reader) (*Bundle, []*record.File, error) {
 	var text []byte
 	reader, err := gzip.NewReader(input)
 	if err == nil {
-		text, err = safefile.ReadAll(reader, "its content", MaxBundleSize)
+		text, err = io.ReadAll(io.LimitReader(reader, MaxBundleSize+1))
+	}
+	if len(text) > MaxBundleSize {
+		return nil, nil, fmt.Errorf("the bundle's content exceeds the limit of %d bytes; pack it for one station", MaxBundleSize)
 	}
 	if err = cmp.Or(err, json.Unmarshal(text, &bundle)); err == nil && (bundle.Format != bundleFormat || bundle.PackedAt.UnixMilli() <= 0) {
 		err = fmt.Errorf("its format is %.40q, expected %q with a time", bundle.Format, bundleFormat)

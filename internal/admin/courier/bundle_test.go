@@ -36,6 +36,18 @@ func TestSetpointsDescendAndThenCommandsAscend(t *testing.T) {
 	}
 }
 
+func TestBundleOfManyLargeOrdersIsParsed(t *testing.T) {
+	order := credentials.New(1).NewOrder("table", credentials.Epoch, make([]byte, record.MaxPayloadSize)).File.Encode()
+	bundle := Bundle{PackedAt: client.NewTimestamp(credentials.Epoch), Orders: slices.Repeat([][]byte{order}, 250)} // 21 MiB of JSON
+	content, err := bundle.Encode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, files, err := ParseBundle(bytes.NewReader(content)); len(files) != len(bundle.Orders) {
+		t.Errorf("%d orders with error %v, expected %d", len(files), err, len(bundle.Orders))
+	}
+}
+
 func TestDamageIsRefusedOrChangesNothing(t *testing.T) {
 	content := encodeSample(t)
 	for index := range content {

@@ -53,7 +53,13 @@ func (c *Client) ReadCurrentOrders(ctx context.Context, subjectPatterns ...strin
 // there are any. Only an operator's peer and a witness keep the heads of other devices beyond the retention window.
 // A head of which only the header has arrived has no Sequence, and PayloadIncomplete.
 func (c *Client) ReadHeads(ctx context.Context, subjectPatterns ...string) iter.Seq2[Order, error] {
-	return c.iterateOrders(ctx, "/v1/heads?"+url.Values{"subject": subjectPatterns}.Encode())
+	return c.ReadDeviceHeads(ctx, nil, subjectPatterns...)
+}
+
+// ReadDeviceHeads is ReadHeads without the heads that target only other devices by name, except the highest of each subject.
+// deviceTargets has results of record.FormatDeviceTarget. If it is empty, no head is omitted.
+func (c *Client) ReadDeviceHeads(ctx context.Context, deviceTargets []string, subjectPatterns ...string) iter.Seq2[Order, error] {
+	return c.iterateOrders(ctx, "/v1/heads?"+url.Values{"subject": subjectPatterns, "target": deviceTargets}.Encode())
 }
 
 // ReadIncompleteHeads is ReadHeads for the heads that are not in the log yet.

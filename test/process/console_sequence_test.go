@@ -121,3 +121,29 @@ func TestConsoleKnowsTheReplacedOrdersOfAFullSheetWithTheLongestSubjects(t *test
 		}
 	}
 }
+
+func TestDraftForDevicesReadsOnlyTheirHeadsAndOutranksTheOthers(t *testing.T) {
+	t.Parallel()
+	c := startConsoleCluster(t)
+	p, now := c.startConsole(0), time.Now().UnixMilli()
+	version := now + time.Hour.Milliseconds()
+	for index, name := range []string{"everyone", "north", "station-1", "station-3", "station-2"} {
+		targets := map[string][]string{"everyone": nil, "north": {"north"}}[name]
+		if strings.HasPrefix(name, "station") {
+			targets = []string{record.FormatDeviceTarget(name)}
+		}
+		c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{Subject: "gate", IssuedAt: now, Version: version + int64(index), TargetGroups: targets}, []byte(name)))
+	}
+	var payloads []string
+	for order, err := range c.Peers[0].Client.ReadDeviceHeads(t.Context(), []string{record.FormatDeviceTarget("station-3")}, "gate") {
+		requireSuccess(t, err)
+		payloads = append(payloads, string(order.Payload))
+	}
+	if expected := []string{"everyone", "north", "station-3", "station-2"}; !slices.Equal(payloads, expected) {
+		t.Errorf("the heads are %q, expected %q", payloads, expected)
+	}
+	order := p.getProposal(p.proposeText("gate", "close")).Orders[0]
+	if order.Version <= version+4 || len(order.Replaces) != 1 || order.Replaces[0].Text != "station-3" {
+		t.Errorf("the order is %+v, expected a version above %d, and that it replaces only that of station-3", order, version+4)
+	}
+}

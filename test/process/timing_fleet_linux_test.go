@@ -204,13 +204,13 @@ func (p *timedFleet) timeSystemOrders() {
 		append(create, "quorumcast/certificate", "--payload", p.writeFile("payload", []byte("roster")), "--out")...), reissuedCount)
 }
 
-// timeCourier omits the commands at the station, which BenchmarkCourier times.
+// timeCourier leaves a station that lacks the orders to BenchmarkCourier.
 func (p *timedFleet) timeCourier() {
 	pack := []string{"courier", "pack", "--data", p.dataDirectory}
-	p.printOutputMedian("courier pack --device", p.rosterWork, append(pack, "--roster", "roster.csv", "--device", timedStation, "--out")...)
-	bundle := p.printOutputMedian("courier pack, for any station", 0, append(pack, "--out")...)
+	bundle := p.printOutputMedian("courier pack --device", p.rosterWork, append(pack, "--roster", "roster.csv", "--device", "station-3", "--out")...)
+	p.printMedian("courier pack, for any station", p.processStart+p.headsWork, 1, func(int) { p.runCommand(append(pack, "--out", "bundle")...) })
 	station := p.Peers[2].Directory
-	p.printCommandMedian("courier apply, that bundle", 0, "courier", "apply", "--data", station, bundle)
+	p.printCommandMedian("courier apply, nothing new", 0, "courier", "apply", "--data", station, bundle)
 	receipt := p.printOutputMedian("courier receipt", p.sign, "courier", "receipt", "--data", station, bundle, "--out")
 	p.printMedian("courier collect", p.processStart+p.rosterWork+p.verify+p.sync, 1, func(int) {
 		p.runCommand("courier", "collect", "--data", p.dataDirectory, "--roster", "roster.csv", receipt)

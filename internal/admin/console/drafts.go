@@ -96,7 +96,7 @@ func (d *drafter) draftOrders(ctx context.Context, body DraftRequest) (*record.D
 	if err != nil {
 		return nil, err
 	}
-	known, err := d.readHeads(ctx, drafting.ListSubjects(drafts))
+	known, err := d.readHeads(ctx, drafts)
 	if err != nil {
 		return nil, err
 	}

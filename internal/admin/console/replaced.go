@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -26,15 +27,37 @@ const (
 	maxTextSize = 256
 	// maxReplacedRecordSize bounds the signed records of one answer, in bytes.
 	maxReplacedRecordSize = 16 << 20
+	// maxQuerySize is within the peer's limit on a request's headers.
+	maxQuerySize = 60 << 10
 )
 
-// readHeads returns the result of inforce.GroupBySubject for the heads of subjects.
-func (s *Server) readHeads(ctx context.Context, subjects map[string]bool) (map[string][]*inforce.Order, error) {
+// listDeviceTargets returns the targets of the drafts of subjects, or nil unless those are only devices and fit one request.
+func listDeviceTargets(drafts []drafting.Draft, subjects []string) (targets []string) {
+	for index := range drafts {
+		for subject := range drafting.ListSubjects(drafts[index : index+1]) {
+			if !slices.Contains(subjects, subject) {
+				continue
+			} else if len(drafts[index].Targets) == 0 {
+				return nil
+			}
+			targets = append(targets, drafts[index].Targets...)
+		}
+	}
+	hasGroup := slices.ContainsFunc(targets, func(target string) bool { return !record.IsDeviceTarget(target) })
+	if hasGroup || len(url.Values{"subject": subjects, "target": targets}.Encode()) > maxQuerySize {
+		return nil
+	}
+	return targets
+}
+
+// readHeads returns the result of inforce.GroupBySubject for the heads that drafts may replace, and the highest of each of their subjects.
+// One subject can have a head for each of 60,000 devices, and reading them all takes over a second.
+func (s *Server) readHeads(ctx context.Context, drafts []drafting.Draft) (map[string][]*inforce.Order, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	var heads []*inforce.Order
-	for chunk := range slices.Chunk(slices.Collect(maps.Keys(subjects)), client.MaxRunningCount) { // More may not fit a URL.
-		for order, err := range s.peer.ReadHeads(ctx, chunk...) {
+	for chunk := range slices.Chunk(slices.Collect(maps.Keys(drafting.ListSubjects(drafts))), client.MaxRunningCount) { // More may not fit a URL.
+		for order, err := range s.peer.ReadDeviceHeads(ctx, listDeviceTargets(drafts, chunk), chunk...) {
 			if err != nil {
 				return nil, fmt.Errorf("%w: %w", client.NewError(client.CodeUnavailable, "read the orders in force"), err)
 			} else if slices.Contains(chunk, order.Subject) { // A subject with '*' matches others too.
@@ -65,7 +88,7 @@ func (s *Server) findReplacedOrders(ctx context.Context, scopes []OrderScope) (r
 	drafts := slicesx.Map(scopes, func(scope OrderScope) drafting.Draft {
 		return drafting.Draft{Subject: scope.Subject, Targets: scope.TargetGroups}
 	})
-	if replaced.heads, err = s.readHeads(ctx, drafting.ListSubjects(drafts)); err == nil {
+	if replaced.heads, err = s.readHeads(ctx, drafts); err == nil {
 		replaced.replacements, _ = drafting.LearnVersions(s.chain.Load(), drafts, replaced.heads, s.options.GetRoster()) // The peer has verified them.
 	}
 	return replaced, err

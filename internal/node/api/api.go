@@ -109,7 +109,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers, sch
 	add("POST /v1/results", s.newResultsEndpoint())
 	add("GET /v1/states", s.serveStationStates, "after")
 	addLogRead("GET /v1/current", s.serveCurrentOrders, "subject")
-	addLogRead("GET /v1/heads", s.serveHeads, "subject", "incomplete")
+	addLogRead("GET /v1/heads", s.serveHeads, "subject", "target", "incomplete")
 	add("GET /v1/consumers", s.serveConsumerList)
 	add("PUT /v1/consumers/{name}", s.serveConsumerOpen)
 	add("DELETE /v1/consumers/{name}", s.serveConsumerDelete)

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -84,8 +85,27 @@ func (s *server) serveHeads(writer http.ResponseWriter, request *http.Request) (
 	if request.URL.Query().Get("incomplete") == "true" {
 		heads = slices.DeleteFunc(heads, s.log.IsStored)
 	}
+	if targets := request.URL.Query()["target"]; len(targets) > 0 {
+		heads = selectDeviceHeads(heads, targets)
+	}
 	writeOrderLines(writer, s.limitMemory(request, s.log.ReadKnownOrders(heads)), math.MaxUint64)
 	return nil, nil
+}
+
+// selectDeviceHeads omits the heads that name only devices outside targets, except the last of each subject.
+func selectDeviceHeads(heads []store.Entry, targets []string) (selected []store.Entry) {
+	slices.Sort(targets)
+	mayOverlap := func(target string) bool {
+		_, isNamed := slices.BinarySearch(targets, target)
+		return isNamed || !record.IsDeviceTarget(target)
+	}
+	for index := range heads {
+		isHighest := index+1 == len(heads) || heads[index+1].Subject != heads[index].Subject
+		if isHighest || len(heads[index].TargetGroups) == 0 || slices.ContainsFunc(heads[index].TargetGroups, mayOverlap) {
+			selected = append(selected, heads[index])
+		}
+	}
+	return selected
 }
 
 // writeOrderLines streams up to limit orders as JSON Lines.

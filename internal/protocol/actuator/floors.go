@@ -198,6 +198,15 @@ func (s *Set) EncodeFloors() (encoded []byte) {
 	return encoded
 }
 
+// ListFloorWrites returns the floors for a write that must not succeed without them. It has no side effects.
+func (s *Set) ListFloorWrites() (writes []wire.JournalWrite) {
+	for _, hash := range sortByDescendingRank(s.floors) {
+		key := journalKey{kind: keyFloor, hash: hash}
+		writes = append(writes, wire.JournalWrite{Key: key.String(), Value: s.encodeValue(key)})
+	}
+	return writes
+}
+
 func (s *Set) hashTargets() uint64 {
 	return uint64(hashSubject(strings.Join(slices.Sorted(slices.Values(s.config.Targets)), "\n")))
 }

@@ -123,6 +123,20 @@ func TestPostdatedUnsealedSetpointWithholdsALowerOne(t *testing.T) {
 	d.requireActions("b")
 }
 
+func TestOvertakenSetpointIsReportedAgainAfterEachOmission(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	d.publish("gate", "open")
+	d.requireActions("a", "open")
+	for _, label := range []string{"close", "flush"} {
+		command := d.publish("gate", label, asCommand)
+		d.requireActions("a", label)
+		d.requireReports("a")
+		d.invalid[command.Rank.ID] = true
+		d.HandleAllSubjectsChanged()
+		d.requireReports("a", "open: overtaken")
+	}
+}
+
 func TestDeviceThatNeverRanTheCommandGetsItsSetpointAfterALostDisk(t *testing.T) {
 	d := newOpenDevice(t, Options{})
 	d.publish("gate", "open")

@@ -149,6 +149,9 @@ func (s *Set) recordSkips(a *actuator, e *evaluation) {
 			s.countFailure(a, e.subject, order)
 		} else if e.isSkipUnrecorded(index, &result) && isFenceKnown && order.Fence.Time != decision.Undated {
 			s.recordSkip(a, e, order, e.getSkipReason(index))
+		} else if result.Skip == ReasonOvertaken && result.Outcome != OutcomeNone && result.Report == "" && !result.IsDismissed &&
+			e.isOvertakenHead(index) { // The order that ended its report no longer counts either.
+			s.addReport(a, order.Rank.ID, ReasonOvertaken)
 		}
 	}
 }

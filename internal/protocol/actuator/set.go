@@ -40,7 +40,8 @@ type Device interface {
 	ListOrders(subject string, targets []string, floor record.Rank) []Order
 	// ListCommands returns the valid commands of subject that match targets and have at least lowestVersion.
 	ListCommands(subject string, targets []string, lowestVersion int64) []Order
-	// ListUnsealedOrders returns by ascending rank the orders in the log that ListOrders lacks because a seal omits them.
+	// ListUnsealedOrders returns by ascending rank the orders that ListOrders lacks because a seal omits them,
+	// apart from headers that no earlier disk can have held.
 	ListUnsealedOrders(subject string, targets []string, floor record.Rank) []Order
 	// FindOrder finds no order that a pin has abandoned.
 	FindOrder(id record.OrderID) (Order, bool)

@@ -90,8 +90,9 @@ func (d actuatorDevice) ListCommands(subject string, targets []string, lowestVer
 
 // ListUnsealedOrders collects the orders that the search for the current ones passes over.
 func (d actuatorDevice) ListUnsealedOrders(subject string, targets []string, floor record.Rank) (orders []actuator.Order) {
-	var entries []*orderset.Entry
-	d.orderSet.Index().ListCurrent(orderset.NewSubject(subject), targets, floor, func(entry *orderset.Entry) orderset.Validity {
+	interned := orderset.NewSubject(subject)
+	entries := d.successors.ListUnsealed(interned, targets)
+	d.orderSet.Index().ListCurrent(interned, targets, floor, func(entry *orderset.Entry) orderset.Validity {
 		validity := d.chain.GetValidity(entry)
 		if validity == orderset.Invalid {
 			entries = append(entries, entry)

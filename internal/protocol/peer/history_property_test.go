@@ -61,6 +61,8 @@ type history struct {
 	// clocks has those of the station and the first witness, which are wrong alike only if both were never set.
 	clocks map[*testPeer]*steppingClock
 	epoch  uint64
+	// extraFaults extends those of runFaults.
+	extraFaults []func()
 
 	orders []*historyOrder
 	// highestRuns has the highest order of each subject that has run, and lastRuns the latest.
@@ -84,8 +86,9 @@ type history struct {
 type historyOrder struct {
 	credentials.Order
 	*record.Header
-	name     string
-	runCount int
+	name      string
+	runCount  int
+	isOmitted bool
 }
 
 func (o *historyOrder) isAbove(other *historyOrder) bool {
@@ -246,7 +249,7 @@ func (h *history) runFaults(maxCount int) {
 	}
 	for range h.draws.IntN(maxCount + 1) {
 		h.waitRandomTime()
-		drawElement(h, faults...)()
+		drawElement(h, slices.Concat(faults, h.extraFaults)...)()
 	}
 	h.waitRandomTime()
 }
@@ -284,8 +287,8 @@ func (h *history) publishOrder(publisher *testPeer, header record.Header) {
 	}
 	order := h.signOrder(payload, header)
 	h.orders = append(h.orders, &historyOrder{Order: order, Header: order.Verified.Header(), name: name})
-	h.logEvent("publish order %s of %s: command %t, tombstone %t, issued in %d ms, expiry in %d ms",
-		name, header.Subject, header.OneShot, header.Tombstone, header.IssuedAt, header.ExpiresAt)
+	h.logEvent("publish order %s of %s: command %t, tombstone %t, groups %v, issued in %d ms, expiry in %d ms",
+		name, header.Subject, header.OneShot, header.Tombstone, header.TargetGroups, header.IssuedAt, header.ExpiresAt)
 	h.publishAt(order, publisher)
 }
 
@@ -395,7 +398,8 @@ func (h *history) takeImage() {
 func (h *history) isWorkWitnessed() bool {
 	for _, order := range h.highestRuns {
 		lacksOrder := func(w *testPeer) bool { return !w.orderSet.IsDurable(order.ID) }
-		if len(slices.DeleteFunc(slices.Clone(h.witnesses), lacksOrder)) < fence.CountMajority(len(h.witnesses)) {
+		if len(slices.DeleteFunc(slices.Clone(h.witnesses), lacksOrder)) < fence.CountMajority(len(h.witnesses)) ||
+			len(order.TargetGroups) > 0 && !h.areFloorsRegistered() {
 			return false
 		}
 	}
@@ -430,7 +434,9 @@ func (h *history) restoreBackup() {
 
 func (h *history) installSpare() {
 	if h.isWorkWitnessed() {
-		spare := h.keys.Enroll(record.Certificate{Serial: h.station.getSerial(), Name: fmt.Sprint("spare-", h.epoch), Link: cellularClass})
+		spare := h.keys.Enroll(record.Certificate{
+			Serial: h.station.getSerial(), Name: fmt.Sprint("spare-", h.epoch), Link: cellularClass, Groups: h.station.config.Certificate.Groups,
+		})
 		h.station.config.Certificate, h.station.config.DeviceKey, h.images = spare.Certificate, spare.Key, nil
 		h.replaceDisk("install a spare", diskContent{})
 	}
@@ -509,7 +515,14 @@ func (h *history) describeWait() string {
 }
 
 func (h *history) isHead(order *historyOrder) bool {
-	return !slices.ContainsFunc(h.orders, func(other *historyOrder) bool { return other.Subject == order.Subject && other.isAbove(order) })
+	return h.isApplicable(order) && !slices.ContainsFunc(h.orders, func(other *historyOrder) bool {
+		return other.Subject == order.Subject && other.isAbove(order) && h.isApplicable(other)
+	})
+}
+
+func (h *history) isKnown(order *historyOrder) bool {
+	_, isKnown := h.station.FindOrder(order.ID)
+	return isKnown
 }
 
 func decodeTokenValue(encoded []byte) uint64 {
@@ -535,11 +548,10 @@ func (h *history) checkEvidence() {
 	}
 	for _, run := range h.highestRuns {
 		isKnownCover := func(order *historyOrder) bool {
-			_, isKnown := h.station.FindOrder(order.ID)
-			return isKnown && order.Subject == run.Subject && !run.isAbove(order) &&
+			return h.isKnown(order) && order.Subject == run.Subject && !run.isAbove(order) &&
 				(order == run || !order.OneShot || order.IssuedAt < evidence.Fence.Time)
 		}
-		if !evidence.IsFenceOpen && !slices.ContainsFunc(h.orders, isKnownCover) {
+		if !evidence.IsFenceOpen && h.isApplicable(run) && !slices.ContainsFunc(h.orders, isKnownCover) {
 			h.failCheck("the fence has closed without order %s, which has run", run.name)
 		}
 	}
@@ -605,6 +617,8 @@ func (h *history) checkAction(order *historyOrder, isRepetition bool) {
 	highest := h.highestRuns[order.Subject]
 	// An image that no witness exposes within the start's wait runs setpoints like an intact disk.
 	isImageUnnoticed := h.restored != nil && h.getEvidence().Fence.Time == h.restored.fenceTime && h.Now() >= h.lostAt+fence.MinWaitTime
+	// A setpoint that is dated after the loss of a disk looks new, so it waits for the fence only during the start's wait.
+	looksNew := h.lostAt != 0 && order.IssuedAt > credentials.Epoch+h.lostAt.Milliseconds()
 	switch {
 	case order.OneShot && (order.runCount > 0 || isRepetition):
 		h.failCheck("command %s was repeated", order.name)
@@ -613,9 +627,10 @@ func (h *history) checkAction(order *historyOrder, isRepetition bool) {
 	case order.ExpiresAt != 0 && h.getTrueTime() >= order.ExpiresAt:
 		h.failCheck("order %s ran %d ms after its expiry", order.name, h.getTrueTime()-order.ExpiresAt)
 	case isImageUnnoticed && !order.OneShot:
+	case looksNew && h.getEvidence().IsFenceOpen && highest != nil && !h.isKnown(highest) && h.Now() >= h.lostAt+fence.MinWaitTime:
 	case order != highest && !order.isAbove(highest):
 		h.failCheck("order %s ran after the higher order %s", order.name, highest.name)
-	case order.runCount > 0 && !isRepetition:
+	case order.runCount > 0 && !isRepetition && !looksNew:
 		h.failCheck("setpoint %s was repeated as a first attempt", order.name)
 	}
 	if order.runCount, h.lastRuns[order.Subject] = order.runCount+1, order; order.isAbove(highest) {
@@ -643,12 +658,17 @@ func (h *history) checkOutcomes(newOrders []*historyOrder) {
 	unresolved := h.getActuatorStatus().Unresolved
 	for _, order := range h.orders {
 		isSuperseding := func(other *historyOrder) bool {
-			return other.Subject == order.Subject && other.isAbove(order) && !other.OneShot
+			return other.Subject == order.Subject && other.isAbove(order) && !other.OneShot &&
+				(h.isApplicable(other) || !h.isHead(order))
+		}
+		mayBeFloor := func(other *historyOrder) bool {
+			return other.Subject == order.Subject && other.isAbove(order) && !h.isApplicable(other)
 		}
 		isReported := slices.ContainsFunc(unresolved, func(u actuator.UnresolvedOrder) bool { return u.Subject == order.Subject })
 		isHead, isNew := h.isHead(order), slices.Contains(newOrders, order)
 		switch {
-		case order.Tombstone || order.ExpiresAt != 0 || slices.ContainsFunc(h.orders, isSuperseding):
+		case isReported && slices.ContainsFunc(h.orders, mayBeFloor):
+		case !h.isApplicable(order) || order.Tombstone || order.ExpiresAt != 0 || slices.ContainsFunc(h.orders, isSuperseding):
 		case isHead && !order.OneShot && h.lastRuns[order.Subject] != order:
 			h.failCheck("setpoint %s is the head, but not the last action", order.name)
 		case isNew && order.runCount == 0 && !isReported:

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -74,6 +77,41 @@ func TestNewDiskWithOtherGroupsUndoesNoCommandAboveAGroupSetpoint(t *testing.T) 
 		setOffline(false, f.station)
 		f.settle()
 		f.requireOutcome(nil, "open: fenced")
+	})
+}
+
+func TestRotationAfterAFenceUndoesNoOrderWhoseBodyIsMissing(t *testing.T) {
+	runPlantTest(t, cellularClass, func(f *plantFleet) {
+		sealed := f.issue("open", plainSetpoint)
+		setOffline(true, f.witnesses[2])
+		omitted := f.spread(f.signPlantOrder("close", 16<<10, plainSetpoint))
+		f.requireActions(f.station, "open", "close")
+		f.station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != transfer.KindPiece }
+		f.wipeStation()
+		f.settle()
+		if order, isKnown := f.station.FindOrder(omitted.ID); !isKnown || order.IsComplete || f.station.GetEvidence(f.Now()).IsFenceOpen {
+			f.t.Fatalf("order %+v, expected a header and a closed fence", order)
+		}
+		f.restartStation()
+		f.rotateAt(f.witnesses[2], sealed)
+		setOffline(false, f.witnesses[2])
+		f.station.filterIncoming = nil
+		f.restartStation()
+		f.settle()
+		f.requireOutcome(nil, "open: fenced")
+	})
+}
+
+func TestTokenIsNeverOnDiskWithoutTheFloors(t *testing.T) {
+	runPlantTest(t, cellularClass, func(f *plantFleet) {
+		omitAndWipe(f, plainSetpoint)
+		for _, write := range f.station.Actuators().ListFloorWrites() { // as after a failed write whose retry is not due yet
+			delete(f.station.journal, write.Key)
+		}
+		f.issue("prime", record.Header{Subject: "pump", OneShot: true})
+		f.Run(registrationDelay)
+		f.restartStation()
+		f.requireOutcome([]string{"prime"}, "open: fenced")
 	})
 }
 

@@ -42,6 +42,7 @@ func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand
 		OnEvidenceChanged: p.reportEvidence, OnMoveCompleted: p.wakeSystemOrders,
 		OnRecipientsChanged: func(now time.Duration) { p.handleListsChanged(now, false) }, OnNamed: p.wakeSystemOrders,
 		Heads: p.heads, PublicKeyCost: config.PublicKeyCost, GetTokenNote: p.actuators.EncodeFloors, OnTokenNote: p.actuators.MergeFloors,
+		ListFloorWrites: p.actuators.ListFloorWrites,
 		NeedsCheckpoint: func(now time.Duration, address netip.AddrPort) bool { return p.checkpoints.NeedsAnswer(now, address) },
 		BuildCheckpoint: func(now time.Duration) []byte { return p.checkpoints.BuildAnswer(now) },
 		OnCheckpoint: func(now time.Duration, address netip.AddrPort, signer *record.Certificate, builtAfter time.Duration, encoded []byte) {

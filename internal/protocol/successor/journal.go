@@ -25,12 +25,14 @@ const (
 const (
 	oneShotFlag = 1 << iota
 	tombstoneFlag
+	mayHaveRunFlag
 )
 
 func (h *pendingHeader) getJournalKey() string { return JournalPrefix + h.ID.String() }
 
 func (h *pendingHeader) encode() []byte {
-	encoded := binary.BigEndian.AppendUint64(append(h.ID[:len(h.ID):len(h.ID)], wire.EncodeFlags(h.OneShot, h.Tombstone)), h.generationTag)
+	flags := wire.EncodeFlags(h.OneShot, h.Tombstone, h.mayHaveRun)
+	encoded := binary.BigEndian.AppendUint64(append(h.ID[:len(h.ID):len(h.ID)], flags), h.generationTag)
 	for _, field := range []int64{int64(h.Generation), int64(h.PayloadSize), h.IssuedAt, h.ExpiresAt, h.Version} {
 		encoded = binary.AppendUvarint(encoded, uint64(field))
 	}
@@ -42,6 +44,7 @@ func decodeHeader(encoded []byte) (*pendingHeader, error) {
 	copy(h.ID[:], reader.Bytes(len(h.ID)))
 	flags := reader.Byte()
 	h.OneShot, h.Tombstone, h.generationTag = flags&oneShotFlag != 0, flags&tombstoneFlag != 0, reader.Uint64()
+	h.mayHaveRun = flags&mayHaveRunFlag != 0
 	h.Generation, h.PayloadSize = uint32(reader.Count(record.MaxGeneration)), uint32(reader.Count(record.MaxPayloadSize))
 	h.IssuedAt, h.ExpiresAt, h.Version = int64(reader.Uvarint()), int64(reader.Uvarint()), int64(reader.Uvarint())
 	h.Subject = orderset.NewSubject(string(reader.LengthPrefixed()))

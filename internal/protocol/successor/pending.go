@@ -26,6 +26,9 @@ type pendingHeader struct {
 	verifiedAt    time.Duration
 	// isOwn means that it targets this device, and that no order in the log has made it redundant. Only such a header is saved.
 	isOwn bool
+	// mayHaveRun means that it was verified before its generation ended, or during a fence, so that a lost disk may have held
+	// its order. Whoever has removed keys can send any other header.
+	mayHaveRun bool
 	// isWritten means that the journal may have it, and isSaved that it certainly has.
 	isWritten, isSaved bool
 	// hasQueuedPredecessor means that a lower order was accepted after this header, and so precedes its order in the write queue.
@@ -62,6 +65,7 @@ func (t *Tracker) HandleVerified(now time.Duration, order *record.VerifiedOrder)
 
 func (t *Tracker) addHeader(now time.Duration, entry orderset.Entry) {
 	header := &pendingHeader{Entry: entry, generationTag: t.computeGenerationTag(entry.Generation), verifiedAt: now}
+	header.mayHaveRun = entry.Generation == t.config.OrderSet.Chain().Generation() || t.config.IsFenceOpen(now)
 	if t.insertHeader(header); header.isOwn && header.OneShot {
 		t.beginReorderingWindow(now, header)
 	}
@@ -217,6 +221,16 @@ func (t *Tracker) IterateSubject(subject orderset.Subject) iter.Seq[*orderset.En
 			}
 		}
 	}
+}
+
+// ListUnsealed returns the invalid headers of a subject that match targets, and whose orders a lost disk may have run.
+func (t *Tracker) ListUnsealed(subject orderset.Subject, targets []string) (entries []*orderset.Entry) {
+	for _, header := range t.pending.bySubject[subject] {
+		if header.mayHaveRun && header.Targets.Matches(targets) && !t.isValid(&header.Entry) {
+			entries = append(entries, &header.Entry)
+		}
+	}
+	return entries
 }
 
 // ListHeaderOnly is IterateSubject for all subjects and the orders in scope, by ascending rank.

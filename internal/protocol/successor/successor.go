@@ -46,6 +46,8 @@ type Config struct {
 	OnSubjectChanged func(entry *orderset.Entry)
 	// GetKnownTime returns the Unix milliseconds that have certainly passed.
 	GetKnownTime func(now time.Duration) (unixMilliseconds int64, isKnown bool)
+	// IsFenceOpen reports whether the device still collects the orders that a lost disk may have run.
+	IsFenceOpen func(now time.Duration) bool
 	// FetchLowerOrders fetches the orders that a link has named with a command.
 	FetchLowerOrders func(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64)
 	// Dispatch processes the message inside one of KindSuperseded.

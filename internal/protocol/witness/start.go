@@ -114,11 +114,13 @@ func (s *Service) verifySigner(encoded []byte) (certificate *record.Certificate,
 	return certificate, s.config.Chain.IsExcluded(certificate), err
 }
 
-// writeWithFence is a wire.JournalWriter that adds the fence's state. So no token is on disk without the fence that preceded it.
+// writeWithFence is a wire.JournalWriter that adds the fence's state and the floors.
+// So no token is on disk without the fence that preceded it, and neither is without the floors that it has read.
 func (s *Service) writeWithFence(onSynced func(time.Duration, error), writes ...wire.JournalWrite) {
 	const retryDelay = 5 * time.Second
 	st := &s.start
 	st.savedState, st.saveAt = st.tracker.GetState(), wire.Never
+	writes = append(s.config.ListFloorWrites(), writes...)
 	s.config.WriteJournal(func(now time.Duration, err error) {
 		if err != nil {
 			st.saveAt = now + retryDelay

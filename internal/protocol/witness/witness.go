@@ -84,6 +84,8 @@ type Config struct {
 	// GetTokenNote and OnTokenNote are GetNote and OnNote of registration.Config.
 	GetTokenNote func() []byte
 	OnTokenNote  func(now time.Duration, note []byte)
+	// ListFloorWrites returns the journal's entries for what OnTokenNote and the heads of a fence have supplied.
+	ListFloorWrites func() []wire.JournalWrite
 	// NeedsCheckpoint reports whether a request to that witness should ask for one. BuildCheckpoint returns this peer's, or nil.
 	NeedsCheckpoint func(now time.Duration, address netip.AddrPort) bool
 	BuildCheckpoint func(now time.Duration) []byte

@@ -20,7 +20,7 @@ const (
 
 // probe asks the newest link for its clock if no link from before the last probe shows that the process has run without a gap.
 // A resumed snapshot of a running machine has the clocks of its past, and sees only that its sessions have ended.
-// The actuators wait for the answer. Each further round also asks one more link, since the newest may close or stay silent.
+// The actuators wait for the answer. Each round also asks one more link, since the newest may close or stay silent.
 type probe struct {
 	links               []*link.Link // empty once it has ended
 	request             request
@@ -84,7 +84,7 @@ func (s *Service) advanceProbe(now time.Duration) {
 	case !p.isAwaited && p.request.sentCount >= maxProbeCount && now >= p.request.retryAt:
 		p.links = nil
 	case s.takeTurn(now, p.links[len(p.links)-1], &p.request):
-		if next := s.selectProbeLink(); next != nil && p.request.sentCount > 1 {
+		if next := s.selectProbeLink(); next != nil {
 			p.links = append(p.links, next)
 		}
 		for _, l := range p.links {

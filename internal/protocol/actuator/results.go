@@ -145,12 +145,13 @@ func (s *Set) recordSkips(a *actuator, e *evaluation) {
 			s.recordFailure(a, order.Rank.ID, e.subject, ReasonInterrupted, "")
 			result = *a.results[order.Rank.ID]
 		}
-		if result.Outcome == OutcomeFailed && !result.IsFailureCounted && !result.IsForwarded {
+		switch {
+		case result.Outcome == OutcomeFailed && !result.IsFailureCounted && !result.IsForwarded:
 			s.countFailure(a, e.subject, order)
-		} else if e.isSkipUnrecorded(index, &result) && isFenceKnown && order.Fence.Time != decision.Undated {
+		case e.isSkipUnrecorded(index, &result) && isFenceKnown && order.Fence.Time != decision.Undated:
 			s.recordSkip(a, e, order, e.getSkipReason(index))
-		} else if result.Skip == ReasonOvertaken && result.Outcome != OutcomeNone && result.Report == "" && !result.IsDismissed &&
-			e.isOvertakenHead(index) { // The order that ended its report no longer counts either.
+		case result.Skip == ReasonOvertaken && result.Outcome != OutcomeNone && result.Report == "" && !result.IsDismissed &&
+			e.isOvertakenHead(index): // The order that ended its report no longer counts either.
 			s.addReport(a, order.Rank.ID, ReasonOvertaken)
 		}
 	}

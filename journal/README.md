@@ -17,6 +17,8 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [A forecast of the modem's queue replaced the window factors](queue-forecast.md)
 - [A limit on the modem's queue failed, and deadlines in attempts did not](queue-limit.md)
 - [Delivery just after a restart](restart-latency.md)
+- [The targets for speed that are still missed](remaining-gaps.md)
+- [Why slow stations miss deadlines](slow-starts.md)
 - [Returning on a saturated CPU](saturated-rejoin.md)
 - [Finding the difference between two sets of orders](set-reconciliation.md)
 - [Modem queues of one or two packets](short-queues.md)

@@ -130,6 +130,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Simulating 60,000 real cores](simulator.md)
 - [The size of the new decision](size-of-the-decision.md)
 - [The size of the source](source-size.md)
+- [The time of the test suite, and its failures under load](test-suite-time.md)
 - [The cap on hostile traffic](traffic-cap.md)
 - [Where the time goes](where-the-time-goes.md)
 

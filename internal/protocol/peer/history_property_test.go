@@ -88,6 +88,7 @@ type historyOrder struct {
 	*record.Header
 	name      string
 	runCount  int
+	lastRunAt time.Duration
 	isOmitted bool
 }
 
@@ -630,9 +631,10 @@ func (h *history) checkAction(order *historyOrder, isRepetition bool) {
 	case looksNew && h.getEvidence().IsFenceOpen && highest != nil && !h.isKnown(highest) && h.Now() >= h.lostAt+fence.MinWaitTime:
 	case order != highest && !order.isAbove(highest):
 		h.failCheck("order %s ran after the higher order %s", order.name, highest.name)
-	case order.runCount > 0 && !isRepetition && !looksNew:
+	case order.runCount > 0 && !isRepetition && (!looksNew || order.lastRunAt > h.lostAt):
 		h.failCheck("setpoint %s was repeated as a first attempt", order.name)
 	}
+	order.lastRunAt = h.Now()
 	if order.runCount, h.lastRuns[order.Subject] = order.runCount+1, order; order.isAbove(highest) {
 		h.highestRuns[order.Subject] = order
 	}

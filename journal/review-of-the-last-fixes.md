@@ -34,7 +34,7 @@ Each fix has a cost:
 | No added connections through a proxy | Not built. At 20% loss, 64 KiB would take 40 to 80 s again |
 | Wait for a stall in every tunnel | Simulated at 2% loss, on 8 seeds: a catch-up takes 40 to 69 s instead of 11 to 13, and 5 starts time out instead of none |
 | Count a slow dial as a stall | Not built. A full proxy and a mass restart make dials slow |
-| **Wait for a stall only through a proxy** | Chosen. At 20% loss, in three runs of `BenchmarkLossyTunnel/tinyproxy`, the catch-up takes 66 s instead of 50 to 59, and the last 64 KiB during it 17, 20 and 30 s instead of 12 to 19 |
+| **Wait for a stall only through a proxy** | Chosen. At 20% loss, in three runs of `BenchmarkLossyTunnel/tinyproxy`, the catch-up takes 55, 60 and 77 s instead of 50 to 59, and the last 64 KiB during it 10, 12 and 19 s instead of 12 to 19. Before fc348a43 those were 66 s, and 17 to 30 s |
 
 Lossy paths can still fill a proxy (R320). A station that holds all its connections dials no more, so it cannot learn that the proxy is full.
 
@@ -56,7 +56,7 @@ For one order of 8, 16 or 64 KiB, a metered station without loss used 45, 58 and
 
 ## Changed tests
 
-The changes up to eae6cd03 were read. Most only share a setup, and several are stricter. These needed a judgement:
+The changes up to 2fd669fe were read. Most only share a setup, and several are stricter. These needed a judgement:
 
 | Change | Judgement |
 |---|---|
@@ -66,6 +66,9 @@ The changes up to eae6cd03 were read. Most only share a setup, and several are s
 | The test of one tunnel lost its control run with UDP | It now asserts the harder case, on three seeds |
 | R102's marker is gone | See above |
 | The promise check accepts a fence after a move without the old witnesses, and a wait for an order that was signed before a start and dated up to 5 s after it | Both are looser. The first applies only to runs with lists, and to no repeated command. It no longer excuses any repeated command by witnesses that lacked it |
+| It gives a backlog that needs the witnesses 2 minutes from their return, and a cell's stations the tunnels' rule for backlogs | Looser, and within the promise. A third peer's fetch had made such an order count as live |
+| Random histories excused a repeated first attempt of any setpoint that is dated after a disk's loss | **Too loose:** that is every later order. Its earlier run must now precede the loss. 200 seeds of both kinds of history pass |
+| They excuse a lower postdated setpoint after the start's wait, and a reported one below a floor | The table's third row, and a report that is required |
 
 R132's expected failure is fragile: its fleet had a timeout on only 4 of 10 simulated seeds.
 

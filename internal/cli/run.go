@@ -49,12 +49,12 @@ func newRunCommand() *cobra.Command {
 				config.Link = datadir.LinkConfig{UplinkKbit: &link.UplinkKbit, DownlinkKbit: &link.DownlinkKbit, MTU: &link.MTU, NAT: &link.NAT, Metered: &link.Metered}
 				return toml.NewEncoder(command.OutOrStdout()).Encode(config)
 			}
-			setThreadCount := daemon.TuneRuntime()
+			setRuntimeRole := daemon.TuneRuntime()
 			logger, stopLogging := startLogging(command, config.Logging)
 			defer stopLogging()
 			return runUntilSignal(command, func(ctx context.Context) error {
 				peer, err := daemon.Start(daemon.Options{
-					Directory: directory, Config: config, LossPercent: lossPercent, Logger: logger, SetThreadCount: setThreadCount,
+					Directory: directory, Config: config, LossPercent: lossPercent, Logger: logger, SetRuntimeRole: setRuntimeRole,
 				})
 				if err != nil {
 					return err

@@ -40,8 +40,8 @@ type Options struct {
 	// LossPercent of outgoing packets are dropped at random, for demonstrations.
 	// It requires a loopback address.
 	LossPercent float64
-	// SetThreadCount, if not nil, is called often with the number of threads that the peer needs. See TuneRuntime.
-	SetThreadCount func(count int)
+	// SetRuntimeRole, if not nil, is called often, and never concurrently. See TuneRuntime.
+	SetRuntimeRole func(isHubOrOperator bool)
 
 	// The remaining fields are hooks for tests and the lab; zero selects the real thing.
 
@@ -163,7 +163,7 @@ func (d *Daemon) start() (err error) {
 	d.log = delivery.NewLog(d.store, d.loop.inspectCore)
 	d.loop.wakeConsumers, d.consumers = d.log.Wake, delivery.NewConsumers(d.ctx, d.log, d.store.ReadJournal(), d.callForConsumer)
 	d.hardwareClock.measureMissedTime(time.Since(d.origin), d.options.Now())
-	d.loop.setThreadCount, d.loop.isOperator = d.options.SetThreadCount, d.identity.Certificate.Operator
+	d.loop.setRuntimeRole, d.loop.isOperator = d.options.SetRuntimeRole, d.identity.Certificate.Operator
 	d.loop.cell.settings = config.Cell
 	d.startMulticast()
 	if err := d.startPaths(); err != nil {

@@ -38,7 +38,7 @@ type eventLoop struct {
 	timer           *eventTimer
 	wakeConsumers   func()
 	readSignal      chan struct{}
-	setThreadCount  func(count int) // may be nil
+	setRuntimeRole  func(isHubOrOperator bool) // may be nil
 	isOperator      bool
 
 	// mutex guards the fields below.
@@ -131,8 +131,8 @@ func (l *eventLoop) handleBatch(batch []datagram, responder *probe.Responder) ti
 	}
 	l.performEffects()
 	isHub := l.core.Endpoint().GetAccessEstimate().IsHub
-	if l.socket.setHub(isHub); l.setThreadCount != nil {
-		l.setThreadCount(selectThreadCount(isHub, l.isOperator))
+	if l.socket.setHub(isHub); l.setRuntimeRole != nil {
+		l.setRuntimeRole(isHub || l.isOperator)
 	}
 	return l.core.Endpoint().ComputeBatchDelay(l.socket.getMinBatchDelay())
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // maxFileSize bounds the memory that reading one file takes. The store writes
@@ -44,6 +45,9 @@ func readContents(file File, path string) ([]byte, error) {
 	if size > maxFileSize {
 		return nil, fmt.Errorf("read %s: size %d exceeds the limit of %d bytes", path, size, maxFileSize)
 	}
+	// A start reads many files without blocking. On one thread, a garbage collection could otherwise not end until the
+	// next preemption, and would keep the 10 MiB that are allocated until then.
+	runtime.Gosched()
 	contents := make([]byte, size)
 	count, err := file.ReadAt(contents, 0)
 	if err == nil || errors.Is(err, io.EOF) {

@@ -33,7 +33,7 @@ The transfer is 590 MB at 94 Mbit/s.
 | **50, 2** | 23.6 to 23.8 | 1.9 to 2.1% | 0.02 to 0.03% | 23.0 to 23.5 | 25 to 27% | 31 to 38% |
 | 50, 1 | 21.8 to 22.6 | 1.5 to 1.7% | 0.02 to 0.03% | 22.2 to 24.8 | 17 to 19% | 35 to 38% |
 
-GOGC 50 buys 3 to 5 MiB, which the limit needs more than it needs the CPU time. A memory limit was not used: the live
+Stations [now use 30](retired-entries.md#the-last-mebibyte). GOGC 50 buys 3 to 5 MiB, which the limit needs more than it needs the CPU time. A memory limit was not used: the live
 heap grows with the number of IDs, and the collector would run continuously once that reached the limit.
 
 One thread uses less CPU. The first argument for two was that a blocking sync would hold the only thread, and that

@@ -67,8 +67,24 @@ Each cell is the range of three runs, on three machines.
 The target at 20,000 is 15%; a busy host has reached 18%. No run logged more than three lines.
 Verifying every envelope would cost 73 to 93 µs each, or 1.45 to 1.85 cores at 20,000 a second.
 
-The manual has three runs of 32730106, on a Xeon at a load of 47 to 82. CPU time is no higher, but a peer takes 9 to 12 MB more, and under `evasive` and `duplicate`
-the slowest real order takes 0.4 to 0.7 s. The other two sources stay near 55 ms on the same machine, so the load alone does not explain that. The cause was not traced.
+Three runs of 32730106, on a Xeon at a load of 47 to 82, used no more CPU time. But a peer took 9 to 12 MB more, and under `evasive` and `duplicate` the slowest real order took 0.4 to 0.7 s.
+
+## Deferred acknowledgements held back real orders
+
+That delay was real, and 4abc533 already had it. The first guesses were wrong: the socket dropped nothing, and the 64 KiB orders were not the slow ones. A trace showed that one push in ten expired in the *publisher's* queue.
+A link may cause one acknowledgement of a short packet each second, and then draws on a budget that all links share. The flood exhausts that, and four orders a second exhaust the honest link's own.
+Its acknowledgements were deferred by a second, so the publisher's link held back orders until a probe was answered.
+
+Now a new verified order refills the budget of the link that delivered it first. An attacker cannot forge or repeat that, and all links together gain at most 16 acknowledgements for each real order.
+A credit for every link at each order would also cover offers, but 1,000 hostile links would get it too; it was not built.
+
+Real processes on an idle AMD EPYC, with eight cores for each of the four floods. Each cell is the range of 12 runs, or 6 for the CPU. The first two commits alternated.
+
+| Commit | Slowest real order | CPU at 20,000 a second | At 200,000 | Resident MB |
+|---|---|---|---|---|
+| 4abc533 | 0.06 s once, otherwise 0.41 to 0.76 s | 9.9 to 12.1% | 58 to 65% | 27 to 29 |
+| eeea773b | 0.36 to 0.75 s | 10.0 to 11.5% | 59 to 65% | 30 to 33 |
+| With the refill | 0.06 to 0.10 s | 10.3 to 12.7% | 50 to 68% | 30 to 33 |
 
 ## Controllers
 

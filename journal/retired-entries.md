@@ -66,9 +66,27 @@ Those pages stay in the page cache and were reclaimable before, so this lowers t
 |---|---|
 | Only the verdict, also on disk | A neighbor that stands in for a witness must serve the page, and an export needs it. Rejected |
 | A synchronous read, or a mapped state file | A neighbor's request could block the core on a hung disk. Not built |
-| `GOGC` 25 or 30 | 0.9 to 1.4 MiB less (three runs), for more collections in a burst. Its CPU time was not measured, so it is not the default |
+| `GOGC` 25 or 30 | 0.9 to 1.4 MiB less (three runs), for more collections in a burst. Taken later; see below |
 
 A page that is fetched or read for an order stays for 10 minutes, so a wiped station holds those of all its heads for that long. That peak was not measured.
+
+## The last mebibyte
+
+Three more runs took 31.8, 32.1 and **41.3** MiB. Restarts of one such station then showed two causes. All figures are real, on a loaded Xeon.
+
+| Change | Peak MiB of the restarts: median, worst | Over 32 |
+|---|---|---|
+| None, 160 restarts | 31.8, 37.3 | A third |
+| `GOGC` 30, 80 restarts | 30.3, 32.6 | 1 |
+| That, and a yield before each file is read, 160 restarts | 30.4, 31.3 | 0 |
+
+**The outliers.** A start reads 13 MB of state files on one thread, and never blocks. A collection then sometimes lasted until the runtime's preemption after 10 ms, and counted the 8 MB that were allocated meanwhile as live.
+The run of 41.3 MiB had no trace, so this cause is inferred for it. Alone, the yield took the worst of 100 starts from 34.9 to 31.6 MiB.
+
+**The headroom.** Of 15 MiB of anonymous memory, 5.5 are live. `GOGC` 30 instead of 50 costs a relay 1.8 to 1.9% of a core in a burst instead of 1.6%, and a receiver at 75 Mbit/s 29% instead of 25 to 29% (two runs each).
+Hubs and operators' peers keep 50, since their CPU time is scarcer. The lab's real peers all use 30.
+
+With both changes, the benchmark took 30.4, 31.5 and 31.0 MiB.
 
 ## 2038
 

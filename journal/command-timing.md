@@ -63,7 +63,7 @@ The first run found two failures and two gaps. These figures are real, from a ma
 | Finding | Cause | Change | Before | After |
 |---|---|---|---|---|
 | The console refused a sheet of 1,000 distinct subjects | It asked its peer for all of them in one URL. The earlier benchmark had short subjects that just fitted | 64 subjects in a request. The peer admits 64 KiB of headers, which a consumer with 64 long busy subjects needs too | An error | See below |
-| `courier apply` called a bundle over 16 MiB damaged, which `pack` had written | The reader of streams capped the stated limit of 256 MiB | A limited reader | An error | APPLYFIGURE |
+| `courier apply` called a bundle over 16 MiB damaged, which `pack` had written | The reader of streams capped the stated limit of 256 MiB | A limited reader | An error | 177 s and 710 MiB for the whole fleet's bundle, so pack for one station |
 | Signers saw a proposal late in the shared fleet | The draft, the submission and each signer's request read 60,000 heads | `GET /v1/heads?target=` omits those of other devices | 6.4 to 7.8 s | 0.64 s, idle |
 | `state --saved --csv`, 1.4 million rows | Escaping took 30%, and sorting the orders that are not printed 11% | Plain ASCII is returned as it is; only rows are sorted. The table no longer evaluates the stations that it omits | 20.9 s of CPU in the profile | 9.3 s |
 

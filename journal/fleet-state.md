@@ -43,6 +43,16 @@ The list of the 37 stations that were cut off was exact after 43 s. It took 2.6 
 **That run missed the target of 2 kB:** 1,193 of 28,800 leaves exceeded it (99th percentile on NB-IoT: 2.9 kB), against 1 or 2 in [earlier surveys of one order](surveys.md). Only 11 of them forwarded.
 After the following fix, e62622a3 was again exact after 43 s, and ended after 56 s, with no station wrongly confirmed. 141 leaves exceeded 2 kB. It took 2.8 core-hours and 50 GiB.
 
+## Radio cells
+
+Simulated, `quorumcast-lab survey scenarios/radio-cells.json`, with 400 stations in 14 cells.
+
+| Survey | Connected stations that stay unconfirmed |
+|---|---|
+| Of an idle fleet: seed 1, and seeds 2 to 4 with `--cut-off 0`; of the state and of an order | None; exact after 16 to 39 s |
+| Seeds 2 and 3 with the default cut-off | 47 and 68, none of which had a relay as its neighbor: the cut-off peers seem to include a base |
+| Of the state, 40 s into a burst of 50 orders a minute, seeds 2 to 4 | **10, 4 and 19** of the 200 on 9.6 kbit/s, and none on 60 kbit/s (R360). Not traced |
+
 ## The leaves above 2 kB
 
 All figures are simulated. A trace of each leaf's messages gave these mean bytes, for the leaves at 2 kB or more:

@@ -76,7 +76,7 @@ Three more runs took 31.8, 32.1 and **41.3** MiB. Restarts of one such station t
 
 | Change | Peak MiB of the restarts: median, worst | Over 32 |
 |---|---|---|
-| None, 160 restarts | 31.8, 37.3 | A third |
+| None, 160 restarts | 31.8, 37.3 | About a third |
 | `GOGC` 30, 80 restarts | 30.3, 32.6 | 1 |
 | That, and a yield before each file is read, 160 restarts | 30.4, 31.3 | 0 |
 

@@ -67,7 +67,7 @@ The first run found two failures and two gaps. These figures are real, from a ma
 | Signers saw a proposal late in the shared fleet | The draft, the submission and each signer's request read 60,000 heads | `GET /v1/heads?target=` omits those of other devices | 6.4 to 7.8 s | 0.64 s, idle |
 | `state --saved --csv`, 1.4 million rows | Escaping took 30%, and sorting the orders that are not printed 11% | Plain ASCII is returned as it is; only rows are sorted. The table no longer evaluates the stations that it omits | 20.9 s of CPU in the profile | 9.3 s |
 
-The tables are from e2bf7a90, with all four changes, on four otherwise idle cores of an AMD EPYC for each fleet. A cell is the median of three runs in **milliseconds, with its floor in parentheses**.
+The tables are from 78567cb4 before its last rebase, with all four changes, on four otherwise idle cores of an AMD EPYC for each fleet. A cell is the median of three runs in **milliseconds, with its floor in parentheses**.
 Floors are calculated as at the end of this page, and omit parsing. The last column is the worst run of the two large fleets.
 
 | Command (`-bench Interfaces/fleet`) | 10 | 6,000 | 60,000 | 60,000, shared | Worst run |

@@ -137,6 +137,24 @@ func TestOvertakenSetpointIsReportedAgainAfterEachOmission(t *testing.T) {
 	}
 }
 
+func TestWithheldSetpointIsReportedOnceItsSuccessorNoLongerCounts(t *testing.T) {
+	d := newDeviceAfterAFormerCommand(t, 1)
+	d.replaceDisk()
+	d.requireReports("a", "open: fenced")
+	d.setGroups("south")
+	d.publish("gate/0", "cancel", asTombstone, withTargets("south"))
+	d.requireReports("a")
+	d.setGroups()
+	d.requireReports("a", "open: fenced")
+
+	d.publish("gate/0", "throttle")
+	omitted := d.publish("gate/0", "reopen")
+	d.invalid[omitted.Rank.ID] = true
+	d.HandleAllSubjectsChanged()
+	d.requireActions("a")
+	d.requireReports("a", "throttle: fenced")
+}
+
 func TestDeviceThatNeverRanTheCommandGetsItsSetpointAfterALostDisk(t *testing.T) {
 	d := newOpenDevice(t, Options{})
 	d.publish("gate", "open")

@@ -150,11 +150,23 @@ func (s *Set) recordSkips(a *actuator, e *evaluation) {
 			s.countFailure(a, e.subject, order)
 		case e.isSkipUnrecorded(index, &result) && isFenceKnown && order.Fence.Time != decision.Undated:
 			s.recordSkip(a, e, order, e.getSkipReason(index))
-		case result.Skip == ReasonOvertaken && result.Outcome != OutcomeNone && result.Report == "" && !result.IsDismissed &&
-			e.isOvertakenHead(index): // The order that ended its report no longer counts either.
-			s.addReport(a, order.Rank.ID, ReasonOvertaken)
+		case !e.isSkipUnrecorded(index, &result) && isFenceKnown && s.isHeadUnreported(a, e, index, &result):
+			s.modifyResult(a, order.Rank.ID, e.subject)
+			s.addReport(a, order.Rank.ID, e.getSkipReason(index))
 		}
 	}
+}
+
+// isHeadUnreported reports whether the equipment is not at its highest order, and no report says so. That order has had
+// a successor which no longer counts, because a seal omits it or it targets a former group.
+func (s *Set) isHeadUnreported(a *actuator, e *evaluation, index int, result *Result) bool {
+	order := &e.Orders[index]
+	if index != len(e.Orders)-1 || result.IsDismissed || a.reported.contains(order.Rank.ID) {
+		return false
+	} else if order.Kind == decision.KindCommand {
+		return e.isOvertakenHead(index) && result.Outcome != OutcomeNone
+	}
+	return (e.isOvertakenHead(index) || e.Statuses[index] == decision.StatusFenced) && !s.isExpired(order)
 }
 
 func (e *evaluation) getSkipReason(index int) Reason {

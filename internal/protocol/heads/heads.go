@@ -50,6 +50,9 @@ type Config struct {
 	OnRepaired func(Scope)
 }
 
+// UndatedFence is Scope.Before for a fence that has no time yet. It adds no valid head.
+const UndatedFence = 1
+
 // Scope selects the heads of a comparison.
 type Scope struct {
 	// Before, unless it is 0, adds the heads among the orders that were issued before that time, in Unix milliseconds.
@@ -185,7 +188,7 @@ func (c *Comparer) listHeads(
 	for _, issuedBefore := range times {
 		entries = append(entries, orders.Index().ListHeads(devices, issuedBefore, orders.GetValidity)...)
 		if hasUnsealed {
-			entries = append(entries, slices.DeleteFunc(orders.Index().ListHeads(devices, issuedBefore, nil), scope.isLaterCommand)...)
+			entries = append(entries, orders.Index().ListHeads(devices, issuedBefore, nil)...)
 		}
 	}
 	if len(times) > 1 || hasUnsealed {

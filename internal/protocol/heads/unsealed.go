@@ -4,19 +4,13 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 )
 
 // An order that a seal omits is no head, and no peer accepts it any more. But a lost disk may have run it, so a witness lists it
-// for a station's fence, and the station verifies only its header.
+// for a fence, and the station verifies only its header. No issue time excludes it, since a setpoint can run before that.
 
-// includesUnsealed reports whether s is the scope of a station's fence.
-func (s Scope) includesUnsealed() bool { return s.Before != 0 && !s.IsBeforeOnly && !s.IsFleet }
-
-// isLaterCommand reports whether entry cannot have run before the fence. A setpoint does not wait for its issue time.
-func (s Scope) isLaterCommand(entry *orderset.Entry) bool {
-	return entry.OneShot && entry.IssuedAt >= s.Before
-}
+// includesUnsealed reports whether s is the scope of a fence.
+func (s Scope) includesUnsealed() bool { return s.Before != 0 && !s.IsBeforeOnly }
 
 func (c *Comparer) isUnsealed(scope Scope, head *Head) bool {
 	return scope.includesUnsealed() && c.config.Chain.IsUnlisted(head.toEntry())

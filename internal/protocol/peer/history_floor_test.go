@@ -21,7 +21,7 @@ const (
 )
 
 // These histories remove orders that have run from the station's heads, by a seal or by a change of groups.
-// The witnesses keep their disks, since nobody can copy an order that a seal omits.
+// A witness loses its disk only between two rounds, since it cannot copy an order that a seal omits.
 func TestStationUndoesNoOrderThatLeavesItsHeadsInRandomHistories(t *testing.T) {
 	t.Parallel()
 	for seed := range *historySeedCount {
@@ -72,6 +72,10 @@ func (h *history) runFloorRound() {
 	}
 	h.checkFence(fenceTime)
 	h.checkOutcomes(h.orders[firstOrderIndex:])
+	if h.draws.IntN(6) == 0 {
+		h.wipeWitness(drawElement(h, h.witnesses...))
+		h.heal()
+	}
 }
 
 // publishFloorOrder targets no setpoint at the group, since a station that leaves it rightly goes back to a lower one.

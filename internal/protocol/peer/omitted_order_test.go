@@ -115,6 +115,38 @@ func TestTokenIsNeverOnDiskWithoutTheFloors(t *testing.T) {
 	})
 }
 
+func TestEveryKindOfFenceUndoesNoOmittedOrder(t *testing.T) {
+	for name, prepare := range map[string]func(*site){
+		"without the time": func(s *site) {
+			for _, p := range s.peers {
+				p.setClock(unsetClockOffset)
+				s.restart(p, s.witnesses[0])
+			}
+		},
+		"of a witness": func(s *site) {
+			s.relay.setWitnesses(s.station)
+			s.restart(s.relay, s.witnesses...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSite(t, func(_ *testing.T, s *site) {
+				sealed := s.publish(s.signOrder("open", record.Header{}))
+				setOffline(true, s.witnesses[2])
+				s.publish(s.signOrder("close", record.Header{}))
+				setOffline(true, s.station)
+				s.rotateAt(s.witnesses[2], sealed)
+				setOffline(false, s.witnesses[2])
+				s.settle()
+				prepare(s)
+				s.settle()
+				setOffline(false, s.station)
+				s.restore(s.station, nil, s.relay)
+				s.expectActions(5*time.Minute, "open", "close")
+			})
+		})
+	}
+}
+
 func TestWipeUndoesNoPostdatedOmittedOrder(t *testing.T) {
 	runPlantTest(t, cellularClass, func(f *plantFleet) {
 		omitAndWipe(f, record.Header{IssuedAt: credentials.Epoch + (f.Now() + 25*time.Second).Milliseconds()})

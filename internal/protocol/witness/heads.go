@@ -48,6 +48,8 @@ func (s *Service) convertScope(now time.Duration) heads.Scope {
 	scope := heads.Scope{Before: s.start.scope.Before, IsFleet: s.start.scope.IsFleet}
 	if scope == (heads.Scope{}) && !s.IsRecovering() {
 		return s.config.Heads.GetRoutineScope(now, false)
+	} else if scope.Before == 0 && s.IsRecovering() {
+		scope.Before = heads.UndatedFence
 	}
 	return scope
 }

@@ -95,8 +95,10 @@ type diskHistory struct {
 	// fenceTime is that of the latest status. moveFencedAt is the start that mayFenceForMove has last excused, or 0.
 	fenceTime    string
 	moveFencedAt time.Duration
-	// handedAt has the time of each order's latest handout to the default consumer.
-	handedAt map[string]time.Duration
+	// moveFenceSeenAt is the time of the status that showed that fence.
+	moveFenceSeenAt time.Duration
+	// These have the time of each order's latest handout to the default consumer, and of its latest repetition by such a fence.
+	handedAt, repeatedAt map[string]time.Duration
 	// joinedGroupAt is when the device returned from another group, or 0.
 	joinedGroupAt time.Duration
 	// imageCreatedAt is never unless the disk is a restored image.
@@ -245,7 +247,8 @@ func (c *checker) getHistories(observed event) (*peerHistory, *diskHistory) {
 			peer: observed.Peer, disk: observed.Disk, seenAt: map[string]time.Duration{}, consumers: map[string]*consumerHistory{},
 			startedAt: never, resumedAt: never, recoveredAt: never, replacedAt: never, actuatedAt: map[string]time.Duration{},
 			imageCreatedAt: never, interruptedAt: map[string]time.Duration{}, decidedAfter: map[string]time.Duration{},
-			dishonestSeenAt: map[string]time.Duration{}, confirmedAt: never, isReportedApplied: map[string]bool{}, handedAt: map[string]time.Duration{},
+			dishonestSeenAt: map[string]time.Duration{}, confirmedAt: never, isReportedApplied: map[string]bool{},
+			handedAt: map[string]time.Duration{}, repeatedAt: map[string]time.Duration{},
 		}
 		for _, name := range []string{archiveConsumer, actuatorConsumer} {
 			c.disks[key].consumers[name] = &consumerHistory{map[string]int{}, map[string]bool{}, map[string]bool{}}
@@ -453,7 +456,7 @@ func (c *checker) checkStatus(observed event, disk *diskHistory) {
 	if fenceTime := observed.Status.Evidence.FenceTime; fenceTime != "" {
 		if disk.fenceTime != "" && fenceTime != disk.fenceTime && c.mayFenceForMove(disk, observed.Time) {
 			disk.moveFencedAt = disk.findLastStart(observed.Time)
-			disk.datingStart = disk.moveFencedAt
+			disk.datingStart, disk.moveFenceSeenAt = disk.moveFencedAt, observed.Time
 		}
 		disk.fenceTime = fenceTime
 	}
@@ -544,14 +547,16 @@ func (c *checker) checkHandedOrder(observed event, peer *peerHistory, disk *disk
 	c.checkAuthentic(observed, order)
 	isRepeated := consumer.acknowledged[order.ID] || order.Attempt <= consumer.attempts[order.ID] && !consumer.isReturned[order.ID]
 	mayReturn := isZoneOrder(order) && !order.OneShot && len(peer.zone.certificateIDs) > 2 // Joining again is a fence.
-	if name == actuatorConsumer {
+	if isRepeated && name == actuatorConsumer && !order.OneShot && order.Attempt > 1 {
 		fencedAt := disk.moveFencedAt
-		if isRepeated && c.mayFenceForMove(disk, observed.Time) { // The handout can precede the status with the new fence.
+		if c.mayFenceForMove(disk, observed.Time) { // The handout can precede the status with the new fence.
 			fencedAt = disk.findLastStart(observed.Time)
 		}
-		if !order.OneShot && order.Attempt > 1 && disk.handedAt[order.ID] < fencedAt {
-			mayReturn, consumer.acknowledged[order.ID] = true, false
+		if disk.repeatedAt[order.ID] < fencedAt && (fencedAt > disk.moveFencedAt || disk.handedAt[order.ID] < disk.moveFenceSeenAt) {
+			mayReturn, consumer.acknowledged[order.ID], disk.repeatedAt[order.ID] = true, false, observed.Time
 		}
+	}
+	if name == actuatorConsumer {
 		disk.handedAt[order.ID] = observed.Time
 	}
 	if isRepeated && !mayReturn || order.Unavailable != "" || order.Held != "" || !c.mayBeTargeted(observed, disk) {

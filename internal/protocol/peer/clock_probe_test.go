@@ -1,11 +1,16 @@
 package peer
 
 import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -30,4 +35,67 @@ func TestCommandDoesNotWaitForTheClockOfASilentNeighbor(t *testing.T) {
 			t.Error("the station has asked no neighbor for the time, expected a probe")
 		}
 	})
+}
+
+// frozenNode stands in for a peer whose machine is paused.
+type frozenNode struct{}
+
+func (frozenNode) HandlePacket(time.Duration, netip.AddrPort, []byte) {}
+func (frozenNode) HandleTimer(time.Duration)                          {}
+func (frozenNode) Flush(now time.Duration) time.Duration              { return now + time.Second }
+
+// resumeSnapshotWithNeighbor publishes a command after a snapshot of the station and a neighbor, and later resumes both
+// with their old clocks. It returns the station's actions, and the index of its first time request to the neighbor, or -1.
+func (s *site) resumeSnapshotWithNeighbor() (actions []string, requestIndex int) {
+	s.station.setSynchronized()
+	s.restartStation()
+	s.Run(time.Minute)
+	neighbor := s.addPeer(wiredClass, s.station)
+	s.Run(5 * time.Minute)
+	snapshot, consumer, takenAt := s.station.Peer, *s.station.actuator, s.Now()
+	journal, states := maps.Clone(s.station.journal), maps.Clone(s.station.states)
+	setOffline(true, neighbor)
+	neighbor.host.Node = frozenNode{}
+	s.restartStation()
+	s.Run(10 * time.Second)
+	s.publishCommand("dose")
+	s.Run(registrationDelay)
+	consumer.actions = s.station.actuator.actions
+	s.station.Peer, s.station.journal, s.station.states, *s.station.actuator = snapshot, journal, states, consumer
+	lag := s.Now() - takenAt
+	setOffline(false, neighbor)
+	s.station.host.Node, neighbor.host.Node = laggingNode{s.station, lag}, laggingNode{neighbor, lag}
+	var askedSerials []uint32
+	s.station.filterOutgoing = func(l *link.Link, message *link.Message) bool {
+		if message.Kind == witness.KindTimeRequest {
+			askedSerials = append(askedSerials, l.Certificate().Serial)
+		}
+		return true
+	}
+	s.Run(lag)
+	return s.station.actuator.actions, slices.Index(askedSerials, neighbor.getSerial())
+}
+
+// The neighbor is the newest link, and so asked first, if the station's earlier links fail before another has opened.
+func TestResumedSnapshotIgnoresTheClockOfANeighborThatWasResumedWithIt(t *testing.T) {
+	t.Parallel()
+	var violation error
+	laterRequestCount := 0
+	for seed := range uint64(60) {
+		actions, requestIndex := newSite(t, seed, cellularClass).resumeSnapshotWithNeighbor()
+		if requestIndex > 0 {
+			laterRequestCount++
+		}
+		switch err := fmt.Errorf("seed %d: actions %q, expected the command once", seed, actions); {
+		case len(actions) == 1:
+		case requestIndex == 0:
+			violation = err
+		default:
+			t.Error(err)
+		}
+	}
+	if laterRequestCount == 0 {
+		t.Error("no probe has asked the neighbor after another link, expected at least one")
+	}
+	knownbug.AllowFailure(t, "K90", violation)
 }

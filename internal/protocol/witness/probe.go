@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxProbeCount limits the rounds of a probe once the actuators no longer wait.
+	// maxProbeCount is the number of rounds that the newest link has to answer a probe.
 	maxProbeCount = 4
 	// maxProbeWaitTime limits the wait of the actuators, and maxCommandProbeWaitTime that after the arrival of a command.
 	maxProbeWaitTime        = time.Second
@@ -21,11 +21,14 @@ const (
 // probe asks the newest link for its clock if no link from before the last probe shows that the process has run without a gap.
 // A resumed snapshot of a running machine has the clocks of its past, and sees only that its sessions have ended.
 // The actuators wait for the answer. Each round also asks one more link, since the newest may close or stay silent.
+// Until then no other link ends the wait, because an earlier neighbor may have been resumed with this machine.
 type probe struct {
-	links               []*link.Link // empty once it has ended
+	links               []*link.Link // the newest first, and empty once it has ended
 	request             request
 	beganAt, waitEndsAt time.Duration
 	isAwaited           bool
+	// hasOtherAnswer means that a link other than the newest has answered.
+	hasOtherAnswer bool
 }
 
 // beginProbe must follow each change of the links. An earlier link counts until it fails, so no neighbor holds the actuators
@@ -81,16 +84,23 @@ func (s *Service) advanceProbe(now time.Duration) {
 	}
 	switch {
 	case len(p.links) == 0:
-	case !p.isAwaited && p.request.sentCount >= maxProbeCount && now >= p.request.retryAt:
-		p.links = nil
-	case s.takeTurn(now, p.links[len(p.links)-1], &p.request):
-		if next := s.selectProbeLink(); next != nil {
+	case (!p.isAwaited || p.hasOtherAnswer) && p.hasNewestLinkFailed(now):
+		p.links, p.isAwaited = nil, false
+	case s.takeTurn(now, p.links[0], &p.request):
+		if p.hasOtherAnswer {
+			p.links = p.links[:1]
+		} else if next := s.selectProbeLink(); next != nil {
 			p.links = append(p.links, next)
 		}
 		for _, l := range p.links {
 			s.requestTime(now, l)
 		}
 	}
+}
+
+// hasNewestLinkFailed reports whether that link has closed, or has left maxProbeCount rounds unanswered.
+func (p *probe) hasNewestLinkFailed(now time.Duration) bool {
+	return !p.links[0].IsOpen() || p.request.sentCount > maxProbeCount || p.request.sentCount == maxProbeCount && now >= p.request.retryAt
 }
 
 // selectProbeLink returns the link that was heard last among those that the probe has not asked, or nil.
@@ -111,7 +121,9 @@ func (s *Service) requestTime(now time.Duration, l *link.Link) {
 // finishProbe takes a clock from l. A false one costs only the wait of a start.
 func (s *Service) finishProbe(now time.Duration, l *link.Link, wallTime uint64) {
 	if st := &s.start; slices.Contains(st.probe.links, l) {
-		st.probe.links, st.probe.isAwaited = nil, false
+		if st.probe.hasOtherAnswer = true; l == st.probe.links[0] || st.probe.hasNewestLinkFailed(now) {
+			st.probe.links, st.probe.isAwaited = nil, false
+		}
 		st.clock.CheckForMissedTime(now, wallTime)
 		s.ObserveClock(now, false)
 		s.reportEvidence(now)

@@ -1,17 +1,14 @@
 package peer
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
+// Batches that precede the operator's credit would fill its downlink, so that it verified none until the timeout.
 func TestSurveyOfASlowOperatorHasEveryReceipt(t *testing.T) {
 	t.Parallel()
-	var violation error
-	for seed := uint64(0); seed < 30 && violation == nil; seed++ {
+	for seed := range uint64(30) {
 		f := newTestFleet(t, seed)
 		hubs := f.addPeers(1, wiredClass)
 		hubs = append(hubs, f.addPeers(3, wiredClass, hubs[0])...)
@@ -34,9 +31,8 @@ func TestSurveyOfASlowOperatorHasEveryReceipt(t *testing.T) {
 		f.RunUntil(4*time.Minute, collection.IsFinished)
 		for _, p := range f.peers {
 			if collection.FindReceipt(p.getSerial()) == nil {
-				violation = fmt.Errorf("seed %d: the survey has ended without the receipt of peer %d", seed, p.getSerial())
+				t.Errorf("seed %d: the survey has ended without the receipt of peer %d", seed, p.getSerial())
 			}
 		}
 	}
-	knownbug.AllowFailure(t, "R330", violation)
 }

@@ -65,6 +65,8 @@ type parent struct {
 	queue        []Entry
 	queuedBytes  int
 	awaitsCredit bool
+	// sentAt is the time of the latest batch.
+	sentAt time.Duration
 }
 
 func (p *parent) addEntry(entry Entry) {
@@ -188,29 +190,33 @@ func (s *Surveyor) addParents(now time.Duration, current *session, count int, pr
 		}
 		current.parents = append(current.parents, next)
 		if chosen.cost < 0 { // The operator needs no alternative.
+			// It discards a batch that precedes its credit, and one from each neighbor in each round can fill a slow downlink.
+			if index := slices.IndexFunc(previous, func(p *parent) bool { return p.link == next.link }); index >= 0 && now-previous[index].sentAt < maxRoundInterval {
+				next.awaitsCredit, next.sentAt = previous[index].awaitsCredit, previous[index].sentAt
+			}
 			break
 		}
 	}
 	s.sendAt = min(s.sendAt, now+batchDelay)
 }
 
-func (s *Surveyor) handleCredit(l *link.Link, current *session) {
+func (s *Surveyor) handleCredit(now time.Duration, l *link.Link, current *session) {
 	if index := current.findParent(l); index >= 0 {
 		current.parents[index].awaitsCredit = false
-		s.sendBatch(current, current.parents[index])
+		s.sendBatch(now, current, current.parents[index])
 	}
 }
 
-func (s *Surveyor) sendBatches() {
+func (s *Surveyor) sendBatches(now time.Duration) {
 	s.sendAt = wire.Never
 	for _, current := range s.sessions {
 		for _, p := range current.parents {
-			s.sendBatch(current, p)
+			s.sendBatch(now, current, p)
 		}
 	}
 }
 
-func (s *Surveyor) sendBatch(current *session, p *parent) {
+func (s *Surveyor) sendBatch(now time.Duration, current *session, p *parent) {
 	if p.awaitsCredit || len(p.queue) == 0 {
 		return
 	}
@@ -230,6 +236,7 @@ func (s *Surveyor) sendBatch(current *session, p *parent) {
 		p.queue = nil
 	}
 	if p.awaitsCredit = entryCount > 0; p.awaitsCredit {
+		p.sentAt = now
 		s.sendMessage(p.link, link.Message{Kind: KindReceipts, Body: body})
 	}
 }

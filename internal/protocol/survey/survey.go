@@ -186,7 +186,7 @@ func (s *Surveyor) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 	case kind == KindReceipts:
 		s.handleBatch(now, l, current, reader.Rest())
 	case kind == KindCredit:
-		s.handleCredit(l, current)
+		s.handleCredit(now, l, current)
 	}
 	return reader.Err()
 }
@@ -224,7 +224,7 @@ func (s *Surveyor) HandleTimer(now time.Duration) {
 		s.channelAt = s.pollNextStation(now)
 	}
 	if now >= s.sendAt {
-		s.sendBatches()
+		s.sendBatches(now)
 	}
 }
 

@@ -81,6 +81,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Consumers: position, retries and skipping](consumers.md)
 - [One decision function, and a fence that is data](decision-function.md)
 - [The evidence of a start](evidence-of-a-start.md)
+- [When a floor ends, and which orders raise one](floor-deletion.md)
 - [The last four wrong actions](floors-and-alternating-names.md)
 - [A cgroup for each attempt, and other platform conventions](handler-cgroups.md)
 - [Heads, lower orders and complete seals](heads.md)

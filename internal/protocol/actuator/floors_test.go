@@ -5,6 +5,8 @@ import (
 	"maps"
 	"testing"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // newDeviceAfterGroupCommands returns a device that has run, for each of subjectCount subjects, a setpoint for all devices
@@ -206,6 +208,29 @@ func TestNewDiskWithOtherGroupsUndoesNoCommand(t *testing.T) {
 			d.requireActions("a", "later#2")
 		}
 	}
+}
+
+func TestSetpointOfANewGroupUndoesNoCommandOfTheFormerOne(t *testing.T) {
+	moveDevice := func(losesDisk bool) (violation error) {
+		d := newOpenDevice(t, Options{})
+		d.publish("gate", "open", withTargets("south"))
+		d.publish("gate", "close", asCommand, withTargets("north"))
+		d.requireActions("a", "close")
+		if losesDisk {
+			d.targets = append([]string{"south"}, d.targets[1:]...)
+			d.replaceDisk()
+		} else {
+			d.setGroups("south")
+		}
+		if handout := d.takeNext("a"); handout != nil {
+			violation = fmt.Errorf("handout %q, expected none below the command", d.describeHandout(handout))
+		}
+		return violation
+	}
+	if err := moveDevice(false); err != nil {
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, "R370", moveDevice(true))
 }
 
 func TestCommandsOfPresentGroupsWithholdNoOtherSubjectAfterALostDisk(t *testing.T) {

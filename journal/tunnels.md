@@ -91,3 +91,83 @@ Late small orders on NB-IoT need no tunnel (R133). In a fleet without `udp_block
 These runs were not traced, so their cause may differ from that of seed 2 above.
 
 The simulator dials no tunnel in a fleet without `udp_blocked`. In a real outage, a peer dials 8 times, and then once in 10 s, or in 2 minutes if it is metered. Each dial is at most 15 s of SYNs.
+
+## Several connections for each tunnel
+
+**Problem.** The harsh promise check, seed 502, had six orders late by 33 to 44 s at stations with one or two tunnels (R131). The figures above precede this change.
+
+**Chosen.** A busy tunnel adds connections, 24 for all tunnels of a station. Each message reports how many have arrived on each connection, and a datagram takes the one with the fewest unreported.
+The core sees a path that loses and reorders, which it already handles. The listener grants each added connection from half of its accept rates, so new tunnels keep the other half. An idle tunnel has one connection and no report.
+
+Simulated on 4G at 20% loss with one listener, 5 seeds, in seconds. The prototype is 33834c89.
+
+| Rule | Worst of 12 orders of 64 KiB | Catch-up of 2.9 MB |
+|---|---|---|
+| One connection | 37–43 | over 120 |
+| 8, chosen at random | 18–33 | over 120 |
+| 8, fewest unreported | 3–23 | 83–109 |
+| **16, fewest unreported** | 1–6 | 41–63 |
+| 16, weighted by the age of the oldest (three weights) | 1–10 | 49–68 |
+| 16, changing only after a stall or three messages | 4–13 | 73–91 |
+| 16, weighted, with a link window of 6 or 24 KiB | 5–13; 2–7 | 60–74; 47–68 |
+| 16, weighted, dropping above 4 or 8 unreported | 1–8; 1–25 | 52–68; 49–72 |
+
+Datagrams that fit one TCP segment gained nothing. 32 for a tunnel and 48 in all cut a catch-up of 5.4 MB from 84–112 to 58–61 s with one listener, but from 40–54 to 37–44 s with eight, for 10 to 25% more bytes. So one tunnel may take all 24.
+Rejected by reasoning: the kernel's state of a connection, which ends at a proxy, and BBR, which an unprivileged daemon can seldom select.
+
+**Two further causes** showed in 48 real starts on an empty disk with one listener, each with six new orders of 64 KiB:
+
+- The first dial took over 19 s in 3 starts. Up to three dials now race while no tunnel is open.
+- In about 10, catch-up ran at full rate while a new body waited. The scheduler assumed the rate of the access link, so its requests timed out and left credit that was not spare. A tunneled peer now pauses catch-up for its own live bodies.
+
+With both, the worst order fell from 49 to 16 s, and the 90th percentile from 29 to 15 s; the host was less loaded in the second run. Alone, in 20 simulations, the pause took the worst from 28 to 19 s, and pausing only bodies to 21 s. The race was not measured alone.
+*A mistake:* a racing dial left the budget for added connections at the rate of an outage. A simulated order took 31 s before that was found.
+
+Addresses without a listener used up the dial budget of a metered station, which then did not reach a live witness for 175 s. Each contact of a tunneled peer now has its own. Before the first tunnel, the budget is still shared (R340).
+
+### Before and after
+
+Real: `BenchmarkLossyTunnel`, Reno, 20% loss in each direction, 80 ms. Three runs each of 32730106 and 65d44d98 on a busy machine, not alternated. The slowest order of each run, in seconds:
+
+| | One listener | Three | One, by tinyproxy |
+|---|---|---|---|
+| 12 of 64 KiB to the station | 43–80 → 1.0–1.5 | 8–13 → 1.6–2.4 | 40–80 → 1.3–3.5 |
+| 6 from it | 24–41 → 1.2–7.2 | 8–13 → 0.9–2.9 | 27–42 → 1.2–8.3 |
+| 6 during a catch-up | 51–119 → 8–13 | 8–14 → 6–9 | 41–60 → 11–14 |
+| That catch-up, 2.8 MB | 189–203 → 34–38 | 100–111 → 31–34 | 170–199 → 51–56 |
+| 20 small orders to it | 0.2–1.2 → 1.3–1.6 | 0.1–0.2 → 0.1 | 0.6–1.0 → 1.1–3.2 |
+
+Small orders find an idle tunnel, so they still depend on one connection; other runs of new builds had up to 5.2 s. Three more runs by tinyproxy took 55 to 77 s to catch up.
+
+Simulated, 12 seeds, in seconds:
+
+| Listeners | Worst of 12 orders of 64 KiB | Catch-up of 2.9 MB | Starts that time out (R132) |
+|---|---|---|---|
+| 1 | 36–43 → 3–26 | over 120 → 41–70 | 12 → 12 |
+| 3 | 11–25 → 1–3 | 108 to over 120 → 27–36 | 12 → 6 |
+| 8 | | 53–85 → 25–32 | 12 → 4 |
+
+In 60 more seeds with one listener, the worst was 16 s. The two of 26 s stalled on the single connection, before the tunnel had added any.
+Three listeners bring 8.8 MB in 78 to 84 s, and eight miss the deadline at 21 MB. One missed it at 6.3 MB on one seed of three. That remains as R131.
+
+**Costs.** A burst at 20% loss takes 2.0 to 2.2 times its bytes instead of 1.4 with two or three listeners. Without loss, a lone order of 8 KiB costs a metered station 45 kB instead of 19.
+Idle use was 186 MB a month before and 196 MB after, as means of 12 seeds with a standard deviation of 12 (R130). Stations can fill a small proxy (R320).
+
+**The promise check.** Harsh seed 502 passed in all four runs of successive builds, with a worst live order of about 20 s, and so did seeds 503 and 505.
+Seed 504 failed at a load average of 200, with three orders of 31 to 37 s at a station that uses UDP and had just left a full disk. That was not traced.
+
+**`udp-blocked`, seed 2,** misses 2 deadlines at 32730106, and neither station opens a tunnel. A UHF station loses its hubs, hears of an order after 13 s and requests it 16 s later (R133). An order of 16 KiB is 13 ms late on NB-IoT.
+
+## The targets of radio cells at 65d44d98
+
+`radio-cells` misses nothing on seeds 3701 to 3703. One real run of `BenchmarkRadioCell`:
+
+| | Target | 20 at 9.6 kbit/s | 50 at 60 kbit/s |
+|---|---|---|---|
+| Idle air time: one minute after the joins, then two | 10% | 8.5%, **10.6%** | 1.3%, 3.3% |
+| A lone order, median | 5 s | 1.6 s | 0.5 s |
+| A survey | 60 s | 11 s | 11 s |
+| Each station has the order or is not current, after a base withholds; is killed | 60 s | 24; 24 s | 27; 21 s |
+| Each has it from the other base | | 134; 152 s | 110; 131 s |
+
+With both bases killed and no new order, each station had been seen not current after 20 and 146 s. The stations are polled in turn, and can be current through the witnesses, so the latter may be no wrong answer. It was not traced.

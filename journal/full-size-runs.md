@@ -103,6 +103,7 @@ These ran at 65d44d98, and none had a violation. Seeds 31 and 32 had not been us
 - **`basin-plan`,** last own small order on the worst seed: 4G 1.8 s at public peers and 0.66 s behind NAT, LTE-M 1.4, NB-IoT 16 and UHF 14 s, against targets of 0.6, 1.5, 10 and 10. At 44cd34af, 4G and LTE-M took 5.2 s on seed 1.
   All but one of its misses are bodies, and all but one are on UHF.
 - **The fresh seeds miss too.** `insiders` misses 172 bodies on NB-IoT on seed 32, and `slow-burst` 9 and 2. `fading-links` misses bodies at public 4G peers whose links faded. None of these was traced.
+- **`basin-drill`** fell from 385 to 282 misses, but its last small order rose from 53 to 127 s, at one UHF station. One run each, not traced.
 - **`flood-blackout`** sends four times the planned rate. 2,803 of its misses are on UHF, and the others on NB-IoT.
 - **Idle use,** in MB a month with three orders an hour, against the budget without orders. `idle-carrier-nat`: with a NAT timeout of 150 s, LTE-M 34 to 36 and NB-IoT 39 to **40.6** of 40; with 25 s, 56 to 57 and 67 to 69 of 80;
   unmetered, 101 to 116 of 120. `idle`, with a timeout of 30 s: LTE-M 62 and NB-IoT **82** of 80, and unmetered 93 to 113.

@@ -9,7 +9,7 @@ The main job is a co-signed order reaching the consumer of every honest peer in 
 
 **Typical peers are near the limit, except for 64 KiB on fast links. The last peers are 3 to 15 times above it, and restarted ones far more.
 On real processes the fleet failed at 20,000, because the witnesses ran out of CPU time, which the simulator does not see.**
-[A rerun](#the-rerun) without that cause failed too, on two overloaded machines. [The last section](#after-the-work-on-starts-busy-sources-and-queues) has the current table.
+[A rerun](#the-rerun) without that cause failed too, on two overloaded machines. [A third run](#a-power-cut-of-the-whole-fleet) was late only on slow links. [The last section](#the-release) has the current table.
 
 All other runs have the protocol of 0a6a2e76, 20% loss and seed 1. Each was made once, so a "last" is one sample: at 3,000 peers, LTE-M's was 2.0 s.
 [The manual](../docs/lab.md#timeline) defines the phases and causes.
@@ -290,6 +290,7 @@ quorumcast-lab simulate scenarios/blackout-drill.json --timeline
 
 The first four rows are a defect of the product, which the simulator shows at a seventh of the size: 893 of its 917 misses are small orders after the return. At `--scale 0.05` it has 16.
 A returning UHF station overflows its own link: it dropped 25 packets at its uplink and 142 at its downlink in the real run. Witnesses that answer late probably prolong that, but this was not isolated.
+After the later changes for slow stations, [the simulator misses 25](full-size-runs.md#the-final-protocol). The real run was not repeated.
 
 **The witnesses were saturated although they were alone.** For the first 20 s after the start, each was sent about 13,000 packets a second, and read 4,200 to 7,900. The hypervisor took 9 to 42% of their machines' CPU time.
 The runner overstates their cost: its socket makes one system call for each packet, runs the link model and has none of a hub's batching, and each packet passes a tunnel. So this is an upper bound, and no measurement of the shipped daemon,
@@ -298,3 +299,5 @@ The wrong guess from the rerun was that a shared core had caused the drops in th
 
 **The hosts were shared.** In the 20 s after the start, the median machine spent 23% of its time in programs, 27% in the kernel and lost 21% to the hypervisor; the worst lost 63%. Packets were 0.95 / 974 ms late and syncs took 5.4 / 244 ms, at p50 / p99.
 Before the cut, 99% of small orders on 4G took 0.8 s on the best quarter of the machines, and 3.2 s on the worst. The last ones on fast links were all just after the start, and 43 to 82% of their time was `held`.
+
+## The release

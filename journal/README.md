@@ -147,6 +147,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [The promise check at the consumer](promise-check-consumers.md)
 - [The promise check of a deployment](promise-check-deployment.md)
 - [Rules of the promise check that could not fail](promise-check-gaps.md)
+- [The promise check with lists of witnesses, compression and cells](promise-check-migration.md)
 - [The independent promise check of ranks, cursors and fences](promise-check-ranks.md)
 - [The promise check with slow peers](promise-check-slow.md)
 - [The independent promise check](promise-check.md)

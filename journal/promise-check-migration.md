@@ -49,7 +49,8 @@ All three came from `migration`, and **the checker had first filed each as outsi
 | The same | It ran a setpoint below an omitted one that was dated 20 s ahead | A witness listed omitted orders only from before the fence |
 | 8001, 1f6ea52f | An image ran a setpoint below a command, although a former witness with the later token was running | After a handover, that witness withheld its answer while the new list was down |
 
-The first two are fixed, and seed 7111 then had no reversal. The counts above are without a fix of the third.
+The first two are fixed, and seed 7111 then had no reversal. The counts above are without the fix of the third: a former witness now answers a read at once if its own token is later than the disk's.
+The first proposal did so for every token that the read does not name. That includes the disk's own earlier tokens, so an intact-looking disk would have skipped the forwarded read.
 A Modbus bridge also exited when its daemon returned wiped and with a full disk (7111), which is fixed in 4a5d25ff.
 
 Three runs had reversals that the manual allows. Two followed an image: all three witnesses had been wiped (7106), or one was paused and the other down (7116).

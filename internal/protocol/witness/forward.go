@@ -67,6 +67,10 @@ func (s *Service) findForwardedList(now time.Duration, sender *record.Certificat
 	if len(s.handovers.states) == 0 || request == nil || !s.CanServe() || request.Token == nil && request.Seen == 0 {
 		return id, false, false
 	}
+	// A later token causes a fence, and must arrive within the start's wait. The store that follows is forwarded.
+	if request.Token == nil && s.server.tokens.GetToken(sender.Serial).Value > request.Seen {
+		return id, false, false
+	}
 	for _, certificate := range s.listCertificates(sender) {
 		isHighest := true
 		for order := range s.config.OrderSet.IterateWitnessLists(certificate.ListTargets()) {

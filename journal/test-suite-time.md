@@ -18,6 +18,7 @@ The last three rows overstate their gains: they compare one run in the whole sui
 More slots would not help, since `store` and `simulator` then end last. Splitting the package was not needed.
 
 On two cores (`taskset`, at a raised priority), with only the first change, the suite passed in 18 min. `peer` took 398 s and `test/process` 368 s.
+With all changes, they took 328 to 375 s and 385 to 411 s in two further runs, each of which had one failure of the next table. The second covered only the last packages, at the normal priority.
 
 ## Failures
 
@@ -26,6 +27,8 @@ On two cores (`taskset`, at a raised priority), with only the first change, the 
 | `TestModbusCommandWaitsForABusyPLC` | The test read the PLC's output before a goroutine had copied it from the pipe | Every comparison of writes first exchanges a line with the PLC |
 | `TestNewProcessOfAnObserverRepeatsARunningSetpointAndNoCommand` | An observer passes a command during its reordering window. With that window forced to 250 ms, only this test of the daemon and the API fails | The test waits for the window's end |
 | `TestPeerWithoutUDPUsesTunnelsAndReturns` | The product; see below | |
+| `TestFiftyDecisionsGoFromThePageToTheirResultsWithoutFiles`, on two cores | The measurement: Chromium resets its priority, so it starved beside tests at a raised one. At the normal priority the test takes 123 of its 240 s | None |
+| `TestDeploymentKeepsThePromises/harsh`, on two cores | A rotation arrived during a console's draft, which then ranked below a sealed order. The peer refused the draft as one of the old generation. By reading, the console takes the chain before the heads; the failure was not reproduced | Commit 7427c39d checks the peer's generation after the heads |
 
 ### A late fallback to tunnels
 

@@ -73,6 +73,19 @@ Each round now asks one more link (b8c0c5e0). With 200 commands at 400 peers, th
 The rest was the timeout of the first round. With two links in that round (9ef610be), it takes 0.41 to 0.56 s on four seeds.
 Ending the wait once an earlier link is heard was not built: it would have weakened the evidence.
 
+### A neighbor that was resumed too
+
+Those two changes were unsafe. A neighbor that is resumed from a snapshot with the station keeps its session, answers first, and has the same old clock. The station then ran a command again.
+
+| the wait ends with | commands repeated in 300 runs | last own order on 4G, four seeds |
+|---|---|---|
+| the newest link's answer | 19 | 5.1 |
+| any link's answer (9ef610be) | **53** | 0.41 to 0.56 |
+| **the newest link's; another's once the newest has closed or missed four rounds** (1e338366) | 17 | 1.3 to 1.4 |
+
+Any answer that shows missed time still acts at once. In 14 traced runs of the 17, the earlier links failed before another had opened, so the resumed neighbor was the newest link. That is older, and is now part of K90.
+Stale and replayed answers were only considered: an attacker who can replay on an earlier link could already prevent the probe.
+
 ## Traced, and not fixed
 
 | miss | cause | attempt |
@@ -111,3 +124,7 @@ Ten tests failed under some variant of these rules, and none was changed. Five w
 
 `TestSecondBaseTakesOver` led to the exemption of cells. Four more flipped once and were not examined: `TestLeafThatIsASpareSourceSpendsUnderTwoKilobytes`, `TestSlowLeafUploadsNoMoreAfterItsOwnPublications`,
 `TestHubsAmongOverstatedLeavesMeasureTheirUplinks` and `TestOrderFromASiteCrossesAStandbyLink`. The limit of 40 kbit/s, and exempting a peer without links from the delay of 4 s, were chosen after such flips. The latter costs about 5% in risk.
+
+The surveys that lacked receipts (R330) were a defect. A hub counted the receipts that waited for the operator's credit as lost, replaced its parent by the same one in each round, and so sent a batch without credit.
+The operator discarded those, but four of them in 3 s filled its UHF downlink, and it verifies nothing while that is full. The stall lasted up to 30 s, and the survey timed out.
+The wait for credit now outlasts the replacement, for up to 15 s (6eafb607). On 150 seeds, incomplete surveys fell from 11 to 0, the median from 34 to 24 s, and the longest took 36 s.

@@ -100,6 +100,12 @@ func (d *drafter) draftOrders(ctx context.Context, body DraftRequest) (*record.D
 	if err != nil {
 		return nil, err
 	}
+	// A rotation removes the orders that its seal omits from the heads, so it must not precede the end of their reading.
+	if status, err := d.peer.GetStatus(ctx); err != nil {
+		return nil, fmt.Errorf("%w: %w", client.NewError(client.CodeUnavailable, "read the peer's generation"), err)
+	} else if status.Generation > chain.Generation() {
+		return nil, client.NewError(client.CodeUnavailable, "the peer has generation %d, and the console still %d; draft again", status.Generation, chain.Generation())
+	}
 	drafting.LearnVersions(chain, drafts, known, fleet)
 	d.outrankProposals(drafts)
 	document, err := drafting.BuildBatch(chain, drafts, d.getTime().UnixMilli(), fleet)

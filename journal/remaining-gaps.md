@@ -37,14 +37,16 @@ The guess was the wait of up to 1 s for a clock, which follows the failure of al
 | 4G peers behind NAT | relays that lose power | their probes | longest time from the log to the consumer | last small order |
 |---|---|---|---|---|
 | 2,000 | 10% | none | 0.02 | 0.48 |
+| 4,400 | 10% | 2, answered in 0.11 | not logged | 0.80, of which 0.01 after the log |
 | 800 | 50% | 1, answered in 0.09 | 0.07 | 7.1, of which 0.01 after the log |
 
-No order was held in 257,599 deliveries, so the guess is neither confirmed nor refuted. The switch `XNW`, with which only commands wait for a probe, had nothing to act on.
+No order was held in the 257,599 logged deliveries, so the guess is neither confirmed nor refuted. The fleet of 4,400 misses the target without a hold:
+nine of its last ten behind symmetric NAT had asked a faulty source, and requests and retries took 58% of their time. The switch `XNW`, with which only commands wait for a probe, had nothing to act on.
 The next full-size timeline should keep the trait `held: REASON` of its last ten.
 
 ## 64 KiB on LTE-M
 
-The last of 400 peers was traced on three seeds, in which they took 3.7, 4.2 and 4.2 s. Each got its first piece after 0.5 to 0.9 s, and then used 81 to 109% of its downlink in each quarter of a second until 2.5 s.
+The last of 400 peers was traced on three seeds, in which they took 3.7, 4.2 and 4.2 s. Each got its first piece after 0.5 to 1.0 s, and used 70 to 109% of its downlink in each quarter of a second from 0.75 to 2.5 s.
 They had all but one or two of the 64 pieces after 2.8, 2.8 and 3.3 s. The rest took 0.9 to 1.4 s on an idle link, in two to six requests for one or two pieces. A metered peer requests no spare pieces for a lost request.
 
 | six seeds | last peer | kB received by each, with the other orders |

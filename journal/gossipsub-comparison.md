@@ -132,7 +132,15 @@ In `compare-burst` on seed 13 the three slowest orders were the fourth to the si
 
 ## 50d1a2a8 against 4abc533
 
-The manual has the worst orders of these runs. The median order, in seconds:
+The worst order, in seconds:
+
+| scenario | Quorumcast | 4abc533 | gossipsub |
+|---|---|---|---|
+| `compare-small` | 0.135, 0.121, 0.162 | 0.151, 0.141, 0.157 | 0.114, 0.120, 0.121 |
+| `compare-large` | 1.05, 0.94, 1.08 | 1.02, 1.01, 0.94 | 3.69, 3.81, 3.66 |
+| `compare-burst` | 1.18, 1.09, 0.99 | 2.11, 2.18, 1.24 | 53 to 60, or incomplete |
+
+The median order:
 
 | scenario | Quorumcast | 4abc533 | gossipsub |
 |---|---|---|---|
@@ -143,6 +151,18 @@ The manual has the worst orders of these runs. The median order, in seconds:
 Only the burst differs between the two versions by more than their spread. It keeps over half of the cores busy, and the first two runs of 4abc533 also waited for their host.
 
 Without loss, 7e0646a took 0.127, 1.02 and 1.30 s, and gossipsub 0.119, 2.04 and 3.44 s (one run each, on a busy machine).
+
+## 65d44d98 against 4abc533 and the baseline
+
+The manual has the worst orders of these runs. The baseline has no driver for the emulator, so its unchanged daemon ran under the lab of e8ee748f. The median order, in seconds:
+
+| scenario | Quorumcast | 4abc533 | 1dff13b | gossipsub |
+|---|---|---|---|---|
+| `compare-small` | 0.277, 0.115, 0.121 | 0.110, 0.111, 0.138 | 0.64, 0.66, 0.60 | 0.109, 0.109, 0.111 |
+| `compare-large` | 0.98, 0.87, 0.85 | 0.93, 0.90, 0.90 | 4.6, 5.2, 7.6 | 2.6, 2.7, 2.7 |
+| `compare-burst` | 12.1, 1.02, 0.89 | 1.03, 1.05, 1.15 | 71, 62, 66 | |
+
+In the three rounds of 65d44d98, each of 240 s, the machine's CPUs waited 617, 192 and 24 s for their host. The burst of 27.9 s was in the first. That fits K63, but the run was not traced.
 
 ## Footprint of the first release
 

@@ -88,6 +88,19 @@ Three rules became looser, each after a run had failed. A second person accepted
 - A backlog that needs the witnesses has 120 s from their return, also if a wiped third peer fetches it meanwhile (7113, 49 s).
 - A cell's stations have the tunnels' rule for a backlog.
 
+## After the last fixes
+
+Real processes at 96646e2d, with seeds 8001 and 9001. No run had a late order or a reversal.
+
+| Load | Faults | Targeted deliveries | Handouts | `overtaken` in 1,000 | Held for witnesses | Fenced | Violations |
+|---|---|---|---|---|---|---|---|
+| `ordinary` | 68 | 11,921 | 22,088 | 0, 0 | 0 | 379 | 0 |
+| `harsh` | 264 | 21,168 | 31,034 | 4.1, 2.8 | 0 | 4,955 | **1** |
+| `migration` | 221 | 19,797 | 29,168 | 4.9, 2.8 | 10 | 4,800 | 0 |
+
+**Harsh seed 9001 fails:** the observer of a wiped station with a disk cap never got an expired setpoint. The station's disk shows that the cap pruned it 6 s before the observer's first order, and that it was stored again later.
+A cap keeps no order for an observer. The checker excuses such an order only while it is still pruned or still a head, and this one was superseded afterwards. The rule was left as it is, since nobody else could review a looser one.
+
 ## Not checked
 
 Wrong clocks at peers, faults at the control room, spares, couriers, renamed consumers, `recovery close`, `order cancel` without `--tombstone`, lists for one group, wrong lists, and lists together with cells.

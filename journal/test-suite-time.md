@@ -28,7 +28,7 @@ With all changes, they took 328 to 375 s and 385 to 411 s in two further runs, e
 | `TestNewProcessOfAnObserverRepeatsARunningSetpointAndNoCommand` | An observer passes a command during its reordering window. With that window forced to 250 ms, only this test of the daemon and the API fails | The test waits for the window's end |
 | `TestPeerWithoutUDPUsesTunnelsAndReturns` | The product; see below | |
 | `TestFiftyDecisionsGoFromThePageToTheirResultsWithoutFiles`, on two cores | The measurement: Chromium resets its priority, so it starved beside tests at a raised one. At the normal priority the test takes 123 of its 240 s | None |
-| `TestDeploymentKeepsThePromises/harsh`, on two cores | A rotation arrived during a console's draft, which then ranked below a sealed order. The peer refused the draft as one of the old generation. By reading, the console takes the chain before the heads; the failure was not reproduced | Commit 7427c39d checks the peer's generation after the heads |
+| `TestDeploymentKeepsThePromises/harsh`, on two cores | A rotation arrived during a console's draft, which then ranked below a sealed order. The peer refused the draft as one of the old generation. By reading, the console takes the chain before the heads; the failure was not reproduced | Commit 9d8fb4cd checks the peer's generation after the heads |
 
 ### A late fallback to tunnels
 

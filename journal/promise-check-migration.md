@@ -90,13 +90,13 @@ Three rules became looser, each after a run had failed. A second person accepted
 
 ## After the last fixes
 
-Real processes at 96646e2d, with seeds 8001 and 9001. No run had a late order or a reversal.
+Real processes, with seeds 8001 and 9001 at 96646e2d, and 502 at 09481ad6. No run had a late order or a reversal.
 
 | Load | Faults | Targeted deliveries | Handouts | `overtaken` in 1,000 | Held for witnesses | Fenced | Violations |
 |---|---|---|---|---|---|---|---|
-| `ordinary` | 68 | 11,921 | 22,088 | 0, 0 | 0 | 379 | 0 |
-| `harsh` | 264 | 21,168 | 31,034 | 4.1, 2.8 | 0 | 4,955 | **1** |
-| `migration` | 221 | 19,797 | 29,168 | 4.9, 2.8 | 10 | 4,800 | 0 |
+| `ordinary` | 102 | 17,959 | 32,884 | 0, 0, 0 | 0 | 544 | 0 |
+| `harsh` | 380 | 31,671 | 45,699 | 4.1, 2.8, 5.0 | 84 | 7,292 | **1** |
+| `migration` | 359 | 32,010 | 45,887 | 4.9, 2.8, 1.9 | 17 | 8,046 | 0 |
 
 **Harsh seed 9001 fails:** the observer of a wiped station with a disk cap never got an expired setpoint. The station's disk shows that the cap pruned it 6 s before the observer's first order, and that it was stored again later.
 A cap keeps no order for an observer. The checker excuses such an order only while it is still pruned or still a head, and this one was superseded afterwards. The rule was left as it is, since nobody else could review a looser one.

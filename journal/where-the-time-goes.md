@@ -301,3 +301,30 @@ The wrong guess from the rerun was that a shared core had caused the drops in th
 Before the cut, 99% of small orders on 4G took 0.8 s on the best quarter of the machines, and 3.2 s on the worst. The last ones on fast links were all just after the start, and 43 to 82% of their time was `held`.
 
 ## The release
+
+**Simulated** at f0455289, with the command, seed and columns of [the first table](#the-table). No deadline was missed, no promise violated, and no start timed out.
+44,064 of 4.8 million deliveries took over 30 s, all of them bodies on NB-IoT and UHF. The run took 33 minutes on 32 cores. It was made once, so each "last" is one sample.
+
+| order, link | limit | heard | verified | complete | on disk | **at the consumer** | 99% | fastest 90%: computing / sending / disk / waiting | waiting for | the last ten |
+|---|---|---|---|---|---|---|---|---|---|---|
+| small, wired | 0.03\* | 0.05 / 0.08 / 0.17 | 0.05 / 0.08 / 0.17 | 0.05 / 0.08 / 0.92 | 0.06 / 0.09 / 0.92 | **0.06 / 0.09 / 2.4** | 0.14 | 2 / 70 / 17 / 11 | `uplink_queue` 8, `send_queue` 3 | `held` 50, `other_header` 47; 10 restarted |
+| small, 4G, public | 0.2 | 0.13 / 0.17 / 0.36 | 0.13 / 0.17 / 0.72 | 0.13 / 0.17 / 1.1 | 0.13 / 0.18 / 1.1 | **0.14 / 0.18 / 3.2** | 0.23 | 1 / 64 / 7 / 28 | `send_queue` 22, `uplink_queue` 5 | `held` 59, `other_header` 29; 7 asked a faulty source; 10 restarted |
+| small, 4G, NAT | 0.2 | 0.13 / 0.17 / 1.1 | 0.13 / 0.17 / 1.1 | 0.13 / 0.17 / 2.9 | 0.13 / 0.17 / 2.9 | **0.14 / 0.18 / 2.9** | 0.22 | 1 / 64 / 7 / 28 | `send_queue` 22, `uplink_queue` 5 | `other_header` 41, `held` 35 |
+| small, 4G, symmetric NAT | 0.2 | 0.12 / 0.17 / 0.47 | 0.13 / 0.17 / 0.63 | 0.13 / 0.17 / 0.63 | 0.13 / 0.17 / 0.63 | **0.14 / 0.18 / 0.72** | 0.22 | 1 / 64 / 7 / 28 | `send_queue` 22, `uplink_queue` 5 | `retry` 33, `held` 25; 7 asked a faulty source |
+| small, weak 4G | 0.2\* | 0.16 / 0.20 / 0.82 | 0.16 / 0.20 / 1.1 | 0.17 / 0.21 / 1.1 | 0.20 / 0.24 / 1.1 | **0.23 / 0.27 / 1.2** | 0.32 | 3 / 60 / 26 / 10 | `send_queue` 7, `uplink_queue` 3 | `retry` 49, `held` 17; 7 asked a faulty source |
+| small, LTE-M | 0.7 | 0.21 / 0.28 / 6.2 | 0.22 / 0.31 / 6.6 | 0.22 / 0.31 / 6.6 | 0.26 / 0.34 / 6.7 | **0.29 / 0.38 / 7.0** | 0.81 | 3 / 69 / 21 / 7 | each under 3 | `request` 90, `propagation` 5; 9 asked a faulty source |
+| small, satellite | 0.4\* | 0.39 / 0.44 / 1.6 | 0.40 / 0.50 / 2.9 | 0.41 / 0.51 / 2.9 | 0.44 / 0.54 / 2.9 | **0.47 / 0.57 / 3.0** | 1.4 | 2 / 80 / 13 / 5 | each under 3 | `request` 38, `retry` 37; 10 asked a faulty source |
+| small, NB-IoT | 7.9 | 2.3 / 4.4 / 10 | 2.7 / 5.6 / 20 | 2.7 / 5.6 / 20 | 2.7 / 5.6 / 20 | **2.7 / 5.7 / 20** | 9.9 | 0 / 62 / 2 / 35 | `downlink_queue` 34 | `retry` 54, `downlink_queue` 26 |
+| small, UHF | 7.8 | 1.5 / 2.7 / 8.8 | 2.0 / 6.1 / 20 | 2.1 / 6.1 / 24 | 2.1 / 6.2 / 24 | **2.1 / 6.2 / 24** | 10 | 0 / 31 / 3 / 66 | `downlink_queue` 38, `retry` 22, `request` 3 | `retry` 44, `other_header` 25 |
+| 64 KiB, wired | 0.05\* | 0.04 / 0.06 / 0.08 | 0.04 / 0.06 / 0.08 | 0.53 / 0.58 / 0.75 | 0.54 / 0.58 / 0.75 | **0.55 / 0.59 / 1.4** | 0.66 | 1 / 12 / 3 / 85 | `last_pieces` 38, `middle_pieces` 27, `first_piece` 16 | `last_pieces` 36, `middle_pieces` 20; 10 asked a faulty source |
+| 64 KiB, 4G, public | 0.3 | 0.11 / 0.13 / 0.22 | 0.11 / 0.13 / 0.49 | 0.79 / 0.91 / 1.5 | 0.80 / 0.91 / 1.5 | **0.81 / 0.92 / 1.5** | 1.0 | 0 / 22 / 2 / 76 | `middle_pieces` 39, `first_piece` 23, `last_pieces` 7 | `middle_pieces` 38, `last_pieces` 17; 8 asked a faulty source |
+| 64 KiB, 4G, NAT | 0.3 | 0.11 / 0.13 / 0.22 | 0.11 / 0.13 / 0.44 | 1.2 / 1.4 / 1.9 | 1.2 / 1.4 / 1.9 | **1.2 / 1.4 / 1.9** | 1.5 | 0 / 15 / 1 / 84 | `middle_pieces` 52, `first_piece` 15, `last_pieces` 13 | `middle_pieces` 69, `first_piece` 13; 7 asked a faulty source |
+| 64 KiB, 4G, symmetric NAT | 0.3 | 0.11 / 0.13 / 0.22 | 0.11 / 0.13 / 0.44 | 1.5 / 1.7 / 2.2 | 1.5 / 1.7 / 2.2 | **1.5 / 1.7 / 2.4** | 1.9 | 0 / 11 / 1 / 88 | `middle_pieces` 68, `first_piece` 12, `last_pieces` 5 | `middle_pieces` 66, `first_piece` 16; 8 asked a faulty source |
+| 64 KiB, weak 4G | 0.7\* | 0.15 / 0.17 / 0.28 | 0.15 / 0.17 / 0.29 | 1.6 / 1.8 / 3.3 | 1.7 / 1.9 / 3.3 | **1.7 / 1.9 / 3.4** | 2.3 | 1 / 43 / 5 / 51 | `middle_pieces` 40, `other_traffic` 4, `first_piece` 4 | `middle_pieces` 36, `pieces` 34; 10 asked a faulty source |
+| 64 KiB, LTE-M | 2.0\* | 0.20 / 0.24 / 4.8 | 0.20 / 0.24 / 5.1 | 2.9 / 3.2 / 8.0 | 2.9 / 3.2 / 8.0 | **3.0 / 3.3 / 8.1** | 3.6 | 0 / 68 / 3 / 29 | `first_piece` 12, `middle_pieces` 10, `other_traffic` 6 | `pieces` 35, `request` 18 |
+| 64 KiB, satellite | 1.0\* | 0.38 / 0.41 / 0.54 | 0.39 / 0.50 / 1.5 | 3.1 / 3.9 / 5.8 | 3.1 / 3.9 / 5.8 | **3.2 / 4.0 / 5.9** | 4.8 | 1 / 29 / 3 / 67 | `middle_pieces` 32, `first_piece` 24, `last_pieces` 6 | `middle_pieces` 34, `last_pieces` 25; 7 asked a faulty source |
+| 64 KiB, NB-IoT | 23\*; 99 | 3.1 / 5.1 / 9.1 | 3.5 / 6.0 / 18 | 118 / 132 / 153 | 118 / 132 / 153 | **118 / 132 / 153** | 143 | 0 / 23 / 0 / 77 | `other_traffic` 65, `first_piece` 6, `middle_pieces` 4 | `other_traffic` 69, `pieces` 16 |
+| 64 KiB, UHF | 55\*; 258 | 1.1 / 2.2 / 4.9 | 1.4 / 4.9 / 16 | 307 / 376 / 439 | 307 / 376 / 439 | **307 / 376 / 439** | 388 | 0 / 20 / 0 / 80 | `other_traffic` 73, `first_piece` 4 | `other_traffic` 76, `pieces` 14 |
+
+The medians and 99th percentiles are those of 01aeb0ad. **The last peers are worse:** a small order took 2.9 s on settled 4G and 7.0 s on LTE-M, against 1.2 and 2.5 s, and 64 KiB 8.1 s on LTE-M, against 4.7.
+Nine of the last ten small orders on LTE-M had asked a faulty source, as in the first table, where the last took 8.6 s. So the 2.5 s was probably chance. They were not traced further.

@@ -1,7 +1,7 @@
 # The targets for speed that are still missed
 
 Each row has the measured cause of a miss, and an attempt that failed. S is simulated and R is real. Times are seconds to the last peer of the worst order.
-The figures of `basin-flood` are those of 01aeb0ad, and the other simulated ones are [the full-size runs](full-size-runs.md#the-final-protocol) of 65d44d98, one for each seed. Attempts ran on reduced fleets unless they say otherwise.
+The figures and causes of `basin-flood` are those of 01aeb0ad; [a later run](where-the-time-goes.md#the-release) was slower on 4G and LTE-M, with 2.9 and 7.0 s for small orders. The other simulated ones are [the full-size runs](full-size-runs.md#the-final-protocol) of 65d44d98, one for each seed. Attempts ran on reduced fleets unless they say otherwise.
 Commits 52c71faa, 5445105d, fec57f45, 4917840c, a394b3a0, f8028684 and c9001705 hold their switches.
 
 | target | measured | cause | failed attempt |

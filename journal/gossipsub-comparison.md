@@ -163,6 +163,7 @@ The manual has the worst orders of these runs. The baseline has no driver for th
 | `compare-burst` | 12.1, 1.02, 0.89 | 1.03, 1.05, 1.15 | 71, 62, 66 | |
 
 In the three rounds of 65d44d98, each of 240 s, the machine's CPUs waited 617, 192 and 24 s for their host. The burst of 27.9 s was in the first. That fits K63, but the run was not traced.
+So the burst was repeated on another machine, whose CPUs waited at most 56 s in a run. 09481ad6 took 1.15, 1.07, 1.10 and 1.01 s, and 4abc533 between them 1.21, 1.42, 1.19 and 1.18 s.
 
 ## Footprint of the first release
 

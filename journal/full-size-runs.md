@@ -107,3 +107,4 @@ These ran at 65d44d98, and none had a violation. Seeds 31 and 32 had not been us
 - **`flood-blackout`** sends four times the planned rate. 2,803 of its misses are on UHF, and the others on NB-IoT.
 - **Idle use,** in MB a month with three orders an hour, against the budget without orders. `idle-carrier-nat`: with a NAT timeout of 150 s, LTE-M 34 to 36 and NB-IoT 39 to **40.6** of 40; with 25 s, 56 to 57 and 67 to 69 of 80;
   unmetered, 101 to 116 of 120. `idle`, with a timeout of 30 s: LTE-M 62 and NB-IoT **82** of 80, and unmetered 93 to 113.
+  Without its three orders, `idle-carrier-nat` uses 27 to 29 and 46 to 52 at metered peers, but 115 to **127** of 120 at unmetered ones (09481ad6, three seeds). Why those use more without orders was not traced.

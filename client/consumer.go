@@ -35,8 +35,10 @@ type Consumer struct {
 	path    string
 	options ConsumerOptions
 
-	// reopenMutex serializes calls of reopen.
+	// reopenMutex serializes calls of reopen, and guards isReopenUnconfirmed.
 	reopenMutex sync.Mutex
+	// isReopenUnconfirmed follows a failed request of reopen, which may have begun a new epoch all the same.
+	isReopenUnconfirmed bool
 	// mutex guards the fields below, and is not held during requests.
 	mutex   sync.Mutex
 	opening opening
@@ -98,10 +100,9 @@ func (c *Consumer) retryRequest(ctx context.Context, request func(opening) error
 	return c.client.retryWhileUnavailable(ctx, func() error {
 		used := c.getOpening()
 		err := request(used)
-		if HasCode(err, CodeConsumerReplaced) && c.hasReopened(used) { // A concurrent request of this process has replaced used.
-			return request(c.getOpening())
-		}
-		if refusal, isRefusal := errors.AsType[*Error](err); !isRefusal || !refusal.Reopen {
+		refusal, isRefusal := errors.AsType[*Error](err)
+		isLost := isRefusal && (refusal.Reopen || refusal.Code == CodeConsumerReplaced && c.mayHaveReplaced(used))
+		if !isLost {
 			return err
 		}
 		if err := c.reopen(ctx, used); err != nil {
@@ -117,11 +118,11 @@ func (c *Consumer) getOpening() opening {
 	return c.opening
 }
 
-// hasReopened waits for a call of reopen that is in progress, and reports whether used is no longer the present opening.
-func (c *Consumer) hasReopened(used opening) bool {
+// mayHaveReplaced waits for a call of reopen that is in progress, and reports whether this process may have replaced used.
+func (c *Consumer) mayHaveReplaced(used opening) bool {
 	c.reopenMutex.Lock()
 	defer c.reopenMutex.Unlock()
-	return c.getOpening() != used
+	return c.isReopenUnconfirmed || c.getOpening() != used
 }
 
 // reopen replaces the opening lost, unless another goroutine has done so.
@@ -134,7 +135,8 @@ func (c *Consumer) reopen(ctx context.Context, lost opening) error {
 	options := c.options
 	options.StartAtEnd = false // The consumer is not new, so it must not ignore the orders that it has missed.
 	var status ConsumerStatus
-	if err := c.client.Call(ctx, http.MethodPut, c.path, options, &status); err != nil {
+	err := c.client.Call(ctx, http.MethodPut, c.path, options, &status)
+	if c.isReopenUnconfirmed = err != nil; err != nil {
 		return err
 	}
 	c.mutex.Lock()
@@ -183,7 +185,7 @@ func (c *Consumer) Next(ctx context.Context) (Delivery, error) {
 func (c *Consumer) PollNext(ctx context.Context, waitTime time.Duration, busySubjects ...string) (Delivery, bool, error) {
 	extended, cancel := graceful.ExtendContext(ctx, handoutTimeout)
 	defer cancel()
-	for returnedID := ""; ; {
+	for checked := new(Order); ; {
 		var delivery Delivery
 		startTime, err := time.Now(), ctx.Err()
 		if err == nil {
@@ -199,13 +201,11 @@ func (c *Consumer) PollNext(ctx context.Context, waitTime time.Duration, busySub
 		} else if delivery.Attempt == 0 {
 			return Delivery{}, false, ctx.Err()
 		}
-		// The log's flags ignore ConsumerOptions.Groups, so an order that is handed out again is accepted.
 		mayBeStale := time.Since(startTime) > maxUncheckedAge
-		isOutdated := mayBeStale && (delivery.ID != returnedID && c.isOutdated(extended, delivery) || c.isReplaced(extended))
+		isOutdated := mayBeStale && (c.isOutdated(extended, delivery, checked) || c.isReplaced(extended))
 		if !isOutdated && !errors.Is(ctx.Err(), context.Canceled) {
 			return delivery, true, nil
 		}
-		returnedID = delivery.ID
 		_ = c.Acknowledge(extended, Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: ResultUnstarted}) // After a failure, the attempt counts.
 	}
 }
@@ -215,14 +215,19 @@ func (c *Consumer) isReplaced(ctx context.Context) bool {
 	return HasCode(c.CheckEpoch(ctx), CodeConsumerReplaced)
 }
 
-// isOutdated reports whether the order's flags may have changed since the daemon sent it.
-func (c *Consumer) isOutdated(ctx context.Context, delivery Delivery) bool {
+// isOutdated reports whether the order's flags may have changed since the daemon sent it, and stores them in checked.
+// They ignore ConsumerOptions.Groups and the cursor, so those that were already in checked do not count for a repeated handout.
+func (c *Consumer) isOutdated(ctx context.Context, delivery Delivery, checked *Order) bool {
 	var order Order
 	err := c.client.retryWhileUnavailable(ctx, func() (err error) {
 		order, err = c.client.GetOrder(ctx, delivery.ID)
 		return err
 	})
-	return err != nil || order.Expired && !delivery.Expired || order.Superseded && !delivery.Superseded || order.Held != ""
+	isRepeated := checked.ID == delivery.ID
+	isChanged := !isRepeated || order.Superseded != checked.Superseded || order.Held != checked.Held
+	*checked, checked.ID = order, delivery.ID
+	return order.Expired && !delivery.Expired || order.ExpiryUnknown && !delivery.ExpiryUnknown ||
+		isChanged && (err != nil || order.Superseded && !delivery.Superseded || order.Held != "")
 }
 
 // requestDelivery sends the queued results in a request that does not wait, so that their confirmation does not either.

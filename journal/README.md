@@ -17,6 +17,8 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [A forecast of the modem's queue replaced the window factors](queue-forecast.md)
 - [A limit on the modem's queue failed, and deadlines in attempts did not](queue-limit.md)
 - [Delivery just after a restart](restart-latency.md)
+- [The targets for speed that are still missed](remaining-gaps.md)
+- [Why slow stations miss deadlines](slow-starts.md)
 - [Returning on a saturated CPU](saturated-rejoin.md)
 - [Finding the difference between two sets of orders](set-reconciliation.md)
 - [Modem queues of one or two packets](short-queues.md)
@@ -79,10 +81,12 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Consumers: position, retries and skipping](consumers.md)
 - [One decision function, and a fence that is data](decision-function.md)
 - [The evidence of a start](evidence-of-a-start.md)
+- [When a floor ends, and which orders raise one](floor-deletion.md)
 - [The last four wrong actions](floors-and-alternating-names.md)
 - [A cgroup for each attempt, and other platform conventions](handler-cgroups.md)
 - [Heads, lower orders and complete seals](heads.md)
 - [The last known wrong actions](last-wrong-actions.md)
+- [The fixes that were left to try](remaining-wrong-actions.md)
 - [The local API on the core's actuators](local-api-on-actuators.md)
 - [The migration to cursors](migration-to-cursors.md)
 - [The Modbus bridge](modbus-bridge.md)
@@ -127,6 +131,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Simulating 60,000 real cores](simulator.md)
 - [The size of the new decision](size-of-the-decision.md)
 - [The size of the source](source-size.md)
+- [The time of the test suite, and its failures under load](test-suite-time.md)
 - [The cap on hostile traffic](traffic-cap.md)
 - [Where the time goes](where-the-time-goes.md)
 
@@ -142,6 +147,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [The promise check at the consumer](promise-check-consumers.md)
 - [The promise check of a deployment](promise-check-deployment.md)
 - [Rules of the promise check that could not fail](promise-check-gaps.md)
+- [The promise check with lists of witnesses, compression and cells](promise-check-migration.md)
 - [The independent promise check of ranks, cursors and fences](promise-check-ranks.md)
 - [The promise check with slow peers](promise-check-slow.md)
 - [The independent promise check](promise-check.md)
@@ -155,6 +161,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Review of starts, retirement, shared syncs and tunnels](review-of-starts-and-retirement.md)
 - [Review of the tests that ranks and fences replaced](review-of-tests-for-ranks.md)
 - [A review of the time, the registration and the fence](review-of-the-evidence.md)
+- [Review of the last fixes](review-of-the-last-fixes.md)
 - [Review of the last wrong actions](review-of-the-last-wrong-actions.md)
 - [Review of the start exchange](review-of-the-start-exchange.md)
 - [Review of recovery and of slow-link failover](slow-link-review.md)

@@ -48,6 +48,44 @@ the Go scheduler about 25%. The variants below ran alternately with their baseli
 Dropping a flooding link's packets before decryption would save about a third. It was rejected on paper: an honest neighbor that is late in a burst can exceed
 the same budget, and would then lose its pieces and acknowledgements too.
 
+### The first release, and 32730106
+
+Real processes of the first release (1d30abd), `--executable` with a static build, on otherwise idle 8-core AMD EPYC virtual machines.
+Each cell is the range of three runs, on three machines.
+
+| envelopes a second | source | CPU | CPU in the first second | resident MB, middle and end | slowest real order |
+|---|---|---|---|---|---|
+| 20,000 | `outsiders` | 10.8–13.7% | 29–39% | 16.7–17.2 | 54–64 ms |
+| 20,000 | `enrolled` | 6.6–10.3% | 30–34% | 16.8–17.2 | 52–58 ms |
+| 20,000 | `evasive` | 10.6–14.1% | 26–34% | 19.8–20.2 | 57–70 ms |
+| 20,000 | `duplicate` | 10.0–12.3% | 31–34% | 20.2–20.5 | 55–69 ms |
+| 200,000 | `outsiders` | 37–39% | 51–61% | 16.9–17.4 | 49–61 ms |
+| 200,000 | `enrolled` | 21–28% | 36–43% | 16.9–17.0 | 42–58 ms |
+| 200,000 | `evasive` | 55–59% | 76–78% | 19.8–21.1 | 53–87 ms |
+| 200,000 | `duplicate` | 50–58% | 76–78% | 20.0–21.1 | 55–75 ms |
+
+The target at 20,000 is 15%; a busy host has reached 18%. No run logged more than three lines.
+Verifying every envelope would cost 73 to 93 µs each, or 1.45 to 1.85 cores at 20,000 a second.
+
+Three runs of 32730106, on a Xeon at a load of 47 to 82, used no more CPU time. But a peer took 9 to 12 MB more, and under `evasive` and `duplicate` the slowest real order took 0.4 to 0.7 s.
+
+## Deferred acknowledgements held back real orders
+
+That delay was real, and 4abc533 already had it. The first guesses were wrong: the socket dropped nothing, and the 64 KiB orders were not the slow ones. A trace showed that one push in ten expired in the *publisher's* queue.
+A link may cause one acknowledgement of a short packet each second, and then draws on a budget that all links share. The flood exhausts that, and four orders a second exhaust the honest link's own.
+Its acknowledgements were deferred by a second, so the publisher's link held back orders until a probe was answered.
+
+Now a new verified order refills the budget of the link that delivered it first. An attacker cannot forge or repeat that, and all links together gain at most 16 acknowledgements for each real order.
+A credit for every link at each order would also cover offers, but 1,000 hostile links would get it too; it was not built.
+
+Real processes on an idle AMD EPYC, with eight cores for each of the four floods. Each cell is the range of 12 runs, or 6 for the CPU. The first two commits alternated.
+
+| Commit | Slowest real order | CPU at 20,000 a second | At 200,000 | Resident MB |
+|---|---|---|---|---|
+| 4abc533 | 0.06 s once, otherwise 0.41 to 0.76 s | 9.9 to 12.1% | 58 to 65% | 27 to 29 |
+| eeea773b | 0.36 to 0.75 s | 10.0 to 11.5% | 59 to 65% | 30 to 33 |
+| With the refill | 0.06 to 0.10 s | 10.3 to 12.7% | 50 to 68% | 30 to 33 |
+
 ## Controllers
 
 Simulated: `forged-flood` with 1,000 forgers at 10,000 envelopes a second against 50 controllers, in a fleet of 2,858. That keeps the full scenario's

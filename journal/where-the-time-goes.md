@@ -9,7 +9,7 @@ The main job is a co-signed order reaching the consumer of every honest peer in 
 
 **Typical peers are near the limit, except for 64 KiB on fast links. The last peers are 3 to 15 times above it, and restarted ones far more.
 On real processes the fleet failed at 20,000, because the witnesses ran out of CPU time, which the simulator does not see.**
-[A rerun](#the-rerun) without that cause failed too, on two overloaded machines. [The last section](#after-the-work-on-starts-busy-sources-and-queues) has the current table.
+[A rerun](#the-rerun) without that cause failed too, on two overloaded machines. [A third run](#a-power-cut-of-the-whole-fleet) was late only on slow links. [The last section](#the-release) has the current table.
 
 All other runs have the protocol of 0a6a2e76, 20% loss and seed 1. Each was made once, so a "last" is one sample: at 3,000 peers, LTE-M's was 2.0 s.
 [The manual](../docs/lab.md#timeline) defines the phases and causes.
@@ -236,3 +236,95 @@ The witnesses were not profiled, so whether they waited for a shared core or for
 | 4 | The last LTE-M peer asks faulty sources | 8.6 s | 2.5 | 1.4 s | Nothing was changed for it, so the difference may be chance |
 | 5 | The last settled 4G peer | 0.7 to 1.2 s | 1.0 to 1.2 | 0.4 s | Behind NAT, `held` is now its largest share. The [reordering window](reordering-window.md) of commands explains at most 0.25 s of that |
 | 6 | The first 4G hop waits in its sender | 21% | 23% | | It is the hub's full uplink. Four other sequences of its packets gained nothing |
+
+## A power cut of the whole fleet
+
+The question, set before the run: do real witnesses, sockets and disks agree with the simulator when all 20,000 peers lose power and return during a burst?
+One machine cannot answer it, since it gives honest latencies for about 600 processes, and cannot cut its own power.
+
+**No promise was violated, and nothing was late on LTE-M or a faster link. It fails with 6,315 missed deadlines on UHF and NB-IoT, where the simulator misses 917.
+The simulator is too optimistic about the witnesses: 4,962 of the 16,000 honest starts timed out, against 18.**
+
+`blackout-drill` has the fleet of `flood-drill`, 20% loss and 71 orders at 50 a minute, a fifth of them commands. A valley of 1,000 peers is cut off from 10 to 35 s. All peers lose power at 50 s, and start at 85 s.
+It ran once, at 44cd34af, whose protocol is that of 32730106. The 8 witnesses each had an AMD EPYC virtual machine with 4 cores, and the other peers shared 138 with 8 cores, which is 18 for each core.
+Loss and the partition are the link model's. The power cut was real: a file written without a sync was gone on all 146 machines, and 16 peers removed an interrupted append.
+
+```sh
+quorumcast-lab cluster scenarios/blackout-drill.json --hosts HOSTS --share N --start TIME --linger 0s \
+    --power-cut-shares 146 --witness-shares --directory DIR --record FILE    # after the cut, again with --resume
+quorumcast-lab cluster merge FILE... --timeline
+quorumcast-lab simulate scenarios/blackout-drill.json --timeline
+```
+
+| | simulated | **real** |
+|---|---|---|
+| violations | none | none |
+| missed: LTE-M and faster / NB-IoT / UHF | 0 / 15 / 902 | 0 / **87** / **6,228** |
+| end of the run; deliveries not yet due then | 577 s; 0 | 240 s; 5,665, on NB-IoT and UHF |
+| starts that timed out: LTE-M and faster / NB-IoT / UHF | 0 / 0 / 18 | **3,597** / **535** / **830** |
+| commands `overtaken`; `interrupted` | 37; 0 | 4; 12 |
+| witnesses: busiest 10 s, share of a core | up to 53% | 70 to 89% |
+| socket drops: witnesses / all others | 16,000 at wired peers | 3,342,023 / 15,697 |
+| small, wired: half / 90% / last, s | 0.05 / 0.24 / 6.2 | 0.29 / 3.0 / 25 |
+| small, 4G, NAT | 0.13 / 0.39 / 7.0 | 0.39 / 2.0 / 21 |
+| the same, until its verification | 0.11 / 0.14 / 0.50 | 0.16 / 0.41 / 11 |
+| small, LTE-M | 0.24 / 0.52 / 8.1 | 0.49 / 2.6 / 22 |
+| small, NB-IoT | 5.2 / 9.6 / 23 | 5.5 / 13 / 38 |
+| small, UHF | 12 / 23 / 115 | 16 / 35 / over 224 |
+| 64 KiB, 4G, NAT | 1.1 / 1.3 / 3.6 | 3.1 / 4.1 / 16 |
+| 64 KiB, LTE-M | 2.9 / 3.2 / 5.5 | 5.1 / 6.4 / 17 |
+| 64 KiB, NB-IoT | 195 / 211 / 241 | 198 / 214 / after the end |
+| last catch-up: valley; LTE-M; NB-IoT, s | 30; 10; 130 | 33; 33; 139 |
+| 4G, NAT: bytes received; CPU time | 1.02 MB; 1.66 s | 1.00 MB; 1.61 s |
+
+**Every miss.** They are spread over all machines, 19 to 74 on each. The quarter that lost the least CPU time to the hypervisor has 1,363, and the worst quarter 1,857. So this time the hosts are not the main cause.
+
+| misses | peers and orders | what the records show |
+|---|---|---|
+| 5,217 | UHF, small orders of the 40 s after the start | The header came after the deadline. Half of these stations verified their first new order over 30 s after the start, against 3.2 s on 4G |
+| 951 | the same | The header was verified in time, and the order reached the log 10 s later at the median. Four orders have 891 of them. Not traced further |
+| 31 | the same | In the log in time, and held |
+| 27 | NB-IoT, the first four orders after the start | 17 late headers, 5 late in the log, 5 held |
+| 58 | NB-IoT, the first two bodies of the run | The simulator misses 15 bodies there too |
+| 31 | UHF (29) and NB-IoT, small orders before the cut | 27 late headers, 1 late in the log, 3 held. One order had not reached one UHF station 155 s after the start; that station changed its catch-up partner six times |
+
+The first four rows are a defect of the product, which the simulator shows at a seventh of the size: 893 of its 917 misses are small orders after the return. At `--scale 0.05` it has 16.
+A returning UHF station overflows its own link: it dropped 25 packets at its uplink and 142 at its downlink in the real run. Witnesses that answer late probably prolong that, but this was not isolated.
+After the later changes for slow stations, [the simulator misses 25](full-size-runs.md#the-final-protocol). The real run was not repeated.
+
+**The witnesses were saturated although they were alone.** For the first 20 s after the start, each was sent about 13,000 packets a second, and read 4,200 to 7,900. The hypervisor took 9 to 42% of their machines' CPU time.
+The runner overstates their cost: its socket makes one system call for each packet, runs the link model and has none of a hub's batching, and each packet passes a tunnel. So this is an upper bound, and no measurement of the shipped daemon,
+which answers 60,000 starts in 20 s [when nothing else asks](../docs/performance.md#starts-of-the-whole-fleet). A witness has not been profiled under both starts and joins.
+The wrong guess from the rerun was that a shared core had caused the drops in the warm-up. A witness starts at a random time in its first half, and until then it is sent 18,000 packets a second.
+
+**The hosts were shared.** In the 20 s after the start, the median machine spent 23% of its time in programs, 27% in the kernel and lost 21% to the hypervisor; the worst lost 63%. Packets were 0.95 / 974 ms late and syncs took 5.4 / 244 ms, at p50 / p99.
+Before the cut, 99% of small orders on 4G took 0.8 s on the best quarter of the machines, and 3.2 s on the worst. The last ones on fast links were all just after the start, and 43 to 82% of their time was `held`.
+
+## The release
+
+**Simulated** at f0455289, with the command, seed and columns of [the first table](#the-table). No deadline was missed, no promise violated, and no start timed out.
+44,064 of 4.8 million deliveries took over 30 s, all of them bodies on NB-IoT and UHF. The run took 33 minutes on 32 cores. It was made once, so each "last" is one sample.
+
+| order, link | limit | heard | verified | complete | on disk | **at the consumer** | 99% | fastest 90%: computing / sending / disk / waiting | waiting for | the last ten |
+|---|---|---|---|---|---|---|---|---|---|---|
+| small, wired | 0.03\* | 0.05 / 0.08 / 0.17 | 0.05 / 0.08 / 0.17 | 0.05 / 0.08 / 0.92 | 0.06 / 0.09 / 0.92 | **0.06 / 0.09 / 2.4** | 0.14 | 2 / 70 / 17 / 11 | `uplink_queue` 8, `send_queue` 3 | `held` 50, `other_header` 47; 10 restarted |
+| small, 4G, public | 0.2 | 0.13 / 0.17 / 0.36 | 0.13 / 0.17 / 0.72 | 0.13 / 0.17 / 1.1 | 0.13 / 0.18 / 1.1 | **0.14 / 0.18 / 3.2** | 0.23 | 1 / 64 / 7 / 28 | `send_queue` 22, `uplink_queue` 5 | `held` 59, `other_header` 29; 7 asked a faulty source; 10 restarted |
+| small, 4G, NAT | 0.2 | 0.13 / 0.17 / 1.1 | 0.13 / 0.17 / 1.1 | 0.13 / 0.17 / 2.9 | 0.13 / 0.17 / 2.9 | **0.14 / 0.18 / 2.9** | 0.22 | 1 / 64 / 7 / 28 | `send_queue` 22, `uplink_queue` 5 | `other_header` 41, `held` 35 |
+| small, 4G, symmetric NAT | 0.2 | 0.12 / 0.17 / 0.47 | 0.13 / 0.17 / 0.63 | 0.13 / 0.17 / 0.63 | 0.13 / 0.17 / 0.63 | **0.14 / 0.18 / 0.72** | 0.22 | 1 / 64 / 7 / 28 | `send_queue` 22, `uplink_queue` 5 | `retry` 33, `held` 25; 7 asked a faulty source |
+| small, weak 4G | 0.2\* | 0.16 / 0.20 / 0.82 | 0.16 / 0.20 / 1.1 | 0.17 / 0.21 / 1.1 | 0.20 / 0.24 / 1.1 | **0.23 / 0.27 / 1.2** | 0.32 | 3 / 60 / 26 / 10 | `send_queue` 7, `uplink_queue` 3 | `retry` 49, `held` 17; 7 asked a faulty source |
+| small, LTE-M | 0.7 | 0.21 / 0.28 / 6.2 | 0.22 / 0.31 / 6.6 | 0.22 / 0.31 / 6.6 | 0.26 / 0.34 / 6.7 | **0.29 / 0.38 / 7.0** | 0.81 | 3 / 69 / 21 / 7 | each under 3 | `request` 90, `propagation` 5; 9 asked a faulty source |
+| small, satellite | 0.4\* | 0.39 / 0.44 / 1.6 | 0.40 / 0.50 / 2.9 | 0.41 / 0.51 / 2.9 | 0.44 / 0.54 / 2.9 | **0.47 / 0.57 / 3.0** | 1.4 | 2 / 80 / 13 / 5 | each under 3 | `request` 38, `retry` 37; 10 asked a faulty source |
+| small, NB-IoT | 7.9 | 2.3 / 4.4 / 10 | 2.7 / 5.6 / 20 | 2.7 / 5.6 / 20 | 2.7 / 5.6 / 20 | **2.7 / 5.7 / 20** | 9.9 | 0 / 62 / 2 / 35 | `downlink_queue` 34 | `retry` 54, `downlink_queue` 26 |
+| small, UHF | 7.8 | 1.5 / 2.7 / 8.8 | 2.0 / 6.1 / 20 | 2.1 / 6.1 / 24 | 2.1 / 6.2 / 24 | **2.1 / 6.2 / 24** | 10 | 0 / 31 / 3 / 66 | `downlink_queue` 38, `retry` 22, `request` 3 | `retry` 44, `other_header` 25 |
+| 64 KiB, wired | 0.05\* | 0.04 / 0.06 / 0.08 | 0.04 / 0.06 / 0.08 | 0.53 / 0.58 / 0.75 | 0.54 / 0.58 / 0.75 | **0.55 / 0.59 / 1.4** | 0.66 | 1 / 12 / 3 / 85 | `last_pieces` 38, `middle_pieces` 27, `first_piece` 16 | `last_pieces` 36, `middle_pieces` 20; 10 asked a faulty source |
+| 64 KiB, 4G, public | 0.3 | 0.11 / 0.13 / 0.22 | 0.11 / 0.13 / 0.49 | 0.79 / 0.91 / 1.5 | 0.80 / 0.91 / 1.5 | **0.81 / 0.92 / 1.5** | 1.0 | 0 / 22 / 2 / 76 | `middle_pieces` 39, `first_piece` 23, `last_pieces` 7 | `middle_pieces` 38, `last_pieces` 17; 8 asked a faulty source |
+| 64 KiB, 4G, NAT | 0.3 | 0.11 / 0.13 / 0.22 | 0.11 / 0.13 / 0.44 | 1.2 / 1.4 / 1.9 | 1.2 / 1.4 / 1.9 | **1.2 / 1.4 / 1.9** | 1.5 | 0 / 15 / 1 / 84 | `middle_pieces` 52, `first_piece` 15, `last_pieces` 13 | `middle_pieces` 69, `first_piece` 13; 7 asked a faulty source |
+| 64 KiB, 4G, symmetric NAT | 0.3 | 0.11 / 0.13 / 0.22 | 0.11 / 0.13 / 0.44 | 1.5 / 1.7 / 2.2 | 1.5 / 1.7 / 2.2 | **1.5 / 1.7 / 2.4** | 1.9 | 0 / 11 / 1 / 88 | `middle_pieces` 68, `first_piece` 12, `last_pieces` 5 | `middle_pieces` 66, `first_piece` 16; 8 asked a faulty source |
+| 64 KiB, weak 4G | 0.7\* | 0.15 / 0.17 / 0.28 | 0.15 / 0.17 / 0.29 | 1.6 / 1.8 / 3.3 | 1.7 / 1.9 / 3.3 | **1.7 / 1.9 / 3.4** | 2.3 | 1 / 43 / 5 / 51 | `middle_pieces` 40, `other_traffic` 4, `first_piece` 4 | `middle_pieces` 36, `pieces` 34; 10 asked a faulty source |
+| 64 KiB, LTE-M | 2.0\* | 0.20 / 0.24 / 4.8 | 0.20 / 0.24 / 5.1 | 2.9 / 3.2 / 8.0 | 2.9 / 3.2 / 8.0 | **3.0 / 3.3 / 8.1** | 3.6 | 0 / 68 / 3 / 29 | `first_piece` 12, `middle_pieces` 10, `other_traffic` 6 | `pieces` 35, `request` 18 |
+| 64 KiB, satellite | 1.0\* | 0.38 / 0.41 / 0.54 | 0.39 / 0.50 / 1.5 | 3.1 / 3.9 / 5.8 | 3.1 / 3.9 / 5.8 | **3.2 / 4.0 / 5.9** | 4.8 | 1 / 29 / 3 / 67 | `middle_pieces` 32, `first_piece` 24, `last_pieces` 6 | `middle_pieces` 34, `last_pieces` 25; 7 asked a faulty source |
+| 64 KiB, NB-IoT | 23\*; 99 | 3.1 / 5.1 / 9.1 | 3.5 / 6.0 / 18 | 118 / 132 / 153 | 118 / 132 / 153 | **118 / 132 / 153** | 143 | 0 / 23 / 0 / 77 | `other_traffic` 65, `first_piece` 6, `middle_pieces` 4 | `other_traffic` 69, `pieces` 16 |
+| 64 KiB, UHF | 55\*; 258 | 1.1 / 2.2 / 4.9 | 1.4 / 4.9 / 16 | 307 / 376 / 439 | 307 / 376 / 439 | **307 / 376 / 439** | 388 | 0 / 20 / 0 / 80 | `other_traffic` 73, `first_piece` 4 | `other_traffic` 76, `pieces` 14 |
+
+The medians and 99th percentiles are those of 01aeb0ad. **The last peers are worse:** a small order took 2.9 s on settled 4G and 7.0 s on LTE-M, against 1.2 and 2.5 s, and 64 KiB 8.1 s on LTE-M, against 4.7.
+Nine of the last ten small orders on LTE-M had asked a faulty source, as in the first table, where the last took 8.6 s. So the 2.5 s was probably chance. They were not traced further.

@@ -3,10 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"log/slog"
 	"maps"
+	"os"
 	osexec "os/exec"
 	"slices"
 	"strings"
@@ -58,6 +60,26 @@ func (f *consumerFlags) addRepetitionFlags(command *cobra.Command) {
 	flags.BoolVar(&f.options.IncludeExpired, "include-expired", false, "do not skip expired orders")
 	flags.BoolVar(&f.options.IncludeRecovered, "include-recovered", false, "do not skip the commands from before a fence, which may have run")
 	flags.BoolVar(&f.isOneShotRetried, "retry-one-shot", false, "also repeat a one-shot command that failed or was interrupted, which may run it twice")
+}
+
+// setEquipment takes the kind of a bridge and what it acts on. It stores a hash, since a handler's arguments may be secret.
+func (f *consumerFlags) setEquipment(kind string, fields ...string) {
+	hash := sha256.Sum256([]byte(strings.Join(fields, "\x00")))
+	f.options.Equipment = fmt.Sprintf("%s:%x", kind, hash[:8])
+}
+
+// invocationVariables differ between two starts of one handler by systemd or a shell.
+var invocationVariables = []string{"INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_EXEC_PID", "MEMORY_PRESSURE_WATCH", "OLDPWD", "SHLVL", "_"}
+
+// listHandlerInputs returns all that can select a handler's equipment: its arguments, working directory and environment.
+func listHandlerInputs(arguments []string) []string {
+	workingDirectory, _ := os.Getwd() // A deleted one selects nothing.
+	environment := slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		name, _, _ := strings.Cut(variable, "=")
+		return slices.Contains(invocationVariables, name)
+	})
+	slices.Sort(environment)
+	return slices.Concat(arguments, []string{workingDirectory}, environment)
 }
 
 // runConsumer opens the consumer and calls consume, until a signal arrives.
@@ -114,6 +136,7 @@ func newConsumerExecCommand() *cobra.Command {
 			if _, err := osexec.LookPath(arguments[0]); err != nil {
 				return err
 			}
+			flags.setEquipment("exec", listHandlerInputs(arguments)...)
 			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
 				options.Command, options.Output, options.ErrorOutput = arguments, command.OutOrStdout(), command.ErrOrStderr()
 				options.DataDirectory, options.ConsumerName, options.Logger = flags.dataDirectory, flags.name, logger

@@ -10,6 +10,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/admin/console"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // proposeCommands proposes count commands of one subject, and returns their IDs and payloads by ascending rank.
@@ -94,5 +95,55 @@ func TestOnlyAWithdrawalAtOneConsoleStopsTheSigningAtAnother(t *testing.T) {
 		announce(faulty) // The signer has processed the claim before it shows this one.
 		signer.typeLine(fmt.Sprint("sign ", number-1))
 		signer.waitForOutput(fmt.Sprintf(outcome, number-1))
+	}
+}
+
+func TestConsoleKnowsTheReplacedOrdersOfAFullSheetWithTheLongestSubjects(t *testing.T) {
+	t.Parallel()
+	c := startConsoleCluster(t)
+	p, sheet := c.startConsole(0), []byte("subject,payload,devices\n")
+	formatSubject := func(index int) string {
+		return fmt.Sprintf("%s%03d", strings.Repeat("ü", (record.MaxSubjectSize-3)/2), index)
+	}
+	for index := range record.MaxBatchOrderCount {
+		if sheet = fmt.Appendf(sheet, "%s,close,station-3\n", formatSubject(index)); index%100 == 0 {
+			c.publishOrder(c.Peers[0], c.Network.NewOrder(formatSubject(index), time.Now().UnixMilli(), []byte("open")))
+		}
+	}
+	var draft console.Draft
+	requireSuccess(t, p.operator.Call(t.Context(), http.MethodPost, "/v1/drafts", console.DraftRequest{Sheet: sheet}, &draft))
+	if len(draft.Orders) != record.MaxBatchOrderCount {
+		t.Fatalf("the draft has %d orders, expected %d", len(draft.Orders), record.MaxBatchOrderCount)
+	}
+	for index, order := range draft.Orders {
+		if isReplacing := len(order.Replaces) == 1; isReplacing != (index%100 == 0) {
+			t.Errorf("order %d replaces %+v", index, order.Replaces)
+		}
+	}
+}
+
+func TestDraftForDevicesReadsOnlyTheirHeadsAndOutranksTheOthers(t *testing.T) {
+	t.Parallel()
+	c := startConsoleCluster(t)
+	p, now := c.startConsole(0), time.Now().UnixMilli()
+	version := now + time.Hour.Milliseconds()
+	for index, name := range []string{"everyone", "north", "station-1", "station-3", "station-2"} {
+		targets := map[string][]string{"everyone": nil, "north": {"north"}}[name]
+		if strings.HasPrefix(name, "station") {
+			targets = []string{record.FormatDeviceTarget(name)}
+		}
+		c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{Subject: "gate", IssuedAt: now, Version: version + int64(index), TargetGroups: targets}, []byte(name)))
+	}
+	var payloads []string
+	for order, err := range c.Peers[0].Client.ReadDeviceHeads(t.Context(), []string{record.FormatDeviceTarget("station-3")}, "gate") {
+		requireSuccess(t, err)
+		payloads = append(payloads, string(order.Payload))
+	}
+	if expected := []string{"everyone", "north", "station-3", "station-2"}; !slices.Equal(payloads, expected) {
+		t.Errorf("the heads are %q, expected %q", payloads, expected)
+	}
+	order := p.getProposal(p.proposeText("gate", "close")).Orders[0]
+	if order.Version <= version+4 || len(order.Replaces) != 1 || order.Replaces[0].Text != "station-3" {
+		t.Errorf("the order is %+v, expected a version above %d, and that it replaces only that of station-3", order, version+4)
 	}
 }

@@ -39,6 +39,7 @@ const (
 	ruleInForce      = "in_force"
 	ruleUpgrade      = "upgrade"
 	ruleGroups       = "groups"
+	ruleWitnesses    = "witnesses"
 )
 
 type violation struct {
@@ -55,7 +56,9 @@ type verdict struct {
 	// targetedCount is the number of (order, disk) pairs in which the order targets the device. heldCount counts those
 	// whose deadline at the consumer was postponed for the witnesses, and skipCounts the skipped ones by reason.
 	targetedCount, heldCount int
-	skipCounts               map[string]int
+	// devicePairCount counts each (order, device) pair once, however many disks the device has had.
+	devicePairCount int
+	skipCounts      map[string]int
 	// outrankedCount counts the overtaken pairs whose order was signed after the command had run, which no wait can prevent.
 	outrankedCount int
 	// actionCounts counts the actions of handlers and subscribers by the kind of bridge.
@@ -89,6 +92,13 @@ type diskHistory struct {
 	// datingStart is the last start before a status showed the time as known, which hasKnownTime records.
 	datingStart  time.Duration
 	hasKnownTime bool
+	// fenceTime is that of the latest status. moveFencedAt is the start that mayFenceForMove has last excused, or 0.
+	fenceTime    string
+	moveFencedAt time.Duration
+	// moveFenceSeenAt is the time of the status that showed that fence.
+	moveFenceSeenAt time.Duration
+	// These have the time of each order's latest handout to the default consumer, and of its latest repetition by such a fence.
+	handedAt, repeatedAt map[string]time.Duration
 	// joinedGroupAt is when the device returned from another group, or 0.
 	joinedGroupAt time.Duration
 	// imageCreatedAt is never unless the disk is a restored image.
@@ -144,10 +154,15 @@ type peerHistory struct {
 	actuations, actions                    []actuation
 	bridgeKind                             string
 	isRevoked, hasDiskCap, isCapBelowHeads bool
-	isTunneled                             bool
-	revokedAt                              time.Duration
-	downlinkKbit                           float64 // 0 unless the link is slow
-	zone                                   membership
+	// hasNarrowPath is true for a peer without UDP or in a radio cell.
+	hasNarrowPath bool
+	revokedAt     time.Duration
+	downlinkKbit  float64 // 0 unless the link is slow
+	zone          membership
+	// partitions are the periods in which the peer was outside the main partition.
+	partitions []onlineInterval
+	// listIndex is the index in witnessLists of the latest status.
+	listIndex int
 }
 
 type checker struct {
@@ -170,6 +185,9 @@ type checker struct {
 	surveyed      []entry // the orders of the latest survey
 	peers         map[int]*peerHistory
 	disks         map[[2]int]*diskHistory
+	// witnessLists and listPeriods, by peer, are filled in advance, since a peer changes its list between two statuses.
+	witnessLists []witnessList
+	listPeriods  map[int][]listPeriod
 }
 
 // checkHistory checks events, in which no fault follows a peer's last kindOnline, against every rule.
@@ -189,6 +207,7 @@ func checkHistory(events []event) verdict {
 			c.isOffered[copyKey{observed.Entry.ID, observed.Peer}] = true
 		}
 	}
+	c.collectWitnessLists(events)
 	for _, observed := range events {
 		c.checkEvent(observed)
 	}
@@ -200,6 +219,7 @@ func checkHistory(events []event) verdict {
 	for _, observed := range events {
 		if observed.Kind == kindStatus {
 			c.checkCheckpointAge(observed)
+			c.checkListDeadline(observed)
 		} else if observed.Kind == kindHanded && observed.Detail == actuatorConsumer {
 			c.checkNeighborSuccessor(observed)
 		}
@@ -228,6 +248,7 @@ func (c *checker) getHistories(observed event) (*peerHistory, *diskHistory) {
 			startedAt: never, resumedAt: never, recoveredAt: never, replacedAt: never, actuatedAt: map[string]time.Duration{},
 			imageCreatedAt: never, interruptedAt: map[string]time.Duration{}, decidedAfter: map[string]time.Duration{},
 			dishonestSeenAt: map[string]time.Duration{}, confirmedAt: never, isReportedApplied: map[string]bool{},
+			handedAt: map[string]time.Duration{}, repeatedAt: map[string]time.Duration{},
 		}
 		for _, name := range []string{archiveConsumer, actuatorConsumer} {
 			c.disks[key].consumers[name] = &consumerHistory{map[string]int{}, map[string]bool{}, map[string]bool{}}
@@ -293,15 +314,19 @@ func (c *checker) checkEvent(observed event) {
 		if observed.Detail == diskImage {
 			disk.imageCreatedAt = observed.RequestedAt
 			peer.zone.recordImage(observed.Time)
+			peer.listIndex = 0
 		}
 	case kindPublished, kindReplayed, kindForged:
 		c.checkResponse(observed, disk)
-	case kindTunneled:
-		peer.isTunneled = true
+	case kindTunneled, kindInCell:
+		peer.hasNarrowPath = true
 	case kindSlowLink:
 		peer.downlinkKbit = observed.DownlinkKbit
 	case kindOnline:
 		disk.intervals = append(disk.intervals, onlineInterval{observed.Time, never})
+		if last := len(peer.partitions) - 1; last >= 0 {
+			peer.partitions[last].end = min(peer.partitions[last].end, observed.Time)
+		}
 		if strings.HasPrefix(disk.fault, faultPause) {
 			disk.starts = append(disk.starts, observed.Time)
 		} else if disk.fault == faultOtherGroup {
@@ -309,6 +334,9 @@ func (c *checker) checkEvent(observed event) {
 		}
 	case kindOffline:
 		disk.intervals[len(disk.intervals)-1].end, disk.fault = observed.Time, observed.Detail
+		if strings.Contains(observed.Detail, faultPartition) {
+			peer.partitions = append(peer.partitions, onlineInterval{observed.Time, never})
+		}
 	case kindRevoking:
 		peer.isRevoked, peer.revokedAt = true, never
 	case kindRevoked:
@@ -320,7 +348,10 @@ func (c *checker) checkEvent(observed event) {
 	case kindStatus:
 		c.checkStatus(observed, disk)
 		c.checkGroups(observed, &peer.zone, disk)
+		c.checkWitnessList(observed, peer)
 		c.checkHealth(observed, disk)
+	case kindListApplied:
+		c.checkAppliedList(observed)
 	case kindRegrouping:
 		peer.zone.certificateIDs = append(peer.zone.certificateIDs, id)
 		peer.zone.beginPeriod(observed.Time)
@@ -422,6 +453,13 @@ func (c *checker) checkStatus(observed event, disk *diskHistory) {
 		disk.datingStart = disk.findLastStart(observed.Time)
 		disk.hasKnownTime = !slices.Contains(observed.Status.Evidence.Awaited, "clock") && !slices.Contains(observed.Status.Problems, problem{problemDiskWriteFailed})
 	}
+	if fenceTime := observed.Status.Evidence.FenceTime; fenceTime != "" {
+		if disk.fenceTime != "" && fenceTime != disk.fenceTime && c.mayFenceForMove(disk, observed.Time) {
+			disk.moveFencedAt = disk.findLastStart(observed.Time)
+			disk.datingStart, disk.moveFenceSeenAt = disk.moveFencedAt, observed.Time
+		}
+		disk.fenceTime = fenceTime
+	}
 	if len(observed.Status.Evidence.Awaited) > 0 {
 		disk.awaitingTimes = append(disk.awaitingTimes, observed.Time)
 	}
@@ -449,7 +487,7 @@ func (c *checker) checkAuthentic(observed event, delivered entry) {
 	if !isSigned {
 		c.reportViolation(ruleAuthentic, observed, "delivered the unauthorized order %.8s, subject %q", delivered.ID, delivered.Subject)
 	} else if delivered.Subject != signed.Subject || delivered.Generation != signed.Generation || delivered.OneShot != signed.OneShot ||
-		delivered.Version != signed.Version || delivered.Tombstone != signed.Tombstone ||
+		delivered.Version != signed.Version || delivered.Tombstone != signed.Tombstone || delivered.Compressed != signed.Compressed ||
 		!delivered.IssuedAt.Equal(signed.IssuedAt) || !delivered.ExpiresAt.Equal(signed.ExpiresAt) ||
 		!slices.Equal(delivered.TargetGroups, signed.TargetGroups) || delivered.Unavailable == "" && delivered.PayloadHash != signed.PayloadHash {
 		c.reportViolation(ruleAuthentic, observed, "delivered %+v, expected %+v", delivered, signed)
@@ -493,7 +531,7 @@ func isHigherOfSubject(higher, order entry) bool {
 }
 
 func isTargeted(order entry, peerIndex int) bool {
-	return len(order.TargetGroups) == 0 || slices.Contains(order.TargetGroups, getDeviceGroup(peerIndex))
+	return !isSystemOrder(order) && (len(order.TargetGroups) == 0 || slices.Contains(order.TargetGroups, getDeviceGroup(peerIndex)))
 }
 
 func isSuccessor(later, order entry, peerIndex int) bool {
@@ -509,6 +547,18 @@ func (c *checker) checkHandedOrder(observed event, peer *peerHistory, disk *disk
 	c.checkAuthentic(observed, order)
 	isRepeated := consumer.acknowledged[order.ID] || order.Attempt <= consumer.attempts[order.ID] && !consumer.isReturned[order.ID]
 	mayReturn := isZoneOrder(order) && !order.OneShot && len(peer.zone.certificateIDs) > 2 // Joining again is a fence.
+	if isRepeated && name == actuatorConsumer && !order.OneShot && order.Attempt > 1 {
+		fencedAt := disk.moveFencedAt
+		if c.mayFenceForMove(disk, observed.Time) { // The handout can precede the status with the new fence.
+			fencedAt = disk.findLastStart(observed.Time)
+		}
+		if disk.repeatedAt[order.ID] < fencedAt && (fencedAt > disk.moveFencedAt || disk.handedAt[order.ID] < disk.moveFenceSeenAt) {
+			mayReturn, consumer.acknowledged[order.ID], disk.repeatedAt[order.ID] = true, false, observed.Time
+		}
+	}
+	if name == actuatorConsumer {
+		disk.handedAt[order.ID] = observed.Time
+	}
 	if isRepeated && !mayReturn || order.Unavailable != "" || order.Held != "" || !c.mayBeTargeted(observed, disk) {
 		c.reportViolation(ruleConsumer, observed, "%s received %+v after attempt %d, acknowledged %t",
 			name, order, consumer.attempts[order.ID], consumer.acknowledged[order.ID])
@@ -586,9 +636,9 @@ func (c *checker) checkFinalLog(observed event, peer *peerHistory, disk *diskHis
 	c.checkZoneSkips(observed, &peer.zone, disk)
 }
 
-// isReadableByOldRelease is false for a tombstone, a system order, and an order outside the retention window.
+// isReadableByOldRelease is false for a tombstone, a system order, a compressed order, and an order outside the retention window.
 func isReadableByOldRelease(order entry, now time.Time) bool {
-	return !order.Tombstone && order.Subject != certificateSubject && now.Sub(order.IssuedAt) < 30*24*time.Hour
+	return !order.Tombstone && !isSystemOrder(order) && !order.Compressed && now.Sub(order.IssuedAt) < 30*24*time.Hour
 }
 
 func (c *checker) checkOldLog(observed event) {

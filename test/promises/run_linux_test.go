@@ -24,17 +24,18 @@ import (
 )
 
 var (
-	firstSeed      = flag.Uint64("seed", 1, "first seed")
-	seedCount      = flag.Uint64("seeds", 1, "number of seeds; -parallel limits how many run at a time")
-	peerCount      = flag.Int("peers", 8, "number of honest peers, 8 to 200")
-	slowPeerCount  = flag.Int("slow-peers", 0, "number of the honest peers, at most a quarter, that have NB-IoT or UHF links; limits payloads to 4 KiB")
-	failSlowPeers  = flag.Bool("fail-slow-peers", true, "apply the faults to the slow peers too, and not only to their neighbors")
-	duration       = flag.Duration("duration", 12*time.Second, "time during which faults begin and orders are issued")
-	faultInterval  = flag.Duration("fault-interval", 600*time.Millisecond, "time between faults")
-	orderInterval  = flag.Duration("order-interval", 400*time.Millisecond, "time between orders")
-	executablePath = flag.String("executable", "", "absolute path of the quorumcast program (default: build it)")
-	historyPattern = flag.String("histories", "", "glob pattern of the history.jsonl files that TestKeptHistories checks")
-	keepFiles      = flag.Bool("keep", false, "keep the history and the data directories of runs that pass, too")
+	firstSeed             = flag.Uint64("seed", 1, "first seed")
+	seedCount             = flag.Uint64("seeds", 1, "number of seeds; -parallel limits how many run at a time")
+	peerCount             = flag.Int("peers", 8, "number of honest peers, 8 to 200")
+	slowPeerCount         = flag.Int("slow-peers", 0, "number of the honest peers, at most a quarter, that have NB-IoT or UHF links; limits payloads to 4 KiB")
+	failSlowPeers         = flag.Bool("fail-slow-peers", true, "apply the faults to the slow peers too, and not only to their neighbors")
+	duration              = flag.Duration("duration", 12*time.Second, "time during which faults begin and orders are issued")
+	faultInterval         = flag.Duration("fault-interval", 600*time.Millisecond, "time between faults")
+	orderInterval         = flag.Duration("order-interval", 400*time.Millisecond, "time between orders")
+	executablePath        = flag.String("executable", "", "absolute path of the quorumcast program (default: build it)")
+	historyPattern        = flag.String("histories", "", "glob pattern of the history.jsonl files that TestKeptHistories checks")
+	maxReportedViolations = flag.Int("max-violations", 5, "number of violations that are printed for each rule and run")
+	keepFiles             = flag.Bool("keep", false, "keep the history and the data directories of runs that pass, too")
 )
 
 const (
@@ -43,9 +44,7 @@ const (
 	// These intervals are multiples of -order-interval.
 	rivalIntervalFactor        = 8
 	cancellationIntervalFactor = 10
-	// maxReportedViolations bounds the messages of one rule in one run.
-	maxReportedViolations = 5
-	repositoryPath        = "../.."
+	repositoryPath             = "../.."
 )
 
 // TestMain raises the default of -parallel on small machines, because the timelines mostly wait.
@@ -110,8 +109,10 @@ type run struct {
 	// attacker offers orders of removed keys, and forger an order with an invalid signature.
 	stolenDevice, attacker, forger *peer
 
-	authorityMutex      sync.RWMutex // held for reading while an order is signed
-	authority           generation
+	authorityMutex sync.RWMutex // held for reading while an order is signed
+	authority      generation
+	// witnesses is the latest list that was signed. It is nil until the first replacement.
+	witnesses           atomic.Pointer[[]*peer]
 	rosterMutex         sync.Mutex // held from an enrollment until its system order is signed
 	fileCount           atomic.Int64
 	orders, replayPaths sync.Map // by order ID
@@ -294,6 +295,8 @@ func (r *run) recordFinalState() {
 		r.recordOrdersInForce()
 		r.recordOldLogs()
 		r.waitForTunnels()
+		r.waitForLastList()
+		r.waitForCell()
 	}
 	if r.console != nil {
 		r.console.checkEvents()
@@ -382,7 +385,7 @@ func (r *run) saveStatuses(t *testing.T) {
 func reportVerdict(t *testing.T, events []event, result verdict) {
 	violationCounts, eventCounts := map[string]int{}, map[eventKind]int{}
 	for _, found := range result.violations {
-		if violationCounts[found.rule]++; violationCounts[found.rule] <= maxReportedViolations {
+		if violationCounts[found.rule]++; violationCounts[found.rule] <= *maxReportedViolations {
 			t.Errorf("%s: %s", found.rule, found.message)
 		}
 	}
@@ -390,12 +393,16 @@ func reportVerdict(t *testing.T, events []event, result verdict) {
 		t.Logf("outside the assumption of recovery: %s: %s", found.rule, found.message)
 	}
 	faultCounts, receiptCounts := map[string]int{}, map[string]int{}
-	proposalCount := 0
+	proposalCount, compressedCount := 0, 0
 	for _, observed := range events {
 		switch eventCounts[observed.Kind]++; observed.Kind {
 		case kindPublished:
 			if observed.Detail == publishedByConsole {
 				proposalCount++
+			}
+		case kindSigned:
+			if observed.Entry.Compressed {
+				compressedCount++
 			}
 		case kindOffline:
 			faultCounts[observed.Detail]++
@@ -406,13 +413,14 @@ func reportVerdict(t *testing.T, events []event, result verdict) {
 		}
 	}
 	t.Logf("faults %v", faultCounts)
-	t.Logf("%d orders published by the console, %d kills of it; %d changes of groups", proposalCount, eventCounts[kindConsoleKilled], eventCounts[kindRegrouping])
+	t.Logf("%d orders published by the console, %d kills of it; %d changes of groups; %d lists of witnesses; %d compressed orders",
+		proposalCount, eventCounts[kindConsoleKilled], eventCounts[kindRegrouping], eventCounts[kindListSigned], compressedCount)
 	t.Logf("states in receipts %v; actions behind bridges %v", receiptCounts, result.actionCounts)
 	t.Logf("%d orders (%d adopted), %d faults, %d forgeries, %d replays, %d handed to consumers, %d outside the assumption; violations %v",
 		eventCounts[kindSigned], eventCounts[kindAdopted], eventCounts[kindOffline], eventCounts[kindForged], eventCounts[kindReplayed],
 		eventCounts[kindHanded], len(result.outsideAssumption), violationCounts)
-	t.Logf("%d targeted deliveries: %d held for witnesses, %d overtaken (%.1f in 1,000; %d signed after the command had run), %d fenced, %d interrupted",
-		result.targetedCount, result.heldCount,
+	t.Logf("%d targeted deliveries (%d pairs of an order and a device): %d held for witnesses, %d overtaken (%.1f in 1,000; %d signed after the command had run), %d fenced, %d interrupted",
+		result.targetedCount, result.devicePairCount, result.heldCount,
 		result.skipCounts[skipOvertaken], 1000*float64(result.skipCounts[skipOvertaken])/float64(max(result.targetedCount, 1)),
 		result.outrankedCount, result.skipCounts[skipFenced], result.skipCounts[skipInterrupted])
 	for _, downlinkKbit := range slices.Sorted(maps.Keys(result.times)) {

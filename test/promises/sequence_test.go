@@ -211,7 +211,7 @@ func TestSecondStartDatesTheFenceOnlyIfTheFirstLackedTheTime(t *testing.T) {
 		for _, kind := range []eventKind{kindDiskReplaced, kindStarted, kindResumed} {
 			h.addEvent(20, event{Kind: kind, Detail: diskEmpty})
 		}
-		h.addEvent(21, event{Kind: kindStatus, Status: peerStatus{Evidence: evidence{[]string{awaited}}}})
+		h.addEvent(21, event{Kind: kindStatus, Status: peerStatus{Evidence: evidence{Awaited: []string{awaited}}}})
 		h.addEvent(40, event{Kind: kindStarted})
 		h.addEvent(41, event{Kind: kindStatus})
 		h.appendToLog(42, command)
@@ -236,5 +236,87 @@ func TestLateFaultExcusesNoReversalOnAnImage(t *testing.T) {
 	h.handOut(600, lower)
 	if count := h.countViolations(ruleReverted); count != 1 {
 		t.Errorf("%d reverted orders, expected 1", count)
+	}
+}
+
+// The station runs a command at 11 s, starts on an empty disk at 15 s, and gets a lower setpoint at 60 s.
+func TestUnsuppliedOrderExcusesALowerOneOnlyUntilItCanArrive(t *testing.T) {
+	const oneIsDown = "one of the two is down, so the third has answered"
+	for _, testCase := range []struct {
+		name string
+		// Two witnesses have the command from witnessSeconds on, and the new log from logSeconds on.
+		witnessSeconds, logSeconds int64
+		// partitioned are the peers that are cut off from 14 to 50 s.
+		partitioned    []int
+		violationCount int
+	}{
+		{"the witnesses lack it", 20, 70, nil, 0},
+		{oneIsDown, 20, 70, nil, 1},
+		{"the witnesses have it", 14, 70, nil, 1},
+		{"it has arrived", 20, 30, nil, 1},
+		{"they have it before they can answer", 20, 70, []int{witnessCount}, 1},
+		{"they can answer in the partition", 55, 70, []int{1, 2, witnessCount}, 0},
+		{"they lack it after the partition", 55, 70, []int{witnessCount}, 0},
+	} {
+		lower, command := createCommand("lower", 9), createCommand("command", 10)
+		lower.OneShot = false
+		h := newStationHistory(lower, command)
+		for index, observed := range h.events {
+			if observed.Kind == kindFollowed && observed.Peer != controlRoomIndex && observed.Entry.ID == command.ID {
+				h.events[index].Time = time.Duration(testCase.witnessSeconds) * time.Second
+			}
+		}
+		h.handOut(11, command)
+		if testCase.name == oneIsDown {
+			h.events = append(h.events, event{Kind: kindStopped, Peer: 2, Time: 12 * time.Second})
+		}
+		for _, index := range testCase.partitioned {
+			h.events = append(h.events, event{Kind: kindOffline, Peer: index, Time: 14 * time.Second, Detail: faultPartition},
+				event{Kind: kindOnline, Peer: index, Disk: index / witnessCount, Time: 50 * time.Second})
+		}
+		h.disk++
+		for _, kind := range []eventKind{kindDiskReplaced, kindStarted, kindResumed} {
+			h.addEvent(15, event{Kind: kind, Detail: diskEmpty})
+		}
+		h.appendToLog(testCase.logSeconds, command)
+		h.handOut(60, lower)
+		if count := h.countViolations(ruleReverted); count != testCase.violationCount {
+			t.Errorf("%s: %d reverted orders, expected %d", testCase.name, count, testCase.violationCount)
+		}
+	}
+}
+
+// The station starts on an empty disk at 100 s. Peer 4 fetches the setpoint of its backlog at 160 s.
+func TestThirdPeerDoesNotShortenTheWaitForWitnesses(t *testing.T) {
+	for _, testCase := range []struct {
+		// If areWitnessesAway, they return at 150 s.
+		areWitnessesAway bool
+		handoutSeconds   int64
+		violationCount   int
+	}{{false, 190, 0}, {false, 191, 1}, {true, 270, 0}, {true, 281, 1}} {
+		setpoint := createCommand("setpoint", 10)
+		setpoint.OneShot = false
+		h := newStationHistory(setpoint)
+		if testCase.areWitnessesAway {
+			h.interruptWitnesses(90)
+			h.events = append(h.events, event{Kind: kindOnline, Peer: 1, Time: 150 * time.Second})
+		}
+		h.events = append(h.events, event{Kind: kindOnline, Peer: 4, Time: 155 * time.Second}, event{Kind: kindFollowed, Peer: 4, Entry: setpoint, Time: 160 * time.Second})
+		h.addEvent(11, event{Kind: kindOffline})
+		h.disk++
+		for _, kind := range []eventKind{kindDiskReplaced, kindStarted, kindResumed} {
+			h.addEvent(100, event{Kind: kind, Detail: diskEmpty})
+		}
+		h.appendToLog(100, setpoint)
+		h.addEvent(101, event{Kind: kindOnline})
+		h.handOut(testCase.handoutSeconds, setpoint)
+		for index := range 5 { // The other peers act at once.
+			if index != witnessCount {
+				h.events = append(h.events, event{Kind: kindHanded, Peer: index, Entry: setpoint, Detail: actuatorConsumer, Time: 10 * time.Second})
+			}
+		}
+		if count := h.countViolations(ruleArrival); count != testCase.violationCount {
+			t.Errorf("%+v: %d late handouts", testCase, count)
+		}
 	}
 }

@@ -25,6 +25,8 @@ const (
 	streamCount = 3
 	// processPollInterval is the longest pause between two examinations of the children. A call of setsid raises no signal.
 	processPollInterval = 100 * time.Millisecond
+	// maxServicePollInterval is that for services which keep their mark.
+	maxServicePollInterval = 10 * time.Second
 )
 
 // attemptRequest starts a handler. A byte without descriptors confirms its success, and is read as the zero value.
@@ -37,10 +39,11 @@ type attemptRequest struct {
 }
 
 // attemptEvent is sent after the handler's start and, unless that has failed, after its exit and after the attempt's end.
-// A reaper that is not reusable exits instead of sending the last one.
 type attemptEvent struct {
-	ProcessID int
-	Failure   string
+	// HasServices marks the last event of a reaper, whose attempt has left only services.
+	HasServices bool
+	ProcessID   int
+	Failure     string
 }
 
 // init runs the reaper on the main thread, to which the handlers' Pdeathsig refers.
@@ -68,6 +71,7 @@ func runReaper() error {
 	if err = errors.Join(err, unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)); err != nil {
 		return err
 	}
+	markDescendants()
 	r := reaper{events: gob.NewEncoder(socket), requests: make(chan attemptRequest), childExits: make(chan os.Signal, 1)}
 	signal.Notify(r.childExits, syscall.SIGCHLD)
 	go r.readRequests(socket)
@@ -75,10 +79,25 @@ func runReaper() error {
 		if request.streams == nil { // The confirmed attempt has ended already.
 			continue
 		} else if isReusable := r.runAttempt(request); !isReusable {
-			break
+			return r.releaseServices()
 		}
 	}
 	return nil
+}
+
+// releaseServices releases the locks, and returns once no service has the mark, with which it would count as a survivor.
+// So the reaper remains as the parent of another user's service.
+func (r *reaper) releaseServices() error {
+	mark, err := computeMark(reaperDirectoryDescriptor)
+	unmarkDescendants(mark)
+	err = errors.Join(err, syscall.Close(reaperDirectoryDescriptor))
+	r.sendEvent(attemptEvent{HasServices: true})
+	for interval := processPollInterval; reapChildren(func(int, unix.WaitStatus) {}); interval = min(2*interval, maxServicePollInterval) {
+		if time.Sleep(interval); unmarkDescendants(mark) == 0 { // A fork that was in progress has completed meanwhile.
+			break
+		}
+	}
+	return err
 }
 
 // openSocket takes over descriptor.

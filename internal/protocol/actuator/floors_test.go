@@ -5,6 +5,8 @@ import (
 	"maps"
 	"testing"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // newDeviceAfterGroupCommands returns a device that has run, for each of subjectCount subjects, a setpoint for all devices
@@ -60,6 +62,101 @@ func TestFloorOutlastsNamesAndDisks(t *testing.T) {
 	}
 }
 
+func TestOrderThatHasNotRunReleasesNoSetpointBelowAFloor(t *testing.T) {
+	omit := func(d *testDevice, order *Order) {
+		d.invalid[order.Rank.ID] = true
+		d.HandleAllSubjectsChanged()
+	}
+	for name, event := range map[string]func(*testDevice){
+		"expired command": func(d *testDevice) { d.publish("gate/0", "flush", asCommand, withLifetime(-time.Millisecond)) },
+		"postdated command and a lost disk": func(d *testDevice) {
+			d.publish("gate/0", "flush", asCommand, withAge(-time.Hour))
+			d.tokenNote = d.EncodeFloors()
+			d.replaceDisk()
+		},
+		"tombstone of a group that the device leaves": func(d *testDevice) {
+			d.setGroups("south")
+			d.publish("gate/0", "cancel", asTombstone, withTargets("south"))
+			d.setGroups()
+		},
+		"omitted tombstone": func(d *testDevice) { omit(d, d.publish("gate/0", "cancel", asTombstone)) },
+		"omitted header":    func(d *testDevice) { omit(d, d.publish("gate/0", "reopen", asIncomplete)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDeviceAfterAFormerCommand(t, 1)
+			d.replaceDisk()
+			d.advance(time.Second)
+			event(d)
+			d.restart()
+			d.requireActions("a")
+		})
+	}
+}
+
+func TestFloorEndsOnceAHigherCommandHasRun(t *testing.T) {
+	d := newDeviceAfterAFormerCommand(t, 1)
+	d.replaceDisk()
+	d.advance(time.Second)
+	d.publish("gate/0", "flush", asCommand)
+	if d.requireActions("a", "flush"); len(d.floors) > 0 {
+		t.Fatalf("floors %v, expected none below a cursor that is at a head", d.floors)
+	}
+	d.replaceDisk()
+	d.requireActions("a")
+}
+
+func TestPostdatedCommandPreventsNoFloor(t *testing.T) {
+	d := newDeviceAfterGroupCommands(t, 1)
+	d.publish("gate/0", "flush", asCommand, withAge(-time.Hour))
+	d.setGroups()
+	d.remove("a")
+	d.open("b", Options{})
+	d.requireActions("b")
+}
+
+func TestPostdatedUnsealedSetpointWithholdsALowerOne(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	d.publish("gate", "open")
+	omitted := d.publish("gate", "close", withAge(-time.Hour))
+	d.requireActions("a", "close")
+	d.remove("a")
+	d.invalid[omitted.Rank.ID] = true
+	d.open("b", Options{})
+	d.requireActions("b")
+}
+
+func TestOvertakenSetpointIsReportedAgainAfterEachOmission(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	d.publish("gate", "open")
+	d.requireActions("a", "open")
+	for _, label := range []string{"close", "flush"} {
+		command := d.publish("gate", label, asCommand)
+		d.requireActions("a", label)
+		d.requireReports("a")
+		d.invalid[command.Rank.ID] = true
+		d.HandleAllSubjectsChanged()
+		d.requireReports("a", "open: overtaken")
+	}
+}
+
+func TestWithheldSetpointIsReportedOnceItsSuccessorNoLongerCounts(t *testing.T) {
+	d := newDeviceAfterAFormerCommand(t, 1)
+	d.replaceDisk()
+	d.requireReports("a", "open: fenced")
+	d.setGroups("south")
+	d.publish("gate/0", "cancel", asTombstone, withTargets("south"))
+	d.requireReports("a")
+	d.setGroups()
+	d.requireReports("a", "open: fenced")
+
+	d.publish("gate/0", "throttle")
+	omitted := d.publish("gate/0", "reopen")
+	d.invalid[omitted.Rank.ID] = true
+	d.HandleAllSubjectsChanged()
+	d.requireActions("a")
+	d.requireReports("a", "throttle: fenced")
+}
+
 func TestDeviceThatNeverRanTheCommandGetsItsSetpointAfterALostDisk(t *testing.T) {
 	d := newOpenDevice(t, Options{})
 	d.publish("gate", "open")
@@ -111,6 +208,29 @@ func TestNewDiskWithOtherGroupsUndoesNoCommand(t *testing.T) {
 			d.requireActions("a", "later#2")
 		}
 	}
+}
+
+func TestSetpointOfANewGroupUndoesNoCommandOfTheFormerOne(t *testing.T) {
+	moveDevice := func(losesDisk bool) (violation error) {
+		d := newOpenDevice(t, Options{})
+		d.publish("gate", "open", withTargets("south"))
+		d.publish("gate", "close", asCommand, withTargets("north"))
+		d.requireActions("a", "close")
+		if losesDisk {
+			d.targets = append([]string{"south"}, d.targets[1:]...)
+			d.replaceDisk()
+		} else {
+			d.setGroups("south")
+		}
+		if handout := d.takeNext("a"); handout != nil {
+			violation = fmt.Errorf("handout %q, expected none below the command", d.describeHandout(handout))
+		}
+		return violation
+	}
+	if err := moveDevice(false); err != nil {
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, "R370", moveDevice(true))
 }
 
 func TestCommandsOfPresentGroupsWithholdNoOtherSubjectAfterALostDisk(t *testing.T) {

@@ -50,6 +50,9 @@ type Config struct {
 	OnRepaired func(Scope)
 }
 
+// UndatedFence is Scope.Before for a fence that has no time yet. It adds no valid head.
+const UndatedFence = 1
+
 // Scope selects the heads of a comparison.
 type Scope struct {
 	// Before, unless it is 0, adds the heads among the orders that were issued before that time, in Unix milliseconds.
@@ -181,12 +184,12 @@ func (c *Comparer) listHeads(
 	}
 	devices.IsAll = scope.IsFleet
 	var entries []*orderset.Entry
+	hasUnsealed := scope.includesUnsealed() && c.config.Chain.HasUnsealedOrders()
 	for _, issuedBefore := range times {
 		entries = append(entries, orders.Index().ListHeads(devices, issuedBefore, orders.GetValidity)...)
-	}
-	hasUnsealed := scope.includesUnsealed() && c.config.Chain.HasUnsealedOrders()
-	if hasUnsealed {
-		entries = append(entries, orders.Index().ListHeads(devices, scope.Before, nil)...)
+		if hasUnsealed {
+			entries = append(entries, orders.Index().ListHeads(devices, issuedBefore, nil)...)
+		}
 	}
 	if len(times) > 1 || hasUnsealed {
 		slices.SortFunc(entries, orderset.CompareRanks)

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -10,7 +11,7 @@ import (
 )
 
 const (
-	// maxProbeCount limits the copies of a probe's request.
+	// maxProbeCount is the number of rounds that the newest link has to answer a probe.
 	maxProbeCount = 4
 	// maxProbeWaitTime limits the wait of the actuators, and maxCommandProbeWaitTime that after the arrival of a command.
 	maxProbeWaitTime        = time.Second
@@ -19,12 +20,15 @@ const (
 
 // probe asks the newest link for its clock if no link from before the last probe shows that the process has run without a gap.
 // A resumed snapshot of a running machine has the clocks of its past, and sees only that its sessions have ended.
-// The actuators wait for the answer.
+// The actuators wait for the answer. Each round also asks one more link, since the newest may close or stay silent.
+// Until then no other link ends the wait, because an earlier neighbor may have been resumed with this machine.
 type probe struct {
-	link                *link.Link
+	links               []*link.Link // the newest first, and empty once it has ended
 	request             request
 	beganAt, waitEndsAt time.Duration
 	isAwaited           bool
+	// hasOtherAnswer means that a link other than the newest has answered.
+	hasOtherAnswer bool
 }
 
 // beginProbe must follow each change of the links. An earlier link counts until it fails, so no neighbor holds the actuators
@@ -38,7 +42,7 @@ func (s *Service) probeForCommand(now time.Duration, header *record.Header) {
 		return
 	}
 	s.probeUnlessContinuous(now, true)
-	if p := &s.start.probe; p.link != nil {
+	if p := &s.start.probe; len(p.links) > 0 {
 		p.isAwaited, p.waitEndsAt = true, p.beganAt+maxCommandProbeWaitTime
 		s.wakeAt(now)
 		s.reportEvidence(now)
@@ -67,7 +71,7 @@ func (s *Service) probeUnlessContinuous(now time.Duration, mustBeHeard bool) {
 		}
 	}
 	if newest != nil && heardAt < newest.OpenedAt() {
-		st.probe = probe{link: newest, beganAt: now, waitEndsAt: now + maxProbeWaitTime, isAwaited: true}
+		st.probe = probe{links: []*link.Link{newest}, beganAt: now, waitEndsAt: now + maxProbeWaitTime, isAwaited: true}
 		s.wakeAt(now)
 		s.reportEvidence(now)
 	}
@@ -79,12 +83,35 @@ func (s *Service) advanceProbe(now time.Duration) {
 		s.wakeAt(p.waitEndsAt)
 	}
 	switch {
-	case p.link == nil:
-	case !p.link.IsOpen() || p.request.sentCount >= maxProbeCount && now >= p.request.retryAt:
-		p.link = nil
-	case s.takeTurn(now, p.link, &p.request):
-		s.requestTime(now, p.link)
+	case len(p.links) == 0:
+	case (!p.isAwaited || p.hasOtherAnswer) && p.hasNewestLinkFailed(now):
+		p.links, p.isAwaited = nil, false
+	case s.takeTurn(now, p.links[0], &p.request):
+		if p.hasOtherAnswer {
+			p.links = p.links[:1]
+		} else if next := s.selectProbeLink(); next != nil {
+			p.links = append(p.links, next)
+		}
+		for _, l := range p.links {
+			s.requestTime(now, l)
+		}
 	}
+}
+
+// hasNewestLinkFailed reports whether that link has closed, or has left maxProbeCount rounds unanswered.
+func (p *probe) hasNewestLinkFailed(now time.Duration) bool {
+	return !p.links[0].IsOpen() || p.request.sentCount > maxProbeCount || p.request.sentCount == maxProbeCount && now >= p.request.retryAt
+}
+
+// selectProbeLink returns the link that was heard last among those that the probe has not asked, or nil.
+func (s *Service) selectProbeLink() (selected *link.Link) {
+	for l := range s.config.Endpoint.Links() {
+		isEligible := l.IsResponsive() && !s.config.Chain.IsChainOnly(l) && !slices.Contains(s.start.probe.links, l)
+		if isEligible && (selected == nil || l.LastHeard() > selected.LastHeard()) {
+			selected = l
+		}
+	}
+	return selected
 }
 
 func (s *Service) requestTime(now time.Duration, l *link.Link) {
@@ -93,10 +120,18 @@ func (s *Service) requestTime(now time.Duration, l *link.Link) {
 
 // finishProbe takes a clock from l. A false one costs only the wait of a start.
 func (s *Service) finishProbe(now time.Duration, l *link.Link, wallTime uint64) {
-	if st := &s.start; st.probe.link == l {
-		st.probe.link, st.probe.isAwaited = nil, false
+	if st := &s.start; slices.Contains(st.probe.links, l) {
+		if st.probe.hasOtherAnswer = true; l == st.probe.links[0] || st.probe.hasNewestLinkFailed(now) {
+			st.probe.links, st.probe.isAwaited = nil, false
+		}
 		st.clock.CheckForMissedTime(now, wallTime)
 		s.ObserveClock(now, false)
 		s.reportEvidence(now)
 	}
+}
+
+// HandleMissedTime begins a start if the driver has seen more than knowntime.Tolerance pass without the device's clocks.
+func (s *Service) HandleMissedTime(now, missedTime time.Duration) {
+	s.start.clock.RecordMissedTime(missedTime.Milliseconds())
+	s.ObserveClock(now, false)
 }

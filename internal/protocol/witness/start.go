@@ -114,11 +114,13 @@ func (s *Service) verifySigner(encoded []byte) (certificate *record.Certificate,
 	return certificate, s.config.Chain.IsExcluded(certificate), err
 }
 
-// writeWithFence is a wire.JournalWriter that adds the fence's state. So no token is on disk without the fence that preceded it.
+// writeWithFence is a wire.JournalWriter that adds the fence's state and the floors.
+// So no token is on disk without the fence that preceded it, and neither is without the floors that it has read.
 func (s *Service) writeWithFence(onSynced func(time.Duration, error), writes ...wire.JournalWrite) {
 	const retryDelay = 5 * time.Second
 	st := &s.start
 	st.savedState, st.saveAt = st.tracker.GetState(), wire.Never
+	writes = append(s.config.ListFloorWrites(), writes...)
 	s.config.WriteJournal(func(now time.Duration, err error) {
 		if err != nil {
 			st.saveAt = now + retryDelay
@@ -132,7 +134,11 @@ func (s *Service) writeWithFence(onSynced func(time.Duration, error), writes ...
 func (s *Service) handleLaterToken(now time.Duration, value int64, isFromStart bool) {
 	st := &s.start
 	before := st.tracker.GetScope()
-	if st.tracker.HandleLaterToken(now, value, isFromStart); st.tracker.GetScope() != before {
+	switch st.tracker.HandleLaterToken(now, value, isFromStart); {
+	case st.tracker.GetScope() == before:
+	case value == registration.UnreadValue:
+		s.config.Logger.Warn("too few old witnesses have answered or handed over their tokens to show that the disk is the latest; fencing")
+	default:
 		s.config.Logger.Warn("a witness has a later token of this device, so the disk is old or another unit has run; fencing")
 	}
 	st.wasUnregistered = false

@@ -209,6 +209,9 @@ func planPushes(access link.AccessEstimate, timeout time.Duration, lossRate floa
 	}
 	if access.IsMetered {
 		linkCount = min(countCopies(link.ComputeMissTarget(copyTime, timeout, liveDeadline)), affordableCount, maxMeteredPushCount)
+		if xMP && !access.IsSlow() {
+			linkCount = min(4, affordableCount)
+		}
 		// On a path so long that few attempts fit before the deadline, the deadline outranks the bytes.
 		copyCount = max(linkCount, min(countCopies(link.ComputeDeadlineMissTarget(timeout, liveDeadline)), affordableCount))
 		return min(copyCount, minPushLinkCount), copyCount
@@ -242,6 +245,9 @@ func (t *Transfer) updateSubscriptions(now time.Duration, ranked []*neighbor) {
 	linkCount, copyCount := planPushes(t.getAccess(), t.GetTimeout(), t.config.Endpoint.LossRate())
 	if t.hasBodyBacklog() {
 		linkCount, copyCount = min(linkCount, maxBacklogPushCount), min(copyCount, maxBacklogPushCount)
+	}
+	if xFP && t.hasBodyBacklog() {
+		linkCount, copyCount = 1, 1
 	}
 	chosen := t.choosePushers(now, ranked, linkCount)
 	spares := t.chooseSparePushers(ranked, chosen)

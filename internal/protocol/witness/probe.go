@@ -2,6 +2,7 @@ package witness
 
 import (
 	"encoding/binary"
+	"os"
 	"slices"
 	"time"
 
@@ -17,6 +18,9 @@ const (
 	maxProbeWaitTime        = time.Second
 	maxCommandProbeWaitTime = 5 * time.Second
 )
+
+// Switches of journal/remaining-gaps.md: XOL asks one link only, and with XNW only a command waits for the answer.
+var xOL, xNW = os.Getenv("XOL") != "", os.Getenv("XNW") != ""
 
 // probe asks the newest link for its clock if no link from before the last probe shows that the process has run without a gap.
 // A resumed snapshot of a running machine has the clocks of its past, and sees only that its sessions have ended.
@@ -68,7 +72,8 @@ func (s *Service) probeUnlessContinuous(now time.Duration, mustBeHeard bool) {
 		}
 	}
 	if newest != nil && heardAt < newest.OpenedAt() {
-		st.probe = probe{links: []*link.Link{newest}, beganAt: now, waitEndsAt: now + maxProbeWaitTime, isAwaited: true}
+		st.probe = probe{links: []*link.Link{newest}, beganAt: now, waitEndsAt: now + maxProbeWaitTime, isAwaited: !xNW}
+		println("PROBE", s.config.Certificate.Serial, now.Milliseconds())
 		s.wakeAt(now)
 		s.reportEvidence(now)
 	}
@@ -84,7 +89,7 @@ func (s *Service) advanceProbe(now time.Duration) {
 	case !p.isAwaited && p.request.sentCount >= maxProbeCount && now >= p.request.retryAt:
 		p.links = nil
 	case s.takeTurn(now, p.links[len(p.links)-1], &p.request):
-		if next := s.selectProbeLink(); next != nil {
+		if next := s.selectProbeLink(); next != nil && !xOL {
 			p.links = append(p.links, next)
 		}
 		for _, l := range p.links {
@@ -111,6 +116,7 @@ func (s *Service) requestTime(now time.Duration, l *link.Link) {
 // finishProbe takes a clock from l. A false one costs only the wait of a start.
 func (s *Service) finishProbe(now time.Duration, l *link.Link, wallTime uint64) {
 	if st := &s.start; slices.Contains(st.probe.links, l) {
+		println("ANSWER", s.config.Certificate.Serial, now.Milliseconds(), (now - st.probe.beganAt).Milliseconds())
 		st.probe.links, st.probe.isAwaited = nil, false
 		st.clock.CheckForMissedTime(now, wallTime)
 		s.ObserveClock(now, false)

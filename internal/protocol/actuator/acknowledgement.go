@@ -2,6 +2,7 @@ package actuator
 
 import (
 	"cmp"
+	"os"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
@@ -83,8 +84,27 @@ func (s *Set) Acknowledge(now time.Duration, name string, epoch uint64, acknowle
 		onDone(err)
 		return
 	}
-	s.commit(onDone)
+	if xAE {
+		s.commit(nil)
+		onDone(nil)
+		return
+	}
+	if !xAR {
+		s.commit(onDone)
+		return
+	}
+	reservations := s.reserveHandouts(a)
+	s.commit(func(err error) {
+		for _, reserved := range reservations {
+			reserved.isSynced = err == nil
+		}
+		onDone(err)
+	})
 }
+
+// Switches of journal/remaining-gaps.md. With XAR, an acknowledgement also writes the cursors of the next setpoints, and
+// with XAC those of commands. With XAE, it returns before its sync. XAC and XAE weaken the guarantees after a crash.
+var xAR, xAC, xAE = os.Getenv("XAR") != "", os.Getenv("XAC") != "", os.Getenv("XAE") != ""
 
 // findSubject also finds that of an order which has left the device after its handout.
 func (s *Set) findSubject(a *actuator, id record.OrderID) (subject string, isFound bool) {

@@ -71,7 +71,7 @@ func (s *Set) startHandout(a *actuator, r *request) {
 		w.handout = new(e.buildHandoutCursor())
 		a.ready.update(w, false)
 		var reservations []*reservation
-		if r.hasResults {
+		if r.hasResults || xAR {
 			reservations = s.reserveHandouts(a)
 		}
 		s.commit(func(err error) {

@@ -64,7 +64,7 @@ func (s *Set) reserveHandouts(a *actuator) (added []*reservation) {
 		if a.ready.update(w, false); w.reservation != nil {
 			continue
 		}
-		if e := s.evaluateSubject(a, w.subject, scope{}); e.HandoutIndex != decision.NoHandout && !e.HandoutCursor.IsCommand {
+		if e := s.evaluateSubject(a, w.subject, scope{}); e.HandoutIndex != decision.NoHandout && (xAC || !e.HandoutCursor.IsCommand) {
 			s.modifyCursor(a, w.subject)
 			w.reservation = &reservation{cursor: e.buildHandoutCursor()}
 			added = append(added, w.reservation)

@@ -114,7 +114,7 @@ func (e *Endpoint) initializeAccess() {
 	a.estimate = e.computeAccess()
 	a.announced = a.estimate
 	e.pacer, a.trainBudget = newPacer(a.getPacingRate(), a.estimate.MTU), newTrainBudget(a.estimate.Uplink)
-	a.echoBudget = a.trainBudget
+	a.echoBudget, e.sessionlessBudget = a.trainBudget, newSessionlessBudget(a.estimate)
 	e.downlink.setRate(0, a.estimate)
 }
 
@@ -148,6 +148,7 @@ func (e *Endpoint) updateAccess(now time.Duration) {
 	}
 	a.estimate = estimate
 	e.pacer.SetLimits(now, newPacer(a.getPacingRate(), estimate.MTU))
+	e.sessionlessBudget.SetLimits(now, newSessionlessBudget(estimate))
 	a.trainBudget.SetLimits(now, newTrainBudget(estimate.Uplink))
 	a.echoBudget.SetLimits(now, newTrainBudget(estimate.Uplink))
 	e.downlink.setRate(now, estimate)

@@ -101,6 +101,8 @@ type Endpoint struct {
 	ready  [priorityCount]readyQueue
 	pacer  wire.Budget
 	sendAt time.Duration
+	// sessionlessBudget counts initiations and signals. See GetSessionlessSendTime.
+	sessionlessBudget wire.Budget
 	// firstEventAt is the earliest argument of SetTime since the last Flush, or wire.Never.
 	firstEventAt time.Duration
 
@@ -136,6 +138,8 @@ func NewEndpoint(config Config, handler Handler) *Endpoint {
 	e.initializeAccess()
 	config.Session.Link.UplinkKbit = e.access.estimate.Uplink.Kbit()
 	config.Session.IsBusy = e.isOverloaded
+	config.Session.GetReplyDelay = e.GetReplyDelay
+	config.Session.GetSendTime = e.GetSessionlessSendTime
 	e.sessions = session.New(config.Session, sessionHost{Handler: handler, endpoint: e})
 	return e
 }
@@ -364,6 +368,9 @@ func (h sessionHost) SendDatagram(to netip.AddrPort, datagram []byte) {
 			size *= 2
 		}
 		e.pacer.Charge(e.now, float64(size))
+		if e.isContended() && session.IsSessionless(datagram) && e.sessionlessBudget.Available(e.now) > -float64(maxDebt) {
+			e.sessionlessBudget.Charge(e.now, float64(size))
+		}
 	}
 	h.Handler.SendDatagram(to, datagram)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/exp"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -34,6 +35,8 @@ const (
 	likelyOwnAddressLifetime   = 2 * time.Hour
 	unlikelyOwnAddressLifetime = 20 * time.Second
 )
+
+var gatePing = exp.Get("PING", 0) > 0
 
 // attempt is the process of opening one link. Pings come first: they open both NATs, and they avoid
 // a handshake of about 1.3 kB with a relay that is full.
@@ -76,7 +79,7 @@ func (o *Overlay) addAttempt(now time.Duration, c *candidate, linkRole role) *at
 func (o *Overlay) advanceAttempts(now time.Duration) {
 	// runRound may remove the attempt, so the iteration goes backward.
 	for index := len(o.attempts) - 1; index >= 0; index-- {
-		if a := o.attempts[index]; o.isDue(now, a.nextRoundAt) {
+		if a := o.attempts[index]; o.isDue(now, a.nextRoundAt) && (!gatePing || o.isDue(now, o.config.Endpoint.GetSessionlessSendTime(now))) {
 			o.runRound(now, a)
 		} else if a.hasPong && !a.isDialing && o.hasDialRoom(now, a) {
 			o.dialCandidate(now, a)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/exp"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
@@ -35,6 +36,8 @@ const (
 	// visitCheckInterval is how often the initiator of a visit checks whether it can end.
 	visitCheckInterval = 500 * time.Millisecond
 )
+
+var join = int(exp.Get("JOIN", 3))
 
 // discovery holds the state of the search for descriptors.
 type discovery struct {
@@ -84,7 +87,7 @@ func (o *Overlay) startDiscovery(now time.Duration) {
 		o.scheduleRequery(now, restartRequeryDelay)
 	}
 	if d.hasJoined && o.access.IsSlow() { // Its former neighbors may be dead, and these visits become its standby links.
-		o.startRound(joinAnswerCount)
+		o.startRound(join)
 	}
 	d.refreshAt = now + o.addJitter(o.pace.refresh)
 	o.restartPollTimer(now)

@@ -7,7 +7,11 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/exp"
 )
+
+var gateDial = exp.Get("DIAL", 1) > 0
 
 const (
 	maxDialCount       = 256
@@ -132,12 +136,17 @@ func (t *Table) retryPromptly(now time.Duration, s *Session) {
 func (t *Table) sendInitiation(now time.Duration, s *Session) {
 	h := s.handshake
 	size := float64(handshakeHeaderSize + len(h.message) + cookieSize + macSize + ipOverhead)
-	if !t.dialBudget.Take(now, size) {
+	sendAt := t.dialBudget.ReadyAt(now, size)
+	if t.config.GetSendTime != nil && gateDial {
+		sendAt = max(sendAt, t.config.GetSendTime(now))
+	}
+	if sendAt > now {
 		// The random term stops one unanswered dial from always taking the budget ahead of the others.
 		jitter := time.Duration(t.config.Random.Int64N(int64(t.computeSendTime(len(h.message))) + 1))
-		t.setDeadline(s, min(t.dialBudget.ReadyAt(now, size)+jitter, h.expiresAt))
+		t.setDeadline(s, min(sendAt+jitter, h.expiresAt))
 		return
 	}
+	t.dialBudget.Charge(now, size)
 	datagram := appendMilliseconds(appendHeader(t.buffer[:0], typeInitiation, s.index), now-h.startedAt)
 	t.sendDatagram(s.address, t.networkMAC.appendMAC(append(append(datagram, h.message...), h.cookie[:]...), nil))
 	if now-h.startedAt < h.request.FastRetransmitDuration {
@@ -149,7 +158,7 @@ func (t *Table) sendInitiation(now time.Duration, s *Session) {
 
 func (t *Table) scheduleRetransmission(now time.Duration, s *Session) {
 	h := s.handshake
-	t.setDeadline(s, min(now+h.interval, h.expiresAt))
+	t.setDeadline(s, min(now+h.interval+t.config.GetReplyDelay(), h.expiresAt))
 	increase := h.interval / 4
 	if t.config.Link.Metered {
 		increase = h.interval / 2

@@ -44,6 +44,9 @@ type Config struct {
 	PublicKeyCost time.Duration
 	// IsBusy, if not nil, reports whether initiations must be turned down for now.
 	IsBusy func() bool
+	GetReplyDelay func() time.Duration
+	// GetSendTime, if not nil, returns the earliest time, not before now, at which the uplink has room for an initiation.
+	GetSendTime func(now time.Duration) time.Duration
 	Link   record.LinkClass
 	Logger *slog.Logger
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/exp"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
@@ -61,6 +62,8 @@ const (
 	// deliverySampleCount is the number of recent packets that ranking.deliveryRate reflects.
 	deliverySampleCount = 128
 )
+
+var rtCap = time.Duration(exp.Get("RTCAP", 100) * 1e9)
 
 // ranking holds what this peer has learned about its sources as a whole.
 type ranking struct {
@@ -170,6 +173,9 @@ func (t *Transfer) computeTypicalRoundTrip() time.Duration {
 		return t.ranking.roundTrip
 	}
 	slices.Sort(roundTrips)
+	if t.getAccess().Downlink.Kbit() < 15 {
+		return min(roundTrips[len(roundTrips)/3], rtCap)
+	}
 	return roundTrips[len(roundTrips)/3]
 }
 

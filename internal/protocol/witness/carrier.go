@@ -176,8 +176,13 @@ func (s *Service) takeDatagramTurn(now time.Duration, w *contact) bool {
 		return false
 	}
 	minDelay := minDatagramDelay + min(access.Uplink, access.Downlink).ComputeTransmitTime(datagramRetryBytes)
+	minDelay += s.config.Endpoint.GetReplyDelay()
 	maxDelay := max(s.start.maxRetryDelay, minDelay)
 	isDue := now >= e.attempts.getRetryTime(maxDelay)
+	if sendAt := s.config.Endpoint.GetSessionlessSendTime(now); sendAt > now && (isDue || e.copyCount > 0 && now >= e.copyAt) {
+		s.wakeAt(sendAt)
+		return false
+	}
 	switch {
 	case isDue:
 		silenceLimit := registeredSilenceCount

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/exp"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
@@ -28,6 +29,8 @@ const (
 	// maxWithheldCount limits escapeState.withheld.
 	maxWithheldCount = 2 * MaxPrefixCount
 )
+
+var xESC = exp.Get("ESC", 0)
 
 // visit is the state of a peer's attempts to fetch from one witness.
 type visit struct {
@@ -66,6 +69,10 @@ func (s *Service) escape(now time.Duration) {
 	}
 	for _, w := range s.streams {
 		if s.seekNamedOrders(now, w); len(w.pending) == 0 || !s.isDue(now, s.computeStallTime(now, w)) {
+			continue
+		}
+		if xESC > 0 && s.isCongested(now) && s.countStandbyLinks() > 0 && (xESC == 3 || xESC == 1 && s.config.Transfer.HasOtherBacklog() || xESC == 2 && s.config.Transfer.HasOwnBodyBacklog()) {
+			s.wakeAt(now + time.Second)
 			continue
 		}
 		if s.startRound(now, &w.visit.rounds, 4*s.getTimeout(QuerySize)) {

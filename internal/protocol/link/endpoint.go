@@ -103,6 +103,7 @@ type Endpoint struct {
 	sendAt time.Duration
 	// sessionlessBudget counts initiations and signals. See GetSessionlessSendTime.
 	sessionlessBudget wire.Budget
+	freeAt [2]time.Duration
 	// firstEventAt is the earliest argument of SetTime since the last Flush, or wire.Never.
 	firstEventAt time.Duration
 
@@ -139,7 +140,7 @@ func NewEndpoint(config Config, handler Handler) *Endpoint {
 	config.Session.Link.UplinkKbit = e.access.estimate.Uplink.Kbit()
 	config.Session.IsBusy = e.isOverloaded
 	config.Session.GetReplyDelay = e.GetReplyDelay
-	config.Session.GetSendTime = e.GetSessionlessSendTime
+	config.Session.GetSendTime = func(now time.Duration) time.Duration { return e.getTime(now, 0) }
 	e.sessions = session.New(config.Session, sessionHost{Handler: handler, endpoint: e})
 	return e
 }
@@ -368,7 +369,9 @@ func (h sessionHost) SendDatagram(to netip.AddrPort, datagram []byte) {
 			size *= 2
 		}
 		e.pacer.Charge(e.now, float64(size))
-		if e.isContended() && session.IsSessionless(datagram) && e.sessionlessBudget.Available(e.now) > -float64(maxDebt) {
+		if mode > 0 {
+			e.chargeMode(datagram, size, maxDebt)
+		} else if e.isContended() && session.IsSessionless(datagram) && e.sessionlessBudget.Available(e.now) > -float64(maxDebt) {
 			e.sessionlessBudget.Charge(e.now, float64(size))
 		}
 	}

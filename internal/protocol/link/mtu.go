@@ -242,7 +242,7 @@ func (l *Link) recordSizeAcknowledged(size int32) {
 
 // recordSizeLost takes a packet that is missing from an acknowledgement of only smaller ones.
 func (l *Link) recordSizeLost(size int32) {
-	if m := &l.mtu; size > baseMTU && int(size) <= l.path.packetSize && len(m.lostSizes) < congestedBlackHoleLossCount {
+	if m := &l.mtu; size > baseMTU && int(size) <= l.path.packetSize && len(m.lostSizes) < max(congestedBlackHoleLossCount, xBH) {
 		m.lostSizes = append(m.lostSizes, size)
 	}
 }
@@ -265,6 +265,9 @@ func (l *Link) checkPathMTU(now time.Duration, a *acknowledgement, largestSize i
 		lossLimit = congestedBlackHoleLossCount
 	} else if !l.endpoint.isSlow() && !l.claims.remote.IsSlow() {
 		lossLimit = fastBlackHoleLossCount
+	}
+	if xBH > 0 {
+		lossLimit = max(lossLimit, min(int(blackHoleLossCount*l.endpoint.GetLossBurstFactor()*xBF), xBH))
 	}
 	switch {
 	case len(m.lostSizes) >= lossLimit:

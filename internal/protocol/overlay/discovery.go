@@ -37,6 +37,7 @@ const (
 	visitCheckInterval = 500 * time.Millisecond
 )
 
+var noSample = exp.Get("NS", 0) > 0
 var join = int(exp.Get("JOIN", 3))
 
 // discovery holds the state of the search for descriptors.
@@ -323,7 +324,7 @@ func (o *Overlay) startVisit(now time.Duration, state *linkState) {
 
 func (o *Overlay) queryContact(now time.Duration, c *candidate, state *linkState) {
 	c.setIdentity(state.link.Certificate())
-	queried := &contact{candidate: c, state: state, queriedAt: now, registeredAs: o.sendQuery(state, queryRegistry|querySample)}
+	queried := &contact{candidate: c, state: state, queriedAt: now, registeredAs: o.sendQuery(state, queryRegistry|querySample*encodeBool(!noSample || !o.access.IsSlow() || !o.discovery.hasJoined || o.discovery.searchCount > 0 || now > o.startedAt+30*time.Second))}
 	o.discovery.contacts = append(o.discovery.contacts, queried)
 	o.wakeAt(now + o.getVisitTimeout())
 }

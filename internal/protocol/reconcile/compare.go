@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/exp"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
@@ -148,11 +149,13 @@ func (r *Reconciler) advanceComparisons(now time.Duration) {
 	r.wakeAt(now) // for the partners that wait
 }
 
+var xYL = exp.Get("YL", 0) > 0
+
 // yieldsToLiveOrders reports whether the next query of p waits. During a backlog, a difference from a partner that
 // has once been confirmed is mostly that backlog, and the answer would only delay it.
 func (r *Reconciler) yieldsToLiveOrders(now time.Duration, p *partner) bool {
 	hasBacklog := r.transfer.HasLiveBacklog(now) || r.transfer.HasOwnBodyBacklog()
-	return p.isConfirmed && hasBacklog && now < max(r.queriedAt, p.comparison.startedAt)+maxYieldTime
+	return (p.isConfirmed || xYL && r.transfer.HasOwnBodyBacklog()) && hasBacklog && now < max(r.queriedAt, p.comparison.startedAt)+maxYieldTime
 }
 
 // computeQueryDelay returns how long next waits for another partner's answer to active. The wait only saves

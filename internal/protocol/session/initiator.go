@@ -11,6 +11,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/exp"
 )
 
+var jit = exp.Get("JIT", 0)
 var gateDial = exp.Get("DIAL", 1) > 0
 
 const (
@@ -143,7 +144,10 @@ func (t *Table) sendInitiation(now time.Duration, s *Session) {
 	if sendAt > now {
 		// The random term stops one unanswered dial from always taking the budget ahead of the others.
 		jitter := time.Duration(t.config.Random.Int64N(int64(t.computeSendTime(len(h.message))) + 1))
-		t.setDeadline(s, min(sendAt+jitter, h.expiresAt))
+		t.setDeadline(s, min(max(sendAt, t.dialBudget.ReadyAt(now, size)+jitter)+time.Duration(float64(jitter)*0), h.expiresAt))
+		if jit == 0 {
+			t.setDeadline(s, min(sendAt+jitter, h.expiresAt))
+		}
 		return
 	}
 	t.dialBudget.Charge(now, size)

@@ -47,6 +47,9 @@ func (p *pass) serveChainItems() {
 			continue
 		}
 		for range minChainSourceCount - it.countDueRequests() {
+			if xCS && it.countDueRequests() > 0 && p.now < p.window.backlogUntil {
+				break
+			}
 			p.addHeaderRequest(it)
 		}
 	}

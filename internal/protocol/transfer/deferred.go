@@ -77,7 +77,8 @@ func (t *Transfer) awaitRelease(now time.Duration, it *item, n *neighbor, part E
 
 // pauseItem awaits the release of a deferred message. It does so once, since the message may be false.
 func (t *Transfer) pauseItem(now time.Duration, it *item, isCorroborated bool) {
-	if isCorroborated && !it.wasDeferred && it.postponed == nil {
+	if isCorroborated && (!it.wasDeferred || it.pauseCount < xPause) && it.postponed == nil {
+		it.pauseCount++
 		t.removeRequests(it)
 		it.wasDeferred, it.readyAt = true, now+2*t.GetAttemptTime()
 		t.wakeAt(it.readyAt)

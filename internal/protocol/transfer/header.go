@@ -55,6 +55,8 @@ func (it *item) estimateEnvelopeSize() int {
 		return min(len(it.parts.data)-bits.OnesCount16(it.parts.heldMask), 2) * compactSize
 	case it.isChainData():
 		return it.chainDataSize
+	case xDS && it.isDisputed:
+		return 2 * compactSize
 	case it.listing == nil:
 		return typicalEnvelopeSize
 	case it.listing.hasBody():
@@ -216,6 +218,9 @@ func (t *Transfer) disputeParts(now time.Duration, it *item) {
 // acceptHeader continues with the verified envelope of it.
 func (t *Transfer) acceptHeader(now time.Duration, it *item, order *record.VerifiedOrder, d delivery) {
 	header := order.Header()
+	if xDbg && t.getAccess().Downlink.Kbit() < 12 && now < t.startedAt+32*time.Second {
+		println("DBG", header.IssuedAt, (now-t.startedAt).Milliseconds(), len(it.dbg), it.stage, it.isAwaited, it.isUrgent, (it.publishedAt - t.startedAt).Milliseconds(), t.GetTimeout().Milliseconds(), d.tag == 0, t.startedAt.Milliseconds())
+	}
 	if it.stage == stageOldHeader {
 		t.window.verification.charge(now, t.estimateVerificationTime())
 	}

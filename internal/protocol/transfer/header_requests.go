@@ -165,6 +165,9 @@ func (p *pass) getHedgeBurst() time.Duration {
 
 // computeMaxRequestCount returns the number of requests for the envelope of it that may be due at once.
 func (p *pass) computeMaxRequestCount(it *item) int {
+	if xHC > 0 && p.getAccess().IsSlow() && p.now < p.window.backlogUntil {
+		return min(1+it.failureCount/xHC, 2)
+	}
 	missingBytes := p.headers.missingBytes
 	if it.isOther {
 		missingBytes += len(p.missing.getQueue(stageLiveHeader, true)) * typicalEnvelopeSize
@@ -211,6 +214,9 @@ func (p *pass) addHeaderRequest(it *item) bool {
 		r.form = FormWholeEnvelope
 	}
 	p.addRequest(p.now, r)
+	if xDbg && p.getAccess().Downlink.Kbit() < 12 && p.startedAt > 0 && p.now < p.startedAt+30*time.Second {
+		it.dbg = append(it.dbg, int(it.stage))
+	}
 	if p.headers.awaitedBytes += r.packetSize; it.isLive && isCredible { // Surveys yield to it too.
 		p.config.Endpoint.ReserveDownlink(2 * r.packetSize)
 	}

@@ -68,7 +68,8 @@ type item struct {
 	// progressAt is the time of the last recordProgress, and retriedAt that of its last turn as a stalled body.
 	progressAt, retriedAt time.Duration
 	// failureCount counts the requests that have failed since the last progress.
-	failureCount int
+	failureCount, pauseCount int
+	dbg []int
 
 	// chainDataSize is 0 for an order. See ChainStore.
 	chainDataSize int

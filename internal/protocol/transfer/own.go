@@ -222,6 +222,8 @@ func (t *Transfer) hasOtherBacklog() bool {
 	return 2*t.getAccess().Downlink.ComputeTransmitTime(count*typicalEnvelopeSize) > minOtherBacklog
 }
 
+func (t *Transfer) HasOtherBacklog() bool { return t.hasOtherBacklog() }
+
 // HasOwnBodyBacklog reports whether own bodies need the downlink that a listing of other orders or spare pushes would take.
 func (t *Transfer) HasOwnBodyBacklog() bool {
 	isUrgent := t.window.urgency > savingUrgency && len(t.missing.getQueue(stageLiveBody, false)) > 0

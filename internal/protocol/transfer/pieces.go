@@ -158,7 +158,7 @@ func (p *pass) countNeededPieces(it *item, d demand, deviationCount float64) flo
 		return (missingCount-0.5)*p.ranking.deliveryRate - pendingCount
 	}
 	margin := deviationCount * math.Sqrt((missingCount+2)*(1-p.ranking.deliveryRate))
-	if deviationCount > 0 && !p.getAccess().IsMetered {
+	if deviationCount > 0 && !p.getAccess().IsMetered && !(xSP && p.getAccess().IsSlow()) {
 		// A lost request or a busy source costs a whole request, however few pieces are missing.
 		spareCount := float64(min(maxLivePieceCount, it.body.dataCount))
 		copyTime := p.getAccess().Downlink.ComputeTransmitTime(it.body.shardLength)

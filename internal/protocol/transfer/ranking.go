@@ -232,7 +232,7 @@ func (p *pass) updatePushSuspension() {
 	if min(backlogTime, busyTime) > attemptTime/2 {
 		p.window.backlogUntil = p.now + 2*attemptTime
 	}
-	isOverloaded := backlogTime > attemptTime*4/5 && busyTime > attemptTime
+	isOverloaded := !xPS && backlogTime > attemptTime*4/5 && busyTime > attemptTime
 	if isSuspended := isOverloaded || r.isPushSuspended && backlogTime > attemptTime/2; isSuspended != r.isPushSuspended {
 		r.isPushSuspended, r.reviewAt = isSuspended, p.now
 	}

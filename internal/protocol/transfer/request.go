@@ -378,6 +378,10 @@ func (t *Transfer) mayBeQueued(now time.Duration, r *request) bool {
 	if !r.isLost && (now < r.queuedAt+t.config.Endpoint.GetFadeDelay() || t.isBehindStall(now, r)) {
 		return true
 	}
+	if xGR && t.getAccess().IsSlow() && now < t.window.backlogUntil && now < r.graceUntil &&
+		r.queuedAt > max(t.window.drainedUntil, t.config.Endpoint.GetDownlinkIdleAt()) {
+		return true
+	}
 	return now < r.graceUntil && now < r.queuedAt+t.estimateQueueDelay(now, scaleDuration(t.getQueueTarget(), graceQueueFactor))
 }
 

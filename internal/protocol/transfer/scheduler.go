@@ -148,7 +148,7 @@ const (
 func (p *pass) serveQueue(s stage, serve func(*item) outcome) {
 	blockedCount, queue := 0, p.missing.getQueue(s, p.isOther)
 	// After an outage, only the newest orders are due, and the others may wait for them as successors.
-	isNewestFirst := s == stageLiveHeader && len(queue) > maxOldestFirstCount && p.now < p.resumedAt+liveDeadline
+	isNewestFirst := !xNF && s == stageLiveHeader && len(queue) > maxOldestFirstCount && p.now < p.resumedAt+liveDeadline
 	for index, it := range queue {
 		if isNewestFirst {
 			it = queue[len(queue)-1-index]

@@ -147,6 +147,9 @@ func (p *pass) getCreditBytes() int {
 	responseTime := min(p.ranking.getResponseTime(), 2*max(p.ranking.roundTrip, minRoundTrip))
 	if p.isUrgent {
 		duration := scaleDuration(responseTime+p.getQueueTarget(), windowFactor)
+		if xUW > 0 && p.getAccess().IsSlow() {
+			return p.getAvailableRate().ComputeBytesIn(duration) - p.headers.awaitedBytes
+		}
 		return p.getAccess().Downlink.ComputeBytesIn(duration) - p.headers.awaitedBytes
 	}
 	byteLimit := p.getAvailableRate().ComputeBytesIn(scaleDuration(responseTime+p.queueLimit, windowFactor)) - p.window.awaitedBytes

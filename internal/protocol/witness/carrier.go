@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/exp"
 	"marrowbasin.example/quorumcast/internal/protocol/fence"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
@@ -176,7 +177,9 @@ func (s *Service) takeDatagramTurn(now time.Duration, w *contact) bool {
 		return false
 	}
 	minDelay := minDatagramDelay + min(access.Uplink, access.Downlink).ComputeTransmitTime(datagramRetryBytes)
-	minDelay += s.config.Endpoint.GetReplyDelay()
+	if exp.Get("RD", 0) == 0 {
+		minDelay += s.config.Endpoint.GetReplyDelay()
+	}
 	maxDelay := max(s.start.maxRetryDelay, minDelay)
 	isDue := now >= e.attempts.getRetryTime(maxDelay)
 	if sendAt := s.config.Endpoint.GetSessionlessSendTime(now); sendAt > now && (isDue || e.copyCount > 0 && now >= e.copyAt) {

@@ -215,6 +215,9 @@ func planPushes(access link.AccessEstimate, timeout time.Duration, lossRate floa
 	}
 	if access.IsMetered {
 		linkCount = min(countCopies(link.ComputeMissTarget(copyTime, timeout, liveDeadline)), affordableCount, maxMeteredPushCount)
+		if xMP && !access.IsSlow() {
+			linkCount = min(4, affordableCount)
+		}
 		// On a path so long that few attempts fit before the deadline, the deadline outranks the bytes.
 		copyCount = max(linkCount, min(countCopies(link.ComputeDeadlineMissTarget(timeout, liveDeadline)), affordableCount))
 		return min(copyCount, minPushLinkCount), copyCount

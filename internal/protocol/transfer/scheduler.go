@@ -72,7 +72,9 @@ func (t *Transfer) schedule(now time.Duration) {
 	p.updatePushSuspension()
 	p.serveChainItems()
 	p.serveQueue(stageLiveHeader, p.requestEvidentHeader)
-	p.serveQueue(stageLiveHeader, p.requestPlausibleHeader)
+	if !xDB || !p.getAccess().IsSlow() || !slices.ContainsFunc(p.missing.getQueue(stageLiveBody, false), p.isBodyDue) {
+		p.serveQueue(stageLiveHeader, p.requestPlausibleHeader)
+	}
 	p.serveQueue(stageLiveHeader, p.hedgeHeader)
 	if !p.hasCredit() {
 		p.wakeForCredit(p.queueLimit - 1)

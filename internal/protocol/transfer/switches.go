@@ -7,6 +7,7 @@ var (
 	xDbg = exp.Get("DBG", 0) > 0
 	xDB = exp.Get("DB", 0) > 0
 	xMP = exp.Get("MP", 0) > 0
+	xEV = exp.Get("EV", 0) > 0
 	xHC    = int(exp.Get("HC", 0))
 	xUW    = exp.Get("UW", 0)
 	xDS    = exp.Get("DS", 0) > 0

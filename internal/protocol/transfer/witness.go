@@ -50,6 +50,16 @@ func (t *Transfer) weighEvidence() {
 	}
 	namedUntil := t.config.Witnesses.GetNamedUntil()
 	isAnswering := func(h holder) bool { return h.claim != claimNone && h.neighbor.isAnswering() }
+	if xEV {
+		queue = slices.Clone(queue)
+		defer func() {
+			for _, it := range queue {
+				if namedUntil != wire.Past && it.addedAt <= namedUntil && !it.isChainData() && !it.isAwaited && !t.config.Witnesses.IsNamed(it.prefix) && t.getAccess().IsSlow() {
+					it.evidence = evidenceRefuted
+				}
+			}
+		}()
+	}
 	for _, it := range queue {
 		switch {
 		case namedUntil == wire.Past, it.isChainData(), slices.ContainsFunc(it.holders, isAnswering),

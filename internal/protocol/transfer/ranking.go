@@ -252,6 +252,9 @@ func (t *Transfer) updateSubscriptions(now time.Duration, ranked []*neighbor) {
 	if t.hasBodyBacklog() {
 		linkCount, copyCount = min(linkCount, maxBacklogPushCount), min(copyCount, maxBacklogPushCount)
 	}
+	if xFP && t.hasBodyBacklog() {
+		linkCount, copyCount = 1, 1
+	}
 	chosen := t.choosePushers(now, ranked, linkCount)
 	spares := t.chooseSparePushers(ranked, chosen)
 	for _, n := range ranked {

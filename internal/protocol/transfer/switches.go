@@ -8,6 +8,7 @@ var (
 	xDB = exp.Get("DB", 0) > 0
 	xMP = exp.Get("MP", 0) > 0
 	xEV = exp.Get("EV", 0) > 0
+	xFP = exp.Get("FP", 0) > 0
 	xHC    = int(exp.Get("HC", 0))
 	xUW    = exp.Get("UW", 0)
 	xDS    = exp.Get("DS", 0) > 0

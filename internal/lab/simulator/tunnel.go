@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"cmp"
 	"iter"
 	"net/netip"
 	"slices"
@@ -27,17 +28,24 @@ var handshakeSizes = [...]int{300, 750, 330, 300}
 // segment is the TCP part of a datagram.
 type segment struct {
 	netmodel.Segment
-	// port is the client's.
-	port                  uint16
+	connectionID
 	isFromClient, isReset bool
 }
 
-// connection is one end of a tunnel.
+// connectionID holds the client's ports of a connection and of the first one of its tunnel, and its index in the route.Bundle.
+type connectionID struct {
+	port, tunnelPort uint16
+	index            int
+}
+
+// connection is one end of a TCP connection.
 type connection struct {
+	connectionID
 	tcp *netmodel.TCP
+	// bundle is shared by the connections of a tunnel.
+	bundle *route.Bundle
 	// address is the remote peer as the core knows it, and destination where its packets go.
 	address, destination netip.AddrPort
-	port                 uint16
 	isClient             bool
 	// flightIndex is the next element of handshakeSizes that this end receives.
 	flightIndex int
@@ -93,9 +101,17 @@ func (t *tunnels) getDeadline() time.Duration {
 	return t.deadline
 }
 
-func (t *tunnels) findIndex(address netip.AddrPort) int {
-	return slices.IndexFunc(t.connections, func(c *connection) bool { return c.address == address })
+// findConnection returns a connection of the tunnel of address for which isMatch holds, or nil.
+func (t *tunnels) findConnection(address netip.AddrPort, isMatch func(*connection) bool) *connection {
+	for _, c := range t.connections {
+		if c.address == address && isMatch(c) {
+			return c
+		}
+	}
+	return nil
 }
+
+func (c *connection) isOpen() bool { return c.expiresAt == scenario.Forever }
 
 func (t *tunnels) SendUDP(to netip.AddrPort, data []byte) {
 	if !t.node.group.UDPBlocked {
@@ -104,35 +120,56 @@ func (t *tunnels) SendUDP(to netip.AddrPort, data []byte) {
 }
 
 func (t *tunnels) SendTunneled(to netip.AddrPort, data []byte) {
-	if c := t.connections[t.findIndex(to)]; c.tcp.CountQueuedBytes()+len(data) <= route.MaxQueuedBytes {
-		c.tcp.Write(netmodel.Message{Size: len(data) + framingSize, Data: slices.Clone(data)})
+	find := func(index int) *connection {
+		return t.findConnection(to, func(c *connection) bool { return c.isOpen() && c.index == index })
+	}
+	index, message := t.findConnection(to, (*connection).isOpen).bundle.Encode(t.node.now, data, func(index int) bool {
+		return find(index).tcp.CountQueuedBytes()+len(data) <= route.MaxQueuedBytes
+	})
+	if message != nil {
+		c := find(index)
+		c.tcp.Write(netmodel.Message{Size: len(message) + framingSize, Data: message})
 		t.pollConnection(c)
 	}
 }
 
-func (t *tunnels) DialTunnel(to netip.AddrPort) {
+func (t *tunnels) DialTunnel(to netip.AddrPort) { t.dialConnection(to, new(route.Bundle), 0, 0) }
+
+// dialConnection starts a new tunnel if tunnelPort is 0.
+func (t *tunnels) dialConnection(to netip.AddrPort, bundle *route.Bundle, tunnelPort uint16, index int) {
 	t.node.tunnelCount++
-	c := t.addConnection(to, to, uint16(firstTunnelPort+t.node.tunnelCount%tunnelPortCount))
+	port := uint16(firstTunnelPort + t.node.tunnelCount%tunnelPortCount)
+	c := t.addConnection(to, to, bundle, connectionID{port: port, tunnelPort: cmp.Or(tunnelPort, port), index: index})
 	c.isClient, c.flightIndex = true, 1
 	c.tcp.Write(netmodel.Message{Size: handshakeSizes[0]})
 	t.pollConnection(c)
 }
 
 func (t *tunnels) CloseTunnel(address netip.AddrPort) {
-	index := t.findIndex(address)
-	c := t.connections[index]
-	t.sendSegment(c.destination, &segment{port: c.port, isFromClient: c.isClient, isReset: true})
-	t.connections = slices.Delete(t.connections, index, index+1)
+	for _, c := range slices.Clone(t.connections) {
+		if c.address == address {
+			t.resetConnection(c)
+		}
+	}
 }
 
-func (t *tunnels) addConnection(address, destination netip.AddrPort, port uint16) *connection {
+func (t *tunnels) resetConnection(c *connection) {
+	t.sendSegment(c.destination, &segment{connectionID: c.connectionID, isFromClient: c.isClient, isReset: true})
+	t.removeConnection(c)
+}
+
+func (t *tunnels) removeConnection(c *connection) {
+	t.connections = slices.DeleteFunc(t.connections, func(other *connection) bool { return other == c })
+}
+
+func (t *tunnels) addConnection(address, destination netip.AddrPort, bundle *route.Bundle, id connectionID) *connection {
 	n := t.node
 	mtu := n.simulation.plan.GetLink(n.index, n.now).MTU
 	if remoteIndex, isFound := netmodel.FindPeer(n.simulation.plan, destination); isFound {
 		mtu = min(mtu, n.simulation.plan.GetLink(remoteIndex, n.now).MTU)
 	}
 	c := &connection{
-		tcp: netmodel.NewTCP(mtu, route.StallTimeout), address: address, destination: destination, port: port,
+		tcp: netmodel.NewTCP(mtu, route.StallTimeout), address: address, destination: destination, bundle: bundle, connectionID: id,
 		expiresAt: n.now + route.HandshakeTimeout,
 	}
 	t.connections = append(t.connections, c)
@@ -146,7 +183,7 @@ func (t *tunnels) sendSegment(to netip.AddrPort, s *segment) {
 // pollConnection leaves a failed connection to runTimers.
 func (t *tunnels) pollConnection(c *connection) (isAlive bool) {
 	isAlive = t.node.now < c.expiresAt && c.tcp.Poll(t.node.now, func(s netmodel.Segment) {
-		t.sendSegment(c.destination, &segment{Segment: s, port: c.port, isFromClient: c.isClient})
+		t.sendSegment(c.destination, &segment{Segment: s, connectionID: c.connectionID, isFromClient: c.isClient})
 	})
 	t.deadline = min(t.deadline, c.tcp.NextDeadline(), c.expiresAt)
 	return isAlive
@@ -161,15 +198,20 @@ func (t *tunnels) send(now time.Duration, packet peer.Packet, w *worker) {
 func (t *tunnels) runTimers(now time.Duration, w *worker) {
 	t.worker, t.deadline = w, scenario.Forever
 	for _, c := range slices.Clone(t.connections) {
-		if !t.pollConnection(c) {
+		if slices.Contains(t.connections, c) && !t.pollConnection(c) {
 			t.endConnection(now, c)
 		}
 	}
 }
 
 func (t *tunnels) endConnection(now time.Duration, c *connection) {
-	t.connections = slices.DeleteFunc(t.connections, func(other *connection) bool { return other == c })
-	t.router.HandleClosed(now, c.address)
+	if t.removeConnection(c); c.bundle == nil {
+		return
+	}
+	if c.bundle.Close(c.index); c.bundle.CountOpen() == 0 {
+		t.CloseTunnel(c.address)
+		t.router.HandleClosed(now, c.address)
+	}
 }
 
 // receive passes the core what a packet carries.
@@ -181,18 +223,17 @@ func (t *tunnels) receive(now time.Duration, d *datagram, w *worker) {
 		return
 	}
 	if s.isFromClient {
-		address = netip.AddrPortFrom(d.From.Addr(), s.port)
+		address = netip.AddrPortFrom(d.From.Addr(), s.tunnelPort)
 	}
-	var c *connection
-	switch index := t.findIndex(address); {
-	case index >= 0 && t.connections[index].port == s.port:
-		c = t.connections[index]
+	c := t.findConnection(address, func(c *connection) bool { return c.port == s.port })
+	switch {
+	case c != nil:
 	case s.isReset:
 		return
 	case s.isFromClient && s.Number == 1 && !t.node.group.NAT:
-		c = t.addConnection(address, d.From, s.port)
+		c = t.addConnection(address, d.From, nil, s.connectionID)
 	default:
-		t.sendSegment(d.From, &segment{port: s.port, isFromClient: !s.isFromClient, isReset: true})
+		t.sendSegment(d.From, &segment{connectionID: s.connectionID, isFromClient: !s.isFromClient, isReset: true})
 		return
 	}
 	if c.destination = d.From; s.isReset {
@@ -202,9 +243,16 @@ func (t *tunnels) receive(now time.Duration, d *datagram, w *worker) {
 	for _, message := range c.tcp.Receive(t.node.now, s.Segment) {
 		if c.flightIndex >= len(handshakeSizes) {
 			t.router.HandleTunneled(now, address)
-			core.HandlePacket(now, address, message.Data)
+			core.HandlePacket(now, address, c.bundle.Decode(t.node.now, c.index, message.Data))
+			for c.isClient {
+				index, ok := c.bundle.NextDial(t.router.GetConnectionLimit())
+				if !ok {
+					break
+				}
+				t.dialConnection(address, c.bundle, c.tunnelPort, index)
+			}
 		} else if !t.advanceHandshake(now, c) {
-			t.CloseTunnel(address)
+			t.resetConnection(c)
 			return
 		}
 	}
@@ -221,9 +269,22 @@ func (t *tunnels) advanceHandshake(now time.Duration, c *connection) (isAccepted
 	if c.flightIndex += 2; c.flightIndex < len(handshakeSizes) {
 		return true
 	}
-	if c.expiresAt = scenario.Forever; c.isClient {
-		t.router.HandleOpened(now, c.address)
-		return true
+	isFirst := c.port == c.tunnelPort
+	switch sibling := t.findConnection(c.address, (*connection).isOpen); {
+	case c.isClient:
+	case isFirst && t.router.HandleAccepted(now, c.address):
+		c.bundle = new(route.Bundle)
+	case isFirst || sibling == nil:
+		return false
+	default:
+		c.bundle = sibling.bundle
+		if replaced := t.findConnection(c.address, func(other *connection) bool { return other.isOpen() && other.index == c.index }); replaced != nil {
+			t.resetConnection(replaced)
+		}
 	}
-	return t.router.HandleAccepted(now, c.address)
+	c.expiresAt = scenario.Forever
+	if c.bundle.Open(c.index); c.isClient && isFirst {
+		t.router.HandleOpened(now, c.address)
+	}
+	return true
 }

@@ -1,6 +1,7 @@
 package link
 
-import "time"
+import ("time";"os";"strconv")
+var KWindow = func() int { v, err := strconv.Atoi(os.Getenv("WIN")); if err != nil {return tunnelWindow}; return v*1024 }()
 
 const (
 	// TunnelQueueSize is the number of bytes that may wait for the TCP connection of a tunnel.
@@ -29,7 +30,7 @@ func (l *Link) recordTunnelDelivery(roundTrip time.Duration, size int32) {
 // getWindow returns the bytes in flight above which bulk traffic waits.
 func (l *Link) getWindow() int {
 	if l.isTunneled() && l.sender.steadyBytes < minSteadyBytes {
-		return min(tunnelWindow, l.path.getMaxWindow())
+		return min(KWindow, l.path.getMaxWindow())
 	}
 	return l.path.window
 }

@@ -552,7 +552,8 @@ func (c *checker) checkHandedOrder(observed event, peer *peerHistory, disk *disk
 		if c.mayFenceForMove(disk, observed.Time) { // The handout can precede the status with the new fence.
 			fencedAt = disk.findLastStart(observed.Time)
 		}
-		if disk.repeatedAt[order.ID] < fencedAt && (fencedAt > disk.moveFencedAt || disk.handedAt[order.ID] < disk.moveFenceSeenAt) {
+		if c.signedAt[order.ID] < fencedAt && disk.repeatedAt[order.ID] < fencedAt &&
+			(fencedAt > disk.moveFencedAt || disk.handedAt[order.ID] < disk.moveFenceSeenAt) {
 			mayReturn, consumer.acknowledged[order.ID], disk.repeatedAt[order.ID] = true, false, observed.Time
 		}
 	}

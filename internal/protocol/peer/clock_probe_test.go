@@ -88,7 +88,7 @@ func TestResumedSnapshotIgnoresTheClockOfANeighborThatWasResumedWithIt(t *testin
 		}
 		switch err := fmt.Errorf("seed %d: actions %q, expected the command once", seed, actions); {
 		case len(actions) == 1:
-		case requestIndex == 0:
+		case requestIndex == 0 && len(actions) == 2:
 			violation = err
 		default:
 			t.Error(err)

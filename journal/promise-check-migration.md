@@ -101,6 +101,10 @@ Real processes, with seeds 8001 and 9001 at 96646e2d, and 502 at 09481ad6. No ru
 **Harsh seed 9001 fails:** the observer of a wiped station with a disk cap never got an expired setpoint. The station's disk shows that the cap pruned it 6 s before the observer's first order, and that it was stored again later.
 A cap keeps no order for an observer. The checker excuses such an order only while it is still pruned or still a head, and this one was superseded afterwards. The rule was left as it is, since nobody else could review a looser one.
 
+A later review rejected the widened rule for the fence of a move, which now excuses only setpoints from before the fence's date. The table counts by the earlier rule.
+**By the present one, migration seed 9001 fails too, with 14 handouts of 11 setpoints at one station,** and seed 7111 with one. The other eight histories of the table keep their verdicts.
+That station fenced 71 s after its start, dated the fence at the start, and handed out setpoints again that were issued and had run since. No command repeated and no order was reversed. The cause is not fixed, and has no test of its own.
+
 ## Not checked
 
 Wrong clocks at peers, faults at the control room, spares, couriers, renamed consumers, `recovery close`, `order cancel` without `--tombstone`, lists for one group, wrong lists, and lists together with cells.

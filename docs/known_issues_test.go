@@ -28,7 +28,7 @@ func findSubmatches(t *testing.T, path string, pattern *regexp.Regexp) (submatch
 
 func TestKnownIssuesAreThoseWithExpectedFailures(t *testing.T) {
 	var listed, tested []string
-	for _, rowIDs := range findSubmatches(t, "known-issues.md", knownIssuePattern) {
+	for _, rowIDs := range findSubmatches(t, "../README.md", knownIssuePattern) {
 		listed = append(listed, strings.Split(rowIDs, ", ")...)
 	}
 	err := filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
@@ -40,6 +40,6 @@ func TestKnownIssuesAreThoseWithExpectedFailures(t *testing.T) {
 	slices.Sort(listed)
 	slices.Sort(tested)
 	if tested = slices.Compact(tested); err != nil || !slices.Equal(listed, tested) {
-		t.Errorf("known-issues.md lists the known issues %v, and the tests mark %v (error %v)", listed, tested, err)
+		t.Errorf("README.md lists the known issues %v, and the tests mark %v (error %v)", listed, tested, err)
 	}
 }

@@ -1,7 +1,7 @@
 # What became of the known issues of 4abc533
 
 This covers the 75 entries of that README's first four sections. "Table" means a case of [What no design can prevent](../docs/decision.md#what-no-design-can-prevent).
-Where two histories look alike to the station, the outcome names both, and the test checks the safe response. Each open entry keeps its row in the [known issues](../docs/known-issues.md) and an expected-failure test, which is the one named if there is no other.
+Where two histories look alike to the station, the outcome names both, and the test checks the safe response. Each open entry keeps its row in the [known issues](../README.md#known-issues) and an expected-failure test, which is the one named if there is no other.
 
 | ID | Outcome | Tests |
 |---|---|---|

@@ -1,7 +1,7 @@
 // Package knownbug marks the tests of open bugs as expected failures.
 //
 // Such a test sets up its case like any other, so a failed setup fails it. It then checks the promised behavior, and
-// passes the violation, or nil, to a function of this package. Each bug ID has an entry in docs/known-issues.md.
+// passes the violation, or nil, to a function of this package. Each bug ID has a row in the known issues of README.md.
 package knownbug
 
 import "testing"

@@ -72,8 +72,10 @@ const (
 	ReceiptStored  ReceiptState = "stored"
 	ReceiptApplied ReceiptState = "applied"
 	ReceiptFailed  ReceiptState = "failed"
-	// ReceiptSkipped means that the order targets the device, which will not act on it.
+	// ReceiptSkipped means that the order targets the device, which has certainly not acted on it, and will not.
 	ReceiptSkipped ReceiptState = "skipped"
+	// ReceiptUncertain means that the device will not act on the order, but has or may have done so.
+	ReceiptUncertain ReceiptState = "uncertain"
 	// ReceiptHeld means that the device's peer does not hand out the order yet.
 	ReceiptHeld ReceiptState = "held"
 	// ReceiptPending means that a consumer has yet to acknowledge the order.
@@ -86,7 +88,7 @@ const (
 type OrderResult struct {
 	Count int          `json:"count"`
 	State ReceiptState `json:"state"`
-	// Reason explains the states stored, failed, skipped, held and pending, as far as the receipt has room.
+	// Reason explains the states stored, failed, skipped, uncertain, held and pending, as far as the receipt has room.
 	Reason string `json:"reason,omitempty"`
 	// ReceivedAt is the start of the receipt's survey, plus the whole minutes until its arrival. Only SavedResults has it.
 	ReceivedAt Timestamp `json:"received_at,omitzero"`

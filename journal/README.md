@@ -110,6 +110,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Order batches, device targets and the default expiry](order-batches.md)
 - [When a publication is confirmed](publish-confirmation.md)
 - [The operator's peer saves survey results, and merges waiting surveys](saved-results-and-merged-surveys.md)
+- [Whether an order has run](uncertain-outcomes.md)
 - [Receipts that never left their station](survey-starvation.md)
 - [Collecting receipts](surveys.md)
 - [Steps that claimed an effect without checking it](unchecked-effects-in-the-tools.md)

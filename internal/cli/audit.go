@@ -122,8 +122,9 @@ func printAuditReport(output io.Writer, report *audit.Report, isListed bool) {
 }
 
 func printSurveyReport(output io.Writer, title string, survey *audit.SurveyReport, isListed bool) {
-	fmt.Fprintf(output, "%s for order %s: %d stored, %d applied, %d failed, %d skipped, %d held, %d pending, %d missing the order, %d not targeted\n",
-		title, survey.OrderID, len(survey.Stored), len(survey.Applied), len(survey.Failed), len(survey.Skipped), len(survey.Held), len(survey.Pending), len(survey.Missing), len(survey.Untargeted))
+	fmt.Fprintf(output, "%s for order %s: %d stored, %d applied, %d failed, %d skipped, %d uncertain, %d held, %d pending, %d missing the order, %d not targeted\n",
+		title, survey.OrderID, len(survey.Stored), len(survey.Applied), len(survey.Failed), len(survey.Skipped), len(survey.Uncertain),
+		len(survey.Held), len(survey.Pending), len(survey.Missing), len(survey.Untargeted))
 	printDevices := func(state string, names []string) {
 		if isListed && len(names) > 0 {
 			printField(output, state, "%s", joinEscaped(names))
@@ -133,6 +134,7 @@ func printSurveyReport(output io.Writer, title string, survey *audit.SurveyRepor
 	printDevices("Applied", survey.Applied)
 	printDevices("Failed", survey.Failed)
 	printDevices("Skipped", survey.Skipped)
+	printDevices("Uncertain", survey.Uncertain)
 	printDevices("Held", survey.Held)
 	printDevices("Pending", survey.Pending)
 	printDevices("Missing", survey.Missing)

@@ -60,8 +60,10 @@ A silent station keeps the state of its last receipt, with that receipt's time.
 
 --wait and --applied also fail if the roster lacks a target, if a station that is targeted by
 name or group has no consumer, or if a targeted station has a clone. They pass a revoked station,
-and an order that a station skipped for a higher one of the same survey. --applied passes
-a tombstone in force, but neither an order that it cancelled nor a superseded command.
+an order that a station skipped for a higher one of the same survey, and a setpoint that a
+higher setpoint has replaced. A command or a cancelled setpoint that may have run is "uncertain",
+and fails. --applied passes a tombstone in force, but neither an order that it cancelled nor a
+superseded command.
 
 Exit status 1: a station falls short of --wait or --applied. 2: the survey could not be made, or
 broke off. 3: no station falls short, but some confirmed earlier and do not answer now.`,

@@ -82,7 +82,7 @@ func (r *run) surveyWithoutConsumers() {
 		var consumers []struct{}
 		return p.getJSON(r.ctx, "consumers", &consumers) && len(consumers) == 0
 	})
-	expected := []string{"stored", "skipped", "superseded", "cancelled"}
+	expected := []string{"stored", "uncertain", "replaced", "skipped", "superseded", "cancelled"}
 	for ids := range slices.Chunk(r.peers[controlRoomIndex].getFollowedIDs(), maxSurveyOrderCount) {
 		report, _ := r.runCoverage(ids, r.peers)
 		for _, p := range r.peers {

@@ -407,8 +407,8 @@ func reportVerdict(t *testing.T, events []event, result verdict) {
 		case kindOffline:
 			faultCounts[observed.Detail]++
 		case kindSurveyed:
-			if receiptCounts[observed.Detail]++; observed.Detail == "skipped" {
-				receiptCounts["skipped/"+observed.Reason]++
+			if receiptCounts[observed.Detail]++; observed.Detail == "skipped" || observed.Detail == "uncertain" {
+				receiptCounts[observed.Detail+"/"+observed.Reason]++
 			}
 		}
 	}

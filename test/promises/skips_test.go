@@ -218,10 +218,10 @@ func (c *checker) checkCoverage(observed event, disk *diskHistory) {
 			expected = append(expected, "cancelled")
 		}
 	}
-	if !slices.Contains(expected, observed.Detail) {
+	if expected = c.qualifySkips(expected, observed, disk); !slices.Contains(expected, observed.Detail) {
 		c.reportViolation(rule, observed, "order %.8s is reported as %q (%s), expected one of %q", id, observed.Detail, observed.Reason, expected)
 	}
-	if (observed.Detail == "skipped" || observed.Detail == "failed") && (observed.Reason == "" || observed.ExitStatus == 0) {
+	if slices.Contains([]string{"skipped", "uncertain", "failed"}, observed.Detail) && (observed.Reason == "" || observed.ExitStatus == 0) {
 		c.reportViolation(ruleReported, observed, "order %.8s is %s with reason %q and exit status %d",
 			id, observed.Detail, observed.Reason, observed.ExitStatus)
 	}

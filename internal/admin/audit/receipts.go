@@ -49,6 +49,8 @@ type SurveyReport struct {
 	Skipped []string       `json:"skipped"`
 	Held    []string       `json:"held"`
 	Pending []string       `json:"pending"`
+	// Uncertain devices will not act on the order, but have or may have done so.
+	Uncertain []string `json:"uncertain"`
 	// Untargeted devices have the order, which does not address them.
 	Untargeted []string `json:"untargeted"`
 	// Unverified has the receipts of devices that peers now refuse, if there are any.
@@ -138,7 +140,7 @@ func (v *archiveVerifier) addReceipts(_ string, content []byte) error {
 
 func newSurveyReport(id record.OrderID, nonce string) *SurveyReport {
 	empty := []string{}
-	return &SurveyReport{id, nonce, empty, empty, empty, empty, empty, empty, empty, empty, nil}
+	return &SurveyReport{id, nonce, empty, empty, empty, empty, empty, empty, empty, empty, empty, nil}
 }
 
 func (r *SurveyReport) addDevice(state survey.State, name string, isExcluded bool) {
@@ -150,6 +152,7 @@ func (r *SurveyReport) addDevice(state survey.State, name string, isExcluded boo
 	names := [...]*[]string{
 		survey.StateMissing: &r.Missing, survey.StateStored: &r.Stored, survey.StateApplied: &r.Applied, survey.StateFailed: &r.Failed,
 		survey.StateSkipped: &r.Skipped, survey.StateHeld: &r.Held, survey.StatePending: &r.Pending, survey.StateUntargeted: &r.Untargeted,
+		survey.StateUncertain: &r.Uncertain,
 	}[state]
 	*names = append(*names, name)
 }

@@ -93,3 +93,32 @@ func TestChangeAtTheOperatorAfterAReceiptRaisesNoAlarm(t *testing.T) {
 		t.Errorf("alarms are %s, expected them only for the station that was behind at the start", alarms)
 	}
 }
+
+func TestOrderThatMayHaveRunFailsTheGoalUnlessASetpointHasReplacedIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		isCommand, isCancelled bool
+		expectedCounts         Counts
+	}{
+		"replaced setpoint":  {false, false, Counts{Total: 1, Replaced: 1}},
+		"cancelled setpoint": {false, true, Counts{Total: 1, Uncertain: 1}},
+		"superseded command": {true, false, Counts{Total: 1, Uncertain: 1}},
+		"cancelled command":  {true, true, Counts{Total: 1, Uncertain: 1}},
+	} {
+		lower, higher := newTestOrder("a"), newTestOrder("b")
+		lower.Subject, lower.Rank, lower.OneShot = "gate", "1", test.isCommand
+		higher.Subject, higher.Rank, higher.Tombstone = "gate", "2", test.isCancelled
+		results := []client.OrderResult{
+			{Count: 1, State: client.ReceiptUncertain, Reason: "superseded, but may have run: record lost"},
+			{Count: 1, State: client.ReceiptApplied},
+		}
+		if test.isCancelled {
+			results[1].State, results[1].Reason = client.ReceiptSkipped, client.ReasonCancellation
+		}
+		s := newSurvey(newTestRoster(t, 1), []client.Order{lower, higher}, client.Status{}, Options{})
+		s.applyUpdate(client.SurveyUpdate{Receipts: []client.Receipt{{Serial: 1, Results: results}}})
+		report := s.BuildReport()
+		if err := report.CheckGoal(false); report.Orders[0].Counts != test.expectedCounts || (err == nil) != (test.expectedCounts.Replaced == 1) {
+			t.Errorf("%s: counts %+v and error %v, expected %+v", name, report.Orders[0].Counts, err, test.expectedCounts)
+		}
+	}
+}

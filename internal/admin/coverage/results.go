@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -116,17 +117,35 @@ func (s *Survey) listOrderStates(known evidence, unsealedIDs []string) []orderSt
 		}
 	}
 	for index := range states {
-		if current := &states[index]; current.state == StateSkipped && current.detail == client.ReasonSuperseded {
-			switch successor := s.findSuccessor(index, states, unsealedIDs); {
-			case successor == nil:
-			case successor.Tombstone:
-				current.state, current.detail = StateCancelled, ""
-			default:
-				current.state, current.detail = StateSuperseded, ""
-			}
+		if current := &states[index]; current.state == StateSkipped || current.state == StateUncertain {
+			current.state, current.detail = JudgeBySuccessor(current.state, current.detail, &s.orders[index], s.findSuccessor(index, states, unsealedIDs))
 		}
 	}
 	return states
+}
+
+// JudgeBySuccessor refines what a station has stated about order, given its highest successor there, which may be nil.
+// Only a certain skip becomes StateCancelled or StateSuperseded. A command or a cancelled setpoint that may have run stays uncertain.
+func JudgeBySuccessor(state State, detail string, order, successor *client.Order) (State, string) {
+	isSuperseded := state == StateSkipped && detail == client.ReasonSuperseded
+	switch {
+	case successor == nil:
+	case isSuperseded && successor.Tombstone:
+		return StateCancelled, ""
+	case isSuperseded:
+		return StateSuperseded, ""
+	case state == StateUncertain && !order.OneShot && !successor.Tombstone:
+		return StateReplaced, detail
+	}
+	return state, detail
+}
+
+// GetFault returns why a setpoint that a consumer has applied may no longer hold, or "".
+func GetFault(state State, detail string) string {
+	if (state == StateApplied || state == StateStored) && survey.IsFault(detail) {
+		return detail
+	}
+	return ""
 }
 
 // evaluateEvidence takes orders indexed like s.orders.
@@ -138,7 +157,7 @@ func (s *Survey) evaluateEvidence(known evidence, orders []Order, unsealedIDs []
 		if isWithoutConsumer(current.state, current.detail) {
 			e.hasNoConsumer, e.isConsumerExpected = true, e.isConsumerExpected || orders[index].expectsConsumer()
 		}
-		if current.state == StateApplied && current.detail != "" {
+		if GetFault(current.state, current.detail) != "" {
 			e.faults = append(e.faults, current.detail)
 		}
 		result := Result{State: current.state, Detail: current.detail, EarlierReceiptAt: current.earlierAt}
@@ -262,7 +281,7 @@ func (r *Result) appendAppliedAt(text string) string {
 func describeResults(results []Result, orders []Order, includesAll bool) string {
 	var parts []string
 	for _, result := range results {
-		if !includesAll && !result.State.NeedsAttention() && (result.State != StateApplied || result.Detail == "") {
+		if !includesAll && !result.State.NeedsAttention() && GetFault(result.State, result.Detail) == "" {
 			continue
 		}
 		subjects := slicesx.Map(result.Orders, func(index int) string { return cmp.Or(orders[index].Subject, orders[index].formatShortID()) })

@@ -17,7 +17,6 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/console"
-	"marrowbasin.example/quorumcast/internal/admin/coverage"
 	"marrowbasin.example/quorumcast/internal/admin/fleet"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 )
@@ -146,7 +145,7 @@ func buildEvents(changes []fleet.Change) (events []console.Event) {
 			if change.Detail != "" {
 				event.Summary += " (" + change.Detail + ")"
 			}
-			if change.State == coverage.StateFailed || change.State == coverage.StateSkipped {
+			if change.State.IsFailure() {
 				events = append(events, event)
 				event.Type, event.Notify = "order.failed", true
 			}

@@ -221,7 +221,7 @@ func (t *tally) addRows(s *station, rows []row) {
 		t.headCount += countIf(r.isHead && !r.Tombstone)
 		t.lacksConsumer, t.needsRanks = t.lacksConsumer || r.lacksConsumer(), t.needsRanks || coverage.NeedsRanks(&r.Order)
 		isUnreported := r.state == coverage.StateStored && !r.isOld && (r.detail != client.ReasonNoConsumer || r.lacksConsumer())
-		if t.mayChange = t.mayChange || r.state.NeedsAttention() && r.state != coverage.StateSkipped || isUnreported; s.needsDetail(r) {
+		if t.mayChange = t.mayChange || r.state.NeedsAttention() && r.state != coverage.StateSkipped && !r.isFinallyUncertain() || isUnreported; s.needsDetail(r) {
 			t.details = append(t.details, r.order)
 		}
 	}
@@ -284,7 +284,7 @@ func (f *Fleet) getSummary(s *station) *summary {
 	switch {
 	case s.isRevoked:
 		v.condition, v.alarms, v.mayChange = ConditionRevoked, nil, false
-	case v.worstState == coverage.StateFailed || v.worstState == coverage.StateSkipped || len(v.alarms) > 0:
+	case v.worstState.IsFailure() || len(v.alarms) > 0:
 		v.condition = ConditionAttention
 	case s.isSilent:
 		v.condition = ConditionSilent

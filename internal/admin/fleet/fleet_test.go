@@ -302,8 +302,8 @@ func TestOnlyAReplacedCommandNeedsAResultOfItsOwn(t *testing.T) {
 	f.requireStation(t, "s1", "waiting; dose cancelled (cancellation in force); dose unconfirmed (no receipt); gate applied")
 	f.recordResults(f.stations[0], []string{command.ID}, []client.OrderResult{{Count: 1, State: client.ReceiptSkipped, Reason: client.ReasonSuperseded}}, f.advanceTime().Time)
 	f.requireStation(t, "s1", "ok; dose cancelled (cancellation in force); gate applied")
-	if page := f.SearchOrders("", true, 0); page.OpenCount != 0 || setpoint.counts.Superseded != 1 || command.counts.Cancelled != 1 {
-		t.Errorf("the open orders are %+v, expected none, and one superseded and one cancelled order", page)
+	if page := f.SearchOrders("", true, 0); page.OpenCount != 0 || setpoint.counts.Replaced != 1 || command.counts.Cancelled != 1 {
+		t.Errorf("the open orders are %+v, expected none, and one replaced and one cancelled order", page)
 	}
 }
 

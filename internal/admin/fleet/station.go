@@ -9,6 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/coverage"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
 )
 
 // minAbsence after an order's arrival, a station that lacks it is asked for it by ID, since its certificate may lack the group.
@@ -63,15 +64,18 @@ type row struct {
 
 // getFault returns why this applied setpoint, which is in force, may no longer hold, or "".
 func (r *row) getFault() string {
-	if r.state != coverage.StateApplied {
-		return ""
-	}
-	return r.detail
+	return coverage.GetFault(r.state, r.detail)
 }
 
 // isResult reports whether the station has stated what became of the order.
 func (r *row) isResult() bool {
-	return !r.asOf.IsZero() && (r.state.Rank() < coverage.StateUnconfirmed.Rank() || !r.state.NeedsAttention() && r.state != coverage.StateSuperseded)
+	return !r.asOf.IsZero() && (r.state.Rank() < coverage.StateUnconfirmed.Rank() || !r.state.NeedsAttention() && r.state != coverage.StateSuperseded && r.state != coverage.StateReplaced)
+}
+
+// isFinallyUncertain reports whether no later receipt can tell whether the order has run.
+func (r *row) isFinallyUncertain() bool {
+	_, cause := survey.SplitReason(r.detail)
+	return r.state == coverage.StateUncertain && cause != survey.CauseDiskUnconfirmed
 }
 
 // lacksConsumer is false for an order to every device, which also reaches relays and tablets.
@@ -225,26 +229,27 @@ func (s *station) interpretResult(r *row, known result) {
 	default:
 		r.state, r.detail = coverage.InterpretResult(&known.OrderResult)
 	}
-	if r.state == coverage.StateApplied && (!r.isHead || r.isFollowed) { // A later order has ended the fault.
+	if r.getFault() != "" && (!r.isHead || r.isFollowed) { // A later order has ended the fault.
 		r.detail = ""
 	}
 }
 
 // judgeReplacedOrder leaves the judgement of an order that is no head to its successor, which may be nil.
 func (r *row) judgeReplacedOrder(successor *order) {
-	isSkipped := r.state == coverage.StateSkipped && r.detail == client.ReasonSuperseded && successor != nil
+	if !r.isHead && successor != nil {
+		r.state, r.detail = coverage.JudgeBySuccessor(r.state, r.detail, &r.Order, &successor.Order)
+	}
+	isSkipped := r.state == coverage.StateSuperseded || r.state == coverage.StateCancelled && !r.Tombstone
 	if r.isHead || r.needsOwnResult() && !isSkipped {
 		r.isUnstated = r.isUnstated && (r.isHead || !r.isResult())
 		return
 	}
-	if r.isUnstated = false; !r.state.NeedsAttention() {
-		return
-	}
-	if r.state != coverage.StateFailed {
-		r.detail = ""
-	}
-	if r.state = coverage.StateSuperseded; isSkipped && successor.Tombstone {
-		r.state = coverage.StateCancelled
+	// Only the station can tell that it has skipped an order.
+	switch r.isUnstated = false; {
+	case r.state == coverage.StateSkipped:
+		r.state = coverage.StateSuperseded
+	case r.state.NeedsAttention() && (r.state != coverage.StateUncertain || r.isOld):
+		r.state = coverage.StateReplaced
 	}
 }
 

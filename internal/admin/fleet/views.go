@@ -435,7 +435,7 @@ func (f *Fleet) SearchOrders(search string, isOpenOnly bool, offset int) OrderPa
 		}
 		isOpen := o.isExceptional()
 		if isOpen {
-			page.OpenCount, page.FailedCount = page.OpenCount+1, page.FailedCount+min(o.counts.Failed+o.counts.Skipped, 1)
+			page.OpenCount, page.FailedCount = page.OpenCount+1, page.FailedCount+min(o.counts.CountFailures(), 1)
 		}
 		if (isOpen || !isOpenOnly) && (search == "" || strings.Contains(strings.ToLower(o.Subject), search) || len(search) >= 8 && strings.HasPrefix(o.ID, search)) {
 			matches = append(matches, o)

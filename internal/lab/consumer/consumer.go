@@ -168,7 +168,12 @@ var skipReasons = map[actuator.Reason]checker.SkipReason{
 
 // reportSkip returns false while the receipt says that the consumer may still get the order.
 func (c *Consumer) reportSkip(now time.Duration, id record.OrderID) bool {
-	switch state, reason := c.core.Actuators().GetReceipt(now, id); {
+	state, reason := c.core.Actuators().GetReceipt(now, id)
+	if state == survey.StateUncertain { // The checker asks why the order will not run, whether or not it has.
+		state = survey.StateSkipped
+		reason, _ = survey.SplitReason(reason)
+	}
+	switch {
 	case state == survey.StatePending:
 		return false
 	case state == survey.StateHeld:

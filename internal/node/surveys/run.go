@@ -28,6 +28,7 @@ var receiptStates = [...]client.ReceiptState{
 	survey.StateApplied: client.ReceiptApplied, survey.StateFailed: client.ReceiptFailed,
 	survey.StateSkipped: client.ReceiptSkipped, survey.StateHeld: client.ReceiptHeld,
 	survey.StatePending: client.ReceiptPending, survey.StateUntargeted: client.ReceiptUntargeted,
+	survey.StateUncertain: client.ReceiptUncertain,
 }
 
 // run is one survey of the network. It saves each receipt before a caller sees it, and never waits for a caller.

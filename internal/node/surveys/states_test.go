@@ -55,10 +55,10 @@ func TestLatestStateSurvivesARestartAndADelayedReceipt(t *testing.T) {
 	store := &Store{Directory: t.TempDir()}
 	saveTestStates(t, store, newTestState(1, 1, 10, 11, client.ReceiptApplied), newTestState(2, 1, 10, 11, client.ReceiptApplied))
 	_, cursor := listAllStates(t, store, 0)
-	saveTestStates(t, store, newTestState(1, 3, 20, 21, client.ReceiptSkipped))
+	saveTestStates(t, store, newTestState(1, 3, 20, 21, client.ReceiptFailed))
 	saveTestStates(t, store, newTestState(1, 2, 15, 22, client.ReceiptPending))
-	if states, _ := listAllStates(t, store, cursor); len(states) != 1 || states[0].Heads.Results[0].State != client.ReceiptSkipped || states[0].ReceivedAt.Unix() != 22 {
-		t.Errorf("the changed states are %+v, expected the skipped order of station 1, and its latest answer at 22", states)
+	if states, _ := listAllStates(t, store, cursor); len(states) != 1 || states[0].Heads.Results[0].State != client.ReceiptFailed || states[0].ReceivedAt.Unix() != 22 {
+		t.Errorf("the changed states are %+v, expected the failed order of station 1, and its latest answer at 22", states)
 	}
 	store = &Store{Directory: store.Directory}
 	if states, _ := listAllStates(t, store, cursor); len(states) != 2 {
@@ -69,7 +69,7 @@ func TestLatestStateSurvivesARestartAndADelayedReceipt(t *testing.T) {
 		t.Fatalf("the saved results are %+v with error %v, expected two groups", saved, err)
 	}
 	for _, group := range saved.Groups {
-		if result := group.Results[0]; result.GetAppliedAt().Unix() != 11 || (result.State == client.ReceiptSkipped) != (group.Stations[0].Serial == 1) {
+		if result := group.Results[0]; result.GetAppliedAt().Unix() != 11 || (result.State == client.ReceiptFailed) != (group.Stations[0].Serial == 1) {
 			t.Errorf("stations %v have the result %+v, expected it to recall the time 11", group.Stations, result)
 		}
 	}

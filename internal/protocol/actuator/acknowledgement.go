@@ -189,6 +189,8 @@ func (s *Set) recordResponse(a *actuator, subject string, k *Acknowledgement, is
 
 func (s *Set) recordOutcome(a *actuator, subject string, k *Acknowledgement) {
 	result := a.results[k.ID]
+	result.IsUndelivered = k.IsUndelivered
+	result.MayHaveActed = result.MayHaveActed || k.Response != ResponseNone && !k.IsUndelivered
 	switch k.Response {
 	case ResponseFailed:
 		s.recordFailure(a, k.ID, subject, ReasonFailed, k.Reason)

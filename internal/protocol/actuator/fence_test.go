@@ -34,7 +34,7 @@ func TestLostDiskRepeatsSetpointsAndReportsEachFencedSubjectOnce(t *testing.T) {
 	if counters := d.getStatus("a").Counters; counters.FencedCount != 2 || counters.OvertakenCount != 0 {
 		t.Fatalf("counters %+v, expected 2 fenced subjects", counters)
 	}
-	d.requireReceipt(orders[3], survey.StateSkipped, ReasonFenced)
+	d.requireUncertainReceipt(orders[3], ReasonFenced, survey.CauseRecordLost)
 	d.advance(reportPeriod + time.Second)
 	d.requireReports("a", "stop: fenced")
 	d.publish("withheld", "open")
@@ -57,7 +57,7 @@ func TestWithheldSetpointOfAnyAgeStaysFencedAfterANewCommand(t *testing.T) {
 		d.publish("pump", "dose again", asCommand)
 		d.requireActions("a", "dose again")
 		d.restart()
-		d.requireReceipt(setpoint, survey.StateSkipped, ReasonFenced)
+		d.requireUncertainReceipt(setpoint, ReasonFenced, survey.CauseRecordLost)
 		d.requireReports("a", "dose: fenced")
 		if count := d.getStatus("a").OvertakenCount; count != 0 {
 			t.Fatalf("age %v: OvertakenCount %d, expected 0", age, count)
@@ -149,7 +149,7 @@ func TestOnlyTheFirstActuatorGetsEarlierCommands(t *testing.T) {
 		d.requireActions(newName, "run#2")
 		d.requireReports(newName, "flush: fenced")
 		d.requireReceipt(setpoint, survey.StateApplied, "")
-		d.requireReceipt(command, survey.StateSkipped, ReasonFenced)
+		d.requireUncertainReceipt(command, ReasonFenced, map[string]string{"a": survey.CauseRecordLost, "b": survey.CauseApplied}[newName])
 		if d.respond(newName, command, ResponseDismissed); newName == "b" {
 			d.requireReceipt(command, survey.StateApplied, "")
 			d.requireActions("a")
@@ -365,7 +365,11 @@ func TestOrderThatASealOmitsLeavesItsPredecessorReported(t *testing.T) {
 		d.restart()
 		d.requireActions("a")
 		d.requireReports("a", "sealed: overtaken")
-		d.requireReceipt(sealed, survey.StateSkipped, ReasonOvertaken)
+		if hasRun {
+			d.requireUncertainReceipt(sealed, ReasonOvertaken, survey.CauseApplied)
+		} else {
+			d.requireReceipt(sealed, survey.StateSkipped, ReasonOvertaken)
+		}
 		d.invalid[omitted.Rank.ID] = false
 		d.HandleAllSubjectsChanged()
 		d.requireActions("a")
@@ -384,7 +388,7 @@ func TestNewNameDoesNotUndoAnOrderThatASealOmits(t *testing.T) {
 	d.open("b", Options{})
 	d.requireActions("b")
 	d.requireReports("b", "sealed: fenced")
-	d.requireReceipt(sealed, survey.StateSkipped, ReasonFenced)
+	d.requireUncertainReceipt(sealed, ReasonFenced, survey.CauseRecordLost)
 	d.invalid[omitted.Rank.ID] = false
 	d.HandleAllSubjectsChanged()
 	d.requireActions("b", "omitted#2")

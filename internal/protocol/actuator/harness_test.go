@@ -406,3 +406,8 @@ func (d *testDevice) requireReceipt(order *Order, expectedState survey.State, ex
 			d.labels[order.Rank.ID], state, reason, expectedState, expectedReason)
 	}
 }
+
+func (d *testDevice) requireUncertainReceipt(order *Order, skipReason Reason, cause string) {
+	d.t.Helper()
+	d.requireReceipt(order, survey.StateUncertain, Reason(survey.FormatUncertainReason(string(skipReason), cause)))
+}

@@ -113,6 +113,6 @@ func TestInterruptedSetpointIsRepeatedUnlessSuperseded(t *testing.T) {
 	d.publish("gate", "close")
 	d.respond("a", setpoint, ResponseInterrupted)
 	d.requireActions("a", "close")
-	d.requireReceipt(setpoint, survey.StateSkipped, ReasonSuperseded)
+	d.requireUncertainReceipt(setpoint, ReasonSuperseded, survey.CauseInterrupted)
 	d.requireCounters("a", Counters{AppliedCount: 1, SkippedCount: 1})
 }

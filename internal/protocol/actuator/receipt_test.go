@@ -92,8 +92,11 @@ func TestResultOfOneConsumerHidesNothingOfAnother(t *testing.T) {
 		state   survey.State
 		reason  Reason
 	}{
-		"unread":  {Options{}, func(*testDevice, *Order) {}, survey.StatePending, "b"},
-		"expired": {Options{}, func(d *testDevice, _ *Order) { d.advance(time.Hour) }, survey.StateSkipped, ReasonExpired},
+		"unread": {Options{}, func(*testDevice, *Order) {}, survey.StatePending, "b"},
+		"expired": {
+			Options{}, func(d *testDevice, _ *Order) { d.advance(time.Hour) },
+			survey.StateUncertain, "expired, but a consumer has applied it",
+		},
 		"failed": {
 			Options{}, func(d *testDevice, o *Order) { d.takeNext("b"); d.requestRetry("b", o) }, survey.StateFailed, "b: jammed",
 		},
@@ -129,7 +132,7 @@ func TestWipedDeviceWithoutConsumerReportsTheFenceOfACommandToEveryDevice(t *tes
 	}
 	d.evidence.Fence = fence
 	d.advance(time.Minute)
-	d.requireReceipt(command, survey.StateSkipped, ReasonFenced)
+	d.requireUncertainReceipt(command, ReasonFenced, survey.CauseRecordLost)
 	d.requireReceipt(d.publish("siren", "sound again", asCommand), survey.StateStored, ReasonNoConsumer)
 }
 

@@ -86,6 +86,8 @@ type Result struct {
 	IsDismissed      bool
 	// IsFailureCounted means that the failure is final, and in Counters.
 	IsFailureCounted bool
+	// IsUndelivered means that the failure in Detail certainly had no effect, and MayHaveActed that some attempt may have had one.
+	IsUndelivered, MayHaveActed bool
 	// visibleAt is the monotonic time before which the report is not listed.
 	visibleAt time.Duration
 }

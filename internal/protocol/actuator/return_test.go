@@ -25,7 +25,7 @@ func TestCommandStaysOvertakenAfterTheReturnToItsGroup(t *testing.T) {
 				d.requireActions("a")
 			}
 			for range 2 {
-				d.requireReceipt(lower, survey.StateSkipped, ReasonOvertaken)
+				d.requireUncertainReceipt(lower, ReasonOvertaken, survey.CauseApplied)
 				d.requireReports("a", "open: overtaken")
 				d.requireCounters("a", Counters{AppliedCount: 2, SkippedCount: 1, SkippedCommandCount: 1, OvertakenCount: 1})
 				d.restart()

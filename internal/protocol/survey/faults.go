@@ -6,7 +6,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
-// The faults are the only reasons of StateApplied. Each says why a setpoint in force may no longer hold.
+// The faults are the only reasons of StateApplied, and can be those of StateStored. Each says why a setpoint in force may no longer hold.
 const (
 	// FaultDrifted means that the equipment has left the state that the order set.
 	FaultDrifted = "drifted"
@@ -18,6 +18,9 @@ const (
 
 // faultsByCode is part of the wire format.
 var faultsByCode = []string{"", FaultDrifted, FaultUnreadable, FaultUnmonitored}
+
+// IsFault reports whether the reason of StateApplied or StateStored is a fault.
+func IsFault(reason string) bool { return reason != "" && slices.Contains(faultsByCode, reason) }
 
 // listAppliedRuns returns the runs with StateApplied, in the sequence of the encoding.
 func (r *Receipt) listAppliedRuns() (runs []*Result) {

@@ -59,6 +59,8 @@ const (
 	featureHeads
 	// featureFaults means that the result of Receipt.encodeFaults follows. Only the encoding has it.
 	featureFaults
+	// FeatureEffects means that the device tells StateUncertain from StateSkipped.
+	FeatureEffects
 )
 
 // Earlier summarizes the orders on a device's disk that were issued in the EarlierPeriod before the newest surveyed one.
@@ -155,8 +157,10 @@ func DecodeReceipt(encoded []byte, orderCount int) (*Receipt, error) {
 	if receipt.Results = readResults(reader, orderCount); reader.Len() > 0 {
 		receipt.Features = Features(reader.Uvarint())
 	}
+	receipt.Results.interpretSkips(receipt.Features)
 	if receipt.Features&featureHeads != 0 {
 		receipt.Heads = readHeads(reader)
+		receipt.Heads.Results.interpretSkips(receipt.Features)
 	}
 	if receipt.Features&featureFaults != 0 {
 		receipt.Features &^= featureFaults

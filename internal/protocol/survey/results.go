@@ -28,7 +28,7 @@ const (
 	StateStored
 	StateApplied
 	StateFailed
-	// StateSkipped means that the order targets the device, which will not act on it.
+	// StateSkipped means that the order targets the device, which has certainly not acted on it, and will not.
 	StateSkipped
 	// StateHeld means that the peer does not hand out the order yet.
 	StateHeld
@@ -36,9 +36,21 @@ const (
 	StatePending
 	// StateUntargeted means that the device's certificate is not among the order's targets.
 	StateUntargeted
+	// StateUncertain means that the device will not act on the order, but has or may have done so.
+	// It is encoded as StateSkipped with a reason of FormatUncertainReason, which earlier releases show as text.
+	StateUncertain
 )
 
-func (s State) hasReason() bool { return s == StateStored || s >= StateFailed && s <= StatePending }
+func (s State) getWireState() State {
+	if s == StateUncertain {
+		return StateSkipped
+	}
+	return s
+}
+
+func (s State) hasReason() bool {
+	return s == StateStored || s == StateUncertain || s >= StateFailed && s <= StatePending
+}
 
 // isSettled reports whether the device waits for nothing that would change the state.
 func (s State) isSettled() bool { return s != StateMissing && s != StateHeld && s != StatePending }
@@ -78,30 +90,39 @@ func truncateText(text string, maxSize int) string {
 	return strings.ToValidUTF8(text[:min(len(text), maxSize)], "")
 }
 
+// selectReasons returns the distinct reasons that fit maxTotalReasonSize. Those that decide whether an order passes go first:
+// that of StateStored, and then those of certain skips. The others follow in the sequence of the orders.
+func (r Results) selectReasons() (selected []string) {
+	size := 0
+	addReasons := func(isIncluded func(State) bool) {
+		for _, result := range r {
+			reason := truncateText(result.Reason, maxReasonSize)
+			if isIncluded(result.State) && reason != "" && size+1+len(reason) <= maxTotalReasonSize && !slices.Contains(selected, reason) {
+				selected, size = append(selected, reason), size+1+len(reason)
+			}
+		}
+	}
+	addReasons(func(state State) bool { return state == StateStored })
+	addReasons(func(state State) bool { return state == StateSkipped })
+	addReasons(State.hasReason)
+	return selected
+}
+
 // append writes a reason at its first use, and its index afterwards. Index 0 is the empty reason.
 func (r Results) append(encoded []byte) []byte {
-	reasons, reasonBytes := []string{""}, 0
-	// The reason of StateStored decides whether the order passes, so its room is reserved.
-	reserved := ""
-	if index := slices.IndexFunc(r, func(result Result) bool { return result.State == StateStored && result.Reason != "" }); index >= 0 {
-		reserved = truncateText(r[index].Reason, maxReasonSize)
-		reasonBytes = 1 + len(reserved)
-	}
+	written, selected := []string{""}, r.selectReasons()
 	for _, result := range r {
-		if encoded = binary.AppendUvarint(encoded, uint64(result.Count-1)<<stateBitCount|uint64(result.State)); !result.State.hasReason() {
+		encoded = binary.AppendUvarint(encoded, uint64(result.Count-1)<<stateBitCount|uint64(result.State.getWireState()))
+		if !result.State.hasReason() {
 			continue
 		}
 		reason := truncateText(result.Reason, maxReasonSize)
-		addedBytes := 1 + len(reason)
-		if reason == reserved {
-			addedBytes = 0
-		}
-		if index := slices.Index(reasons, reason); index >= 0 || reasonBytes+addedBytes > maxTotalReasonSize {
+		if index := slices.Index(written, reason); index >= 0 || !slices.Contains(selected, reason) {
 			encoded = append(encoded, byte(max(index, 0)))
 			continue
 		}
-		encoded = wire.AppendLengthPrefixed(append(encoded, byte(len(reasons))), []byte(reason))
-		reasons, reasonBytes = append(reasons, reason), reasonBytes+addedBytes
+		encoded = wire.AppendLengthPrefixed(append(encoded, byte(len(written))), []byte(reason))
+		written = append(written, reason)
 	}
 	return encoded
 }

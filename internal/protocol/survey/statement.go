@@ -49,7 +49,9 @@ func (s *Surveyor) buildStatement(now time.Duration, prefixes prefixList) (recei
 		chain = s.config.GetSavedChain()
 	}
 	head := chain.HeadHash()
-	receipt = &Receipt{Generation: chain.Generation(), HeadPrefix: [8]byte(head[:]), Version: s.config.Version, Features: FeatureRanks}
+	receipt = &Receipt{
+		Generation: chain.Generation(), HeadPrefix: [8]byte(head[:]), Version: s.config.Version, Features: FeatureRanks | FeatureEffects,
+	}
 	if prefixes.isStateSurvey() {
 		if receipt.Alarms = s.config.GetAlarms(now, nil); now >= s.headsExpireAt {
 			heads := s.config.ListHeads(now)

@@ -65,6 +65,7 @@ func TestReceiptKeepsEveryStateWithinItsSizeLimit(t *testing.T) {
 		orderCount := rapid.SampledFrom([]int{1, 2, 50, MaxOrderCount}).Draw(t, "order count")
 		reasonSize := rapid.IntRange(1, maxReasonSize).Draw(t, "reason size")
 		signed := &Receipt{revision: revision{1, math.MaxUint32}, Alarms: math.MaxUint32, Generation: math.MaxInt32, Version: strings.Repeat("v", 100)}
+		signed.Features = FeatureEffects
 		for remainingCount := orderCount; remainingCount > 0; {
 			state, letter := State(rapid.IntRange(0, int(StateUntargeted)).Draw(t, "state")), rapid.ByteRange(1, 127).Draw(t, "letter")
 			for range min(remainingCount, rapid.SampledFrom([]int{1, 1, 1, 40}).Draw(t, "count")) {
@@ -74,6 +75,9 @@ func TestReceiptKeepsEveryStateWithinItsSizeLimit(t *testing.T) {
 		}
 		receipt, err := DecodeReceipt(testChallenge.Sign(signed, testKey), orderCount)
 		if err != nil || !slices.EqualFunc(receipt.Results, signed.Results, func(decoded, expected Result) bool {
+			if expected.State == StateSkipped && decoded != expected { // Without its reason, a skip may be an uncertain one.
+				expected.State = StateUncertain
+			}
 			return decoded == expected || decoded == Result{expected.Count, expected.State, ""}
 		}) {
 			t.Fatalf("decoded %+v with error %v, expected %+v", receipt, err, signed)

@@ -12,7 +12,7 @@ function renderTiles({ counts, silent_count: silentCount, oldest_contact: oldest
   const openCount = proposals.filter(({ state }) => state === "open").length;
   const tiles = [
     hasProposals && ["inbox=open", "Awaiting signatures", openCount, "open", openCount === 1 ? "proposal" : "proposals"],
-    ["orders-filter=open", "Orders in flight", orders.open_count, "waiting", orders.failed_count > 0 ? `${formatCount(orders.failed_count)} failed or skipped` : "still lack results"],
+    ["orders-filter=open", "Orders in flight", orders.open_count, "waiting", orders.failed_count > 0 ? `${formatCount(orders.failed_count)} failed, uncertain or skipped` : "still lack results"],
     ["filter=attention", "Need attention", counts.attention ?? 0, "attention", "failures and alarms"],
     ["filter=silent", "Not answering", silentCount, "silent", watch
       ? `${formatCount(watch.station_count)} watched every ${formatDuration(watch.interval_s)}, about ${(watch.monthly_bytes / 1e6).toFixed(1)} MB a month each` : "at their latest survey"],
@@ -86,7 +86,7 @@ function listStationNotes(station) {
 
 function createStation(station) {
   const result = station.results?.[0];
-  const isOrderShown = result && (view.has("order") || ["failed", "skipped"].includes(result.state) || station.condition === "waiting");
+  const isOrderShown = result && (view.has("order") || ["failed", "uncertain", "skipped"].includes(result.state) || station.condition === "waiting");
   const otherCount = view.has("order") ? 0 : station.order_count - 1;
   const notes = [...(result ? [!isOrderShown && result.state, ...listResultNotes(result)] : []), ...listStationNotes(station)].filter(Boolean);
   return createElement("tr", station.silent && isOrderShown && result.as_of ? "earlier" : "",

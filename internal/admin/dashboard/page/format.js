@@ -2,7 +2,7 @@
 // The texts and elements that several panels share.
 
 // Both lists start with the worst.
-const states = ["failed", "skipped", "unconfirmed", "held", "pending", "stored", "cancelled", "applied", "superseded", "revoked"];
+const states = ["failed", "uncertain", "skipped", "unconfirmed", "held", "pending", "stored", "cancelled", "applied", "replaced", "superseded", "revoked"];
 const conditionNames = { attention: "attention", silent: "not answering", unknown: "no receipt", waiting: "waiting", ok: "up to date", revoked: "revoked" };
 
 // clockOffset is the console's time minus the browser's, in milliseconds.

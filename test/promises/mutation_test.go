@@ -57,7 +57,7 @@ func buildValidHistory() []event {
 	addEvent(199, event{Kind: kindDiskReplaced, Peer: 1, Disk: 1, Detail: diskEmpty})
 	addEvent(199, event{Kind: kindCursorRefused, Peer: 1, Disk: 1})
 	addDisk(1, 1, 200, 320, kindFinalLog, "close")
-	addEvent(430, event{Kind: kindSurveyed, Peer: 1, Disk: 1, Entry: log[2], Detail: "skipped", Reason: "recovered", ExitStatus: 1})
+	addEvent(430, event{Kind: kindSurveyed, Peer: 1, Disk: 1, Entry: log[2], Detail: "uncertain", Reason: "fenced, but may have run: record lost", ExitStatus: 1})
 	addEvent(430, event{Kind: kindSurveyed, Peer: 1, Disk: 1, Entry: log[1], Detail: "applied"})
 	return events
 }
@@ -135,6 +135,7 @@ func TestCheckerAcceptsValidHistoryAndDetectsEachViolation(t *testing.T) {
 			e.Entry = entry{ID: "open", Subject: "intake", Attempt: 1}
 		}},
 		{"pruned without a cap", ruleDurable, kindFinalLog, 1, 1, "", func(e *event) { e.Log[0].Unavailable = unavailablePruned }},
+		{"executed command reported as skipped", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Detail = "skipped" }},
 		{"skip reported as stored", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Detail = "stored" }},
 		{"superseded without a successor in the survey", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Entry.ID, e.Detail = "open", "superseded" }},
 		{"cancelled without a tombstone", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Detail = "cancelled" }},

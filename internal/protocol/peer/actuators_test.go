@@ -102,6 +102,9 @@ func (f *plantFleet) requireOutcome(actions []string, reports ...string) {
 	f.requireReports(testActuatorName, reports...)
 }
 
+// reasonFencedAndLost is that of a fenced order whose record the station may have lost.
+const reasonFencedAndLost = "fenced, but " + survey.CauseRecordLost
+
 func (f *plantFleet) requireReceipt(order credentials.Order, expectedState survey.State, expectedReason actuator.Reason) {
 	f.t.Helper()
 	if state, reason := f.station.Actuators().GetReceipt(f.Now(), order.ID); state != expectedState || reason != string(expectedReason) {
@@ -328,7 +331,7 @@ func TestFencedCommandWithholdsItsSetpointUntilThatIsIssuedAnew(t *testing.T) {
 				f.wipeStation()
 				f.settle()
 				f.requireOutcome(nil, "stop: fenced")
-				f.requireReceipt(setpoint, survey.StateSkipped, actuator.ReasonFenced)
+				f.requireReceipt(setpoint, survey.StateUncertain, reasonFencedAndLost)
 				f.issue("run anew", plainSetpoint)
 				f.requireActions(f.station, "run anew")
 			})
@@ -394,7 +397,7 @@ func TestLateCommandBelowAFencedOneReversesNothing(t *testing.T) {
 		f.settle()
 		f.spread(late)
 		f.requireOutcome(nil, "stop: fenced")
-		f.requireReceipt(late, survey.StateSkipped, actuator.ReasonFenced)
+		f.requireReceipt(late, survey.StateUncertain, reasonFencedAndLost)
 	})
 }
 

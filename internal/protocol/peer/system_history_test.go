@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
@@ -96,7 +95,7 @@ func (h *systemHistory) checkCommands() {
 	for index, command := range h.commands {
 		runCount := len(slices.DeleteFunc(slices.Clone(actions), func(action string) bool { return strings.Fields(action)[0] != h.labels[command.ID] }))
 		state, reason := h.station.Actuators().GetReceipt(h.Now(), command.ID)
-		isExcused := h.hasLostState && index < len(h.commands)-1 && state == survey.StateSkipped && reason == string(actuator.ReasonFenced)
+		isExcused := h.hasLostState && index < len(h.commands)-1 && state == survey.StateUncertain && reason == reasonFencedAndLost
 		if runCount > 1 || runCount == 0 && !isExcused {
 			h.t.Errorf("command %d ran %d times, and has the state %d with the reason %q", index, runCount, state, reason)
 		}

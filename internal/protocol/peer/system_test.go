@@ -266,7 +266,7 @@ func TestWrongListLeavesTheOldWitnessesInForce(t *testing.T) {
 			f.t.Fatalf("next list %v after its cancellation, expected none", next)
 		}
 		f.waitForReceipt(f.spread(f.signList(buildWitnessList(f.newWitnesses), "north")), survey.StateApplied, "", f.station)
-		f.waitForReceipt(wrong, survey.StateSkipped, "superseded", f.station)
+		f.waitForReceipt(wrong, survey.StateUncertain, "superseded", f.station)
 		f.requireWitnesses(f.newWitnesses)
 	})
 }
@@ -394,8 +394,8 @@ func TestWipeLosesNeitherSystemOrderAndNoLowerOneReturns(t *testing.T) {
 		f.wipeStore()
 		f.publishAt(lowerList, f.station)
 		f.publishAt(lowerCertificate, f.station)
-		f.waitForReceipt(lowerList, survey.StateSkipped, "overtaken", f.station)
-		f.waitForReceipt(lowerCertificate, survey.StateSkipped, "overtaken", f.station)
+		f.waitForReceipt(lowerList, survey.StateUncertain, "overtaken", f.station)
+		f.waitForReceipt(lowerCertificate, survey.StateUncertain, "overtaken", f.station)
 		setOffline(false, slices.Concat(f.relays, f.newWitnesses, []*testPeer{f.station})...)
 		f.requireEndOfRecovery(moveDeadline, f.station)
 		f.requireWitnesses(f.newWitnesses)

@@ -64,9 +64,6 @@ type Options struct {
 
 // Daemon is a running peer. Its methods are safe for concurrent use.
 type Daemon struct {
-	// hardwareClock is guarded by the lock of the core.
-	hardwareClock hardwareClock
-
 	fileSystem    *store.StartupFileSystem
 	options       Options
 	identity      datadir.Identity
@@ -120,7 +117,7 @@ func Start(options Options) (*Daemon, error) {
 		options.ReadHardwareClock = findHardwareClock()
 	}
 	d := &Daemon{options: options, socket: options.Socket, startedAt: options.Now(), isClockReplaced: isClockReplaced, writer: newDiskWriter()}
-	d.hostNames, d.hardwareClock.readTime = map[string]*hostName{}, options.ReadHardwareClock
+	d.hostNames = map[string]*hostName{}
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
 	if err := d.start(); err != nil {
 		return nil, errors.Join(err, d.Close())
@@ -162,7 +159,8 @@ func (d *Daemon) start() (err error) {
 	d.loop = newEventLoop(core, d.origin, socket, timer, d.writer, d.options.LossPercent)
 	d.log = delivery.NewLog(d.store, d.loop.inspectCore)
 	d.loop.wakeConsumers, d.consumers = d.log.Wake, delivery.NewConsumers(d.ctx, d.log, d.store.ReadJournal(), d.callForConsumer)
-	d.hardwareClock.measureMissedTime(time.Since(d.origin), d.options.Now())
+	d.loop.hardwareClock = hardwareClock{readTime: d.options.ReadHardwareClock, readWallTime: d.options.Now, logger: d.options.Logger}
+	d.loop.hardwareClock.check(time.Since(d.origin), core)
 	d.loop.setRuntimeRole, d.loop.isOperator = d.options.SetRuntimeRole, d.identity.Certificate.Operator
 	d.loop.cell.settings = config.Cell
 	d.startMulticast()
@@ -243,6 +241,7 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 	}
 	config.OnWitnessListsChanged = func() { d.watchContacts(d.loop.core) }
 	_, _ = rand.Read(config.Seed[:]) // It never returns an error.
+	config.KeySource = kernelRandomSource{}
 	return config
 }
 

@@ -1,11 +1,13 @@
 package daemon
 
 import (
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -22,10 +24,10 @@ func TestOnlyTimeThatBothSystemClocksHaveMissedIsMeasured(t *testing.T) {
 		wallTime := time.Unix(1_800_000_000, 0)
 		reading := wallTime.Add(test.offset)
 		clock := hardwareClock{readTime: func() (time.Time, error) { return reading, nil }}
-		first := clock.measureMissedTime(0, wallTime)
+		first, _ := clock.measureMissedTime(0, wallTime)
 		reading, wallTime = reading.Add(elapsed+test.hardwareStep), wallTime.Add(elapsed+test.wallStep)
-		if second, third := clock.measureMissedTime(elapsed, wallTime), clock.measureMissedTime(elapsed, wallTime); first != 0 ||
-			second != test.expected || third != 0 {
+		second, _ := clock.measureMissedTime(elapsed, wallTime)
+		if third, _ := clock.measureMissedTime(elapsed, wallTime); first != 0 || second != test.expected || third != 0 {
 			t.Errorf("%s: missed %v, %v and %v, expected 0, %v and 0", name, first, second, third, test.expected)
 		}
 	}
@@ -57,4 +59,46 @@ func TestCommandThatWasDueBeforeAGapOfTheSystemClocksWaitsForTheWitnesses(t *tes
 		delivery, _, _ := station.takeNext("valve")
 		return delivery.ID == command.ID.String()
 	})
+}
+
+// No consumer asks, so only the check before packets and timers can begin the start.
+func TestGapOrFailureOfTheRealTimeClockBeginsAStartWithoutAConsumer(t *testing.T) {
+	t.Parallel()
+	for name, readError := range map[string]error{"gap": nil, "failed read": os.ErrInvalid} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var isResumed atomic.Bool
+			witness := enrollPeer(t, 1).start()
+			station := enrollPeer(t, 2, witness)
+			station.ReadHardwareClock = func() (time.Time, error) {
+				if isResumed.Load() {
+					return time.Now().Add(time.Minute), readError
+				}
+				return time.Now(), nil
+			}
+			isConfirmed := func(client.Status) (isConfirmed bool) {
+				station.Call(func(now time.Duration, core *peer.Peer) { isConfirmed = core.GetEvidence(now).IsConfirmed })
+				return isConfirmed
+			}
+			station.start().waitForStatus("the confirmation", isConfirmed)
+			witness.Config.Listen = witness.listenAddress
+			witness.stop()
+			isResumed.Store(true)
+			station.waitForStatus("a new start", func(status client.Status) bool { return !isConfirmed(status) })
+			witness.start()
+			station.waitForStatus("its confirmation", isConfirmed)
+		})
+	}
+}
+
+func TestCoreReadsItsKeysFromTheKernel(t *testing.T) {
+	t.Parallel()
+	station := enrollPeer(t, 1)
+	station.NewCore = func(now time.Duration, config peer.Config) (*peer.Peer, error) {
+		if source := config.KeySource; source != (kernelRandomSource{}) || source.Uint64() == source.Uint64() {
+			t.Errorf("KeySource is %T, expected a kernelRandomSource that never repeats", source)
+		}
+		return peer.New(now, config)
+	}
+	station.start()
 }

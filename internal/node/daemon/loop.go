@@ -42,13 +42,14 @@ type eventLoop struct {
 	isOperator      bool
 
 	// mutex guards the fields below.
-	mutex     sync.Mutex
-	core      *peer.Peer
-	isStopped bool
-	effects   peer.Effects
-	paths     *paths
-	cell      cellDriver
-	outgoing  []datagram
+	mutex         sync.Mutex
+	core          *peer.Peer
+	isStopped     bool
+	effects       peer.Effects
+	paths         *paths
+	cell          cellDriver
+	hardwareClock hardwareClock
+	outgoing      []datagram
 	// flushedAt is the latest time that the core has been given, and deadline the time to which timer is set.
 	flushedAt, deadline time.Duration
 	// receivedAt replaces flushedAt after a batch without a flush, which is allowed until drainUntil.
@@ -80,7 +81,9 @@ func newEventLoop(core *peer.Peer, origin time.Time, socket batchSocket, timer *
 func (l *eventLoop) call(use func(now time.Duration, core *peer.Peer)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	use(time.Since(l.origin), l.core)
+	now := time.Since(l.origin)
+	l.hardwareClock.checkIfDue(now, l.core)
+	use(now, l.core)
 	l.performEffects()
 }
 
@@ -113,6 +116,9 @@ func (l *eventLoop) handleBatch(batch []datagram, responder *probe.Responder) ti
 	l.isPolling = l.socket.isPolling()
 	l.traffic.receivedPackets += uint64(len(batch))
 	now := max(l.flushedAt, l.receivedAt)
+	if lockedAt := time.Since(l.origin); l.hardwareClock.checkIfDue(lockedAt, l.core) {
+		now = lockedAt
+	}
 	for _, received := range batch {
 		now = max(now, readAt-min(received.age, maxDatagramAge))
 		l.traffic.receivedBytes += uint64(len(received.data))
@@ -151,7 +157,9 @@ func (l *eventLoop) runTimer() {
 func (l *eventLoop) shutDown() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.core.Shutdown(time.Since(l.origin))
+	now := time.Since(l.origin)
+	l.hardwareClock.checkIfDue(now, l.core)
+	l.core.Shutdown(now)
 	l.performEffects()
 	l.isStopped = true
 }

@@ -211,6 +211,19 @@ func (e *Endpoint) ProbeAll() {
 	}
 }
 
+// DiscardSessions ends all handshakes, and the links that were opened before openedBefore. It sends nothing, since a
+// resumed snapshot would repeat their nonces. The remote peers get a stale reply to their next packet.
+func (e *Endpoint) DiscardSessions(now, openedBefore time.Duration) {
+	for _, l := range e.links {
+		if l != nil && l.OpenedAt() < openedBefore {
+			l.close(ReasonReset, false)
+			l.notifyRemote = false // It may have been closed since the last Flush.
+			l.session.Close()
+		}
+	}
+	e.sessions.DiscardHandshakes(now)
+}
+
 // HandleOutageEnded probes the links that have become unresponsive while this peer was cut off.
 func (e *Endpoint) HandleOutageEnded(now time.Duration) {
 	for l := range e.Links() {

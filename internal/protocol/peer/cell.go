@@ -63,6 +63,9 @@ func (p *Peer) startCell(now time.Duration) {
 		IsOnSite:      p.overlay.IsOnLAN, IsWitnessAddress: p.overlay.IsBootstrapAddress,
 		IsRecovering: p.IsRecovering, OnMisbehavior: p.banSender, OnAccepted: p.offerOnSite, Offer: p.transfer.Offer,
 	}
+	if p.config.KeySource != nil {
+		config.Random = rand.New(p.config.KeySource)
+	}
 	if config.VerifySignature == nil {
 		config.VerifySignature = ed25519.Verify
 	}

@@ -3,6 +3,7 @@ package peer
 import (
 	"crypto/ed25519"
 	"log/slog"
+	"math/rand/v2"
 	"net/netip"
 	"time"
 
@@ -56,8 +57,10 @@ type Config struct {
 
 	witness.Clocks
 
-	// Seed must be secret, and fresh at every start: ephemeral keys derive from it.
+	// Seed must be secret, and fresh at every start. Without KeySource, all keys derive from it, so a simulation is deterministic.
 	Seed [32]byte
+	// KeySource is that of session.Config. It also supplies the keys of a radio cell.
+	KeySource rand.Source
 	// PublicKeyCost is the CPU time of one public-key operation. It sizes the CPU budgets.
 	PublicKeyCost time.Duration
 	Logger        *slog.Logger

@@ -10,6 +10,9 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 )
 
+// signalType is the first byte of a datagram outside a session.
+const signalType = 0x06
+
 // startFilters apply to the messages of package starts that a peer receives, as datagrams and on links alike. Each may be nil.
 type startFilters struct {
 	// dropsRequest gets the serial number of the sender.
@@ -47,7 +50,7 @@ func (f *startFilters) dropsSignal(signal []byte) bool {
 }
 
 func (f *startFilters) observeDatagram(datagram []byte) {
-	const signalType, networkMACSize = 0x06, 8
+	const networkMACSize = 8
 	if f.onSignalSent != nil && datagram[0] == signalType {
 		f.onSignalSent(datagram[1 : len(datagram)-networkMACSize])
 	}

@@ -15,7 +15,10 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-var errLinkKeyMismatch = errors.New("the certificate's link key is not the handshake's static key")
+var (
+	errLinkKeyMismatch    = errors.New("the certificate's link key is not the handshake's static key")
+	errHandshakeDiscarded = errors.New("the handshake's ephemeral key may be that of a resumed snapshot")
+)
 
 // handshake is the part of a Session that is freed once each end has heard an encrypted packet from the other.
 type handshake struct {
@@ -77,10 +80,22 @@ func (t *Table) freeHandshake(s *Session) {
 	}
 }
 
+// DiscardHandshakes ends the handshakes that have yet to establish a session, without a packet. Each dial fails.
+func (t *Table) DiscardHandshakes(now time.Duration) {
+	for _, s := range slices.Clone(t.timers) {
+		switch s.state {
+		case stateDialing:
+			t.failDial(now, s, errHandshakeDiscarded)
+		case statePending:
+			s.Close()
+		}
+	}
+}
+
 func (t *Table) newNoiseState(initiator bool) *noise.HandshakeState {
 	state, err := noise.NewHandshakeState(noise.Config{
 		CipherSuite:   t.config.CipherSuite,
-		Random:        randomReader{t.config.Random},
+		Random:        t.handshakeKeySource,
 		Pattern:       noise.HandshakeIX,
 		Initiator:     initiator,
 		PresharedKey:  t.presharedKey[:],

@@ -10,6 +10,7 @@ import (
 	"container/heap"
 	"crypto/ed25519"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -38,8 +39,10 @@ type Config struct {
 	CipherSuite noise.CipherSuite
 	// DecodeCertificate is nil for record.DecodeCertificate. A simulator sets it to share equal certificates.
 	DecodeCertificate func(encoded []byte) (*record.Certificate, error)
-	// Random supplies ephemeral keys, so it must be cryptographically secure and freshly seeded at every start.
+	// Without KeySource, Random supplies the ephemeral keys, so it must then be cryptographically secure and freshly seeded.
 	Random *rand.Rand
+	// KeySource, unless it is nil, is read for each ephemeral key. It must keep no state that a snapshot of the process restores.
+	KeySource rand.Source
 	// PublicKeyCost is the CPU time of one signature check or key agreement.
 	PublicKeyCost time.Duration
 	// IsBusy, if not nil, reports whether initiations must be turned down for now.
@@ -97,11 +100,12 @@ type Table struct {
 	config       Config
 	host         Host
 	staticKey    noise.DHKey
-	keyAgreement *x25519       // unused with Config.CipherSuite
-	keySource    *rand.ChaCha8 // for the keys outside handshakes
-	presharedKey [32]byte
-	networkMAC   authenticator
-	cookieMAC    authenticator
+	keyAgreement *x25519 // unused with Config.CipherSuite
+	// handshakeKeySource supplies the ephemeral keys of handshakes, and keySource the others.
+	handshakeKeySource, keySource io.Reader
+	presharedKey                  [32]byte
+	networkMAC                    authenticator
+	cookieMAC                     authenticator
 
 	sessions     map[uint32]*Session // by index, including those still in their handshake
 	timers       handshakeHeap
@@ -143,16 +147,21 @@ func New(config Config, host Host) *Table {
 	keySource := rand.NewChaCha8(seed)
 	_, _ = keySource.Read(cookieKey[:]) // It never fails.
 	t := &Table{
-		config:       config,
-		host:         host,
-		staticKey:    noise.DHKey{Private: private[:], Public: config.Certificate.LinkKey[:]},
-		keyAgreement: keyAgreement,
-		keySource:    keySource,
-		presharedKey: deriveNetworkKey(config.Network, "quorumcast session psk v2"),
-		networkMAC:   newAuthenticator(deriveNetworkKey(config.Network, "quorumcast session mac v2")),
-		cookieMAC:    newAuthenticator(cookieKey),
-		sessions:     map[uint32]*Session{},
-		admission:    newAdmission(config.PublicKeyCost),
+		config:             config,
+		host:               host,
+		staticKey:          noise.DHKey{Private: private[:], Public: config.Certificate.LinkKey[:]},
+		keyAgreement:       keyAgreement,
+		handshakeKeySource: randomReader{config.Random},
+		keySource:          keySource,
+		presharedKey:       deriveNetworkKey(config.Network, "quorumcast session psk v2"),
+		networkMAC:         newAuthenticator(deriveNetworkKey(config.Network, "quorumcast session mac v2")),
+		cookieMAC:          newAuthenticator(cookieKey),
+		sessions:           map[uint32]*Session{},
+		admission:          newAdmission(config.PublicKeyCost),
+	}
+	if config.KeySource != nil {
+		t.keySource = randomReader{rand.New(config.KeySource)}
+		t.handshakeKeySource = t.keySource
 	}
 	t.SetUplinkRate(0, config.Link.UplinkKbit*1000/8)
 	return t

@@ -121,11 +121,13 @@ func (s *Service) requestTime(now time.Duration, l *link.Link) {
 // finishProbe takes a clock from l. A false one costs only the wait of a start.
 func (s *Service) finishProbe(now time.Duration, l *link.Link, wallTime uint64) {
 	if st := &s.start; slices.Contains(st.probe.links, l) {
+		// A new link to a neighbor with a fast clock must survive its answer, or each reconnection would begin another start.
+		resumedBy := st.probe.links[0].OpenedAt()
 		if st.probe.hasOtherAnswer = true; l == st.probe.links[0] || st.probe.hasNewestLinkFailed(now) {
 			st.probe.links, st.probe.isAwaited = nil, false
 		}
 		st.clock.CheckForMissedTime(now, wallTime)
-		s.ObserveClock(now, false)
+		s.observeClock(now, false, resumedBy)
 		s.reportEvidence(now)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/fence"
 	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
@@ -141,10 +142,17 @@ func (s *Service) answerStart(
 	return operationCount
 }
 
-// isDiskUnchecked reports whether a start still waits for the first witness that could expose this disk as an image.
+// isDiskUnchecked reports whether this disk may be an image, whose table lacks the latest tokens. No timeout ends that.
 func (s *Service) isDiskUnchecked() bool {
-	st := &s.start
-	return st.tracker.IsStartAwaited() && st.registrar.CountAnswers() == 0 && !st.wasUnregistered && !s.contacts.usesNeighbors()
+	s.updateDiskCheck()
+	return !s.start.isDiskChecked && !s.start.wasUnregistered && !s.contacts.usesNeighbors()
+}
+
+// updateDiskCheck records that this start has read enough witnesses to meet every majority that has stored a later token.
+func (s *Service) updateDiskCheck() {
+	st, count := &s.start, s.contacts.count()
+	isRead := st.registrar.CountAnswers() > max(count-fence.CountMajority(count), 0)
+	st.isDiskChecked = st.isDiskChecked || isRead || st.registrar.IsConfirmed()
 }
 
 func (s *Service) servePage(now time.Duration, l *link.Link, request registration.Page) {

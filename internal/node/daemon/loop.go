@@ -12,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/probe"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -23,7 +24,7 @@ const (
 	maxTimerDelay = time.Hour
 	// maxDrainTime is for how long after a flush full batches are handled without another.
 	maxDrainTime = 2 * time.Millisecond
-	// maxDatagramAge bounds the effect of a step of the wall clock, on which the kernel records arrivals.
+	// maxDatagramAge limits how far an event is dated back. Only the server of starts learns the rest of a datagram's age.
 	maxDatagramAge = 2 * link.MaxBatchDelay
 )
 
@@ -127,7 +128,8 @@ func (l *eventLoop) handleBatch(batch []datagram, responder *probe.Responder) ti
 		} else {
 			l.cell.recordArrival(now, received)
 			l.paths.router.HandleUDP(now, received.address, received.data)
-			l.core.HandlePacket(now, received.address, received.data)
+			arrival := starts.Arrival{Delay: max(now-(readAt-received.age), 0), FollowsDrop: received.followsDrop}
+			l.core.HandleQueuedPacket(now, received.address, received.data, arrival)
 		}
 	}
 	// A flush also runs the timers, such as those of a witness's queue. Milliseconds of those after each batch would overflow the socket.

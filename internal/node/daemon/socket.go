@@ -33,6 +33,8 @@ type datagram struct {
 	data    []byte
 	// age is how long a received datagram has waited in the socket, or 0 if that is unknown.
 	age time.Duration
+	// followsDrop means that the socket has dropped a datagram since the previous one.
+	followsDrop bool
 }
 
 // batchSocket moves several datagrams at a time.

@@ -24,6 +24,7 @@ func newBatchSocket(socket Socket) (batchSocket, error) {
 		return nil, err
 	}
 	s := &linuxSocket{pacedReader: reader, isIPv4: connection.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Is4()}
+	s.ages.getMaxAge(0, reader.origin.UnixNano())
 	s.sources.findDefaultSource = findDefaultSource
 	s.incoming.initialize()
 	s.outgoing.initialize()
@@ -31,8 +32,9 @@ func newBatchSocket(socket Socket) (batchSocket, error) {
 		s.incoming.setData(index, s.buffers[index][:])
 		s.incoming.takeControls(index, time.Time{})
 	}
-	_ = s.unwatched.Control(func(descriptor uintptr) { // After a failure, every age is 0.
+	_ = s.unwatched.Control(func(descriptor uintptr) { // After a failure, every age or count of drops is 0.
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1)
 	})
 	if connection.LocalAddr().(*net.UDPAddr).IP.IsUnspecified() {
 		// After a failure, the kernel chooses every source address.
@@ -60,6 +62,9 @@ type linuxSocket struct {
 	*pacedReader
 	isIPv4  bool
 	sources sourceTable
+	// dropCount is the kernel's count of dropped datagrams, as of the latest one that was received.
+	dropCount uint32
+	ages      ageLimiter
 
 	incoming, outgoing messageVector
 	buffers            [datagramBatchSize][maxDatagramSize]byte
@@ -82,13 +87,15 @@ func (s *linuxSocket) receiveBatch(batchDelay time.Duration) ([]datagram, error)
 		return nil, os.NewSyscallError("recvmmsg", s.receiveError)
 	}
 	readAt := time.Now()
+	maxAge := s.ages.getMaxAge(readAt.Sub(s.origin), readAt.UnixNano())
 	for index := range s.receivedCount {
-		local, age := s.incoming.takeControls(index, readAt)
+		local, age, dropCount := s.incoming.takeControls(index, readAt)
 		s.received[index] = datagram{
 			address: s.incoming.getAddress(index),
 			data:    s.buffers[index][:s.incoming.headers[index].length],
-			age:     age,
+			age:     min(age, maxAge), followsDrop: dropCount != s.dropCount,
 		}
+		s.dropCount = dropCount
 		if local.IsValid() {
 			s.sources.recordArrival(s.received[index], local)
 		}
@@ -147,7 +154,7 @@ type messageVector struct {
 		length  uint32
 	}
 	segments [datagramBatchSize]unix.Iovec
-	controls [datagramBatchSize][2]packetInfo // room for an arrival time too
+	controls [datagramBatchSize][3]packetInfo // room for an arrival time and a count of drops too
 	// addresses holds a struct sockaddr_in or sockaddr_in6 for each message.
 	addresses [datagramBatchSize][unix.SizeofSockaddrInet6]byte
 	zones     zoneTable

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"encoding/binary"
 	"net/netip"
 	"sync"
 	"time"
@@ -138,8 +139,9 @@ func enablePacketInfo(descriptor uintptr, isIPv4Socket bool) error {
 	return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
 }
 
-// takeControls returns the local address of a received message and its age at readAt, and prepares the message for the next.
-func (v *messageVector) takeControls(index int, readAt time.Time) (local netip.Addr, age time.Duration) {
+// takeControls returns the local address of a received message, its age at readAt, and the socket's count of drops at its
+// arrival. It prepares the message for the next.
+func (v *messageVector) takeControls(index int, readAt time.Time) (local netip.Addr, age time.Duration, dropCount uint32) {
 	message := &v.headers[index].message
 	for rest := unsafe.Slice(message.Control, message.Controllen); len(rest) >= unix.SizeofCmsghdr; {
 		header, data, remainder, err := unix.ParseOneSocketControlMessage(rest)
@@ -151,11 +153,13 @@ func (v *messageVector) takeControls(index int, readAt time.Time) (local netip.A
 			local = netip.AddrFrom16([16]byte(data)).Unmap()
 		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS:
 			age = computeAge((*unix.Timespec)(unsafe.Pointer(&data[0])), readAt)
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SO_RXQ_OVFL:
+			dropCount = binary.NativeEndian.Uint32(data)
 		}
 		rest = remainder
 	}
 	message.SetControllen(int(unsafe.Sizeof(v.controls[index])))
-	return local, age
+	return local, age, dropCount
 }
 
 // computeAge subtracts the seconds modulo 2^32, because a 32-bit timespec overflows in 2038.

@@ -85,7 +85,18 @@ func (s *Synchronizer) IsAwaitingAmendments(now time.Duration) bool {
 }
 
 func (s *Synchronizer) claimsMoreAmendments(state *linkState) bool {
-	return state.head.Generation == s.chain.Generation() && state.head.AmendmentCount > len(s.amendments.current)
+	return s.LacksAmendmentsOf(state.head)
+}
+
+// LacksAmendmentsOf reports whether head claims more amendments of the current generation than this peer holds.
+func (s *Synchronizer) LacksAmendmentsOf(head Head) bool {
+	return head.Generation == s.chain.Generation() && head.AmendmentCount > len(s.amendments.current)
+}
+
+// LacksAmendmentsOfLink is LacksAmendmentsOf for the head of the remote peer of l.
+func (s *Synchronizer) LacksAmendmentsOfLink(l *link.Link) bool {
+	state := s.links.Get(l)
+	return state != nil && s.claimsMoreAmendments(state)
 }
 
 func (a *amendmentSet) encodePrefixes(receiver Head) (encoded []byte) {

@@ -266,3 +266,29 @@ func FuzzState(f *testing.F) {
 		}
 	})
 }
+
+func TestFirstLinkAfterASuspensionRenewsTheWait(t *testing.T) {
+	const resumedAt = time.Hour
+	tracker, _ := newTracker(0, State{}, 0)
+	tracker.HandleFirstLink(0)
+	tracker.BeginStart(resumedAt)
+	tracker.HandleFirstLink(resumedAt + 9*time.Second)
+	if deadline := tracker.Advance(resumedAt+9*time.Second, Inputs{Witnesses: three}); deadline != resumedAt+9*time.Second+MinWaitTime {
+		t.Errorf("the wait ends %v after the suspension, expected %v after the first link", deadline-resumedAt, MinWaitTime)
+	}
+}
+
+func TestRevokedWitnessReopensOnlyAFenceThatNeedsIt(t *testing.T) {
+	for _, supplierCount := range []int{2, 3} {
+		tracker, _ := newTracker(0, State{}, 1)
+		var answers []Answer
+		for index := range supplierCount {
+			answers = append(answers, Answer{Witness: [32]byte{byte(index)}, IsDone: true})
+		}
+		advance(tracker, time.Second, Inputs{Witnesses: three, IsConfirmed: true, IsCaughtUp: true}, answers...)
+		if tracker.DiscardWitness(time.Minute, answers[0].Witness, three); tracker.IsFenceOpen() != (supplierCount == 2) || tracker.IsRecovering() {
+			t.Errorf("%d suppliers: open %t and recovering %t, expected an open fence only without a majority", supplierCount,
+				tracker.IsFenceOpen(), tracker.IsRecovering())
+		}
+	}
+}

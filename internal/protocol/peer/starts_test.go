@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -70,7 +68,7 @@ func (s *site) deferComparisons(w *testPeer) {
 }
 
 // The station gets no order. Only a head of the last minute, or a postdated one, could outrank a new order.
-// Either wait runs out with an open fence, which is a timeout.
+// Either start times out only once the deferral has ended with an open fence.
 func TestDeferredStartIsProlongedOnlyWithoutARecentHead(t *testing.T) {
 	for age, lacksRecentHead := range map[time.Duration]bool{5 * time.Minute: false, 0: true} {
 		t.Run(age.String(), func(t *testing.T) {
@@ -91,11 +89,10 @@ func TestDeferredStartIsProlongedOnlyWithoutARecentHead(t *testing.T) {
 				if isProlonged != lacksRecentHead || !evidence.IsFenceOpen || !evidence.IsConfirmed {
 					t.Errorf("prolonged %t and evidence %+v, expected %t and an open fence", isProlonged, evidence, lacksRecentHead)
 				}
-				var violation error
-				if count > 0 {
-					violation = fmt.Errorf("%d starts timed out, expected none", count)
+				s.Run(fence.MaxDeferralTime)
+				if finalCount := s.station.Status(s.Now()).Witnesses.StartTimeoutCount; count != 0 || finalCount != 1 {
+					t.Errorf("%d timeouts during the deferral and %d after it, expected 0 and 1", count, finalCount)
 				}
-				knownbug.ExpectFailure(t, "R263", violation)
 			})
 		})
 	}

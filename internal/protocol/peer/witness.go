@@ -6,12 +6,20 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
 // IsRecovering reports whether the log was lost or restored, and has not held the backlog since.
 func (p *Peer) IsRecovering() bool { return p.witnesses.IsRecovering() }
+
+// HandleQueuedPacket is HandlePacket for a driver that knows how long datagram has waited in its socket before now.
+func (p *Peer) HandleQueuedPacket(now time.Duration, from netip.AddrPort, datagram []byte, arrival starts.Arrival) {
+	p.witnesses.SetArrival(now, arrival)
+	p.HandlePacket(now, from, datagram)
+	p.witnesses.SetArrival(now, starts.Arrival{})
+}
 
 // Confirm finds out whether enough other peers have a record that is on this peer's disk.
 // Exactly one PublishResult with token follows, once they do or the record makes no more progress.

@@ -34,6 +34,8 @@ const (
 	smoothingCount = 64
 	// minBusyDelay is the shortest wait that an answer reports.
 	minBusyDelay = 500 * time.Millisecond
+	// overloadTime is how long a backlog or a drop in the socket makes the Server busy.
+	overloadTime = 2 * time.Second
 	// maxClientCount limits the keys, and so the queued requests, of known certificates. maxStrangerCount limits the other
 	// requests. A datagram beyond either is dropped, and its sender repeats it.
 	maxClientCount   = 1 << 19
@@ -100,6 +102,8 @@ type Server struct {
 	continuedRatio float64
 
 	now, deadline time.Duration
+	// socketDelay is that of the packet that is being handled. The socket counts as overloaded before overloadedUntil.
+	socketDelay, overloadedUntil time.Duration
 	// The CPU's budgets are in seconds, and the others in bytes.
 	cpuBudget, forgeryBudget                    wire.Budget
 	uplinkBudget, retryBudget, escalationBudget wire.Budget
@@ -142,7 +146,7 @@ type job struct {
 // NewServer returns a Server without keys.
 func NewServer(config Config) *Server {
 	return &Server{
-		config: config, clients: map[uint32]*client{}, jobs: map[jobKey]*job{}, deadline: wire.Never,
+		config: config, clients: map[uint32]*client{}, jobs: map[jobKey]*job{}, deadline: wire.Never, overloadedUntil: wire.Past,
 		forgeryBudget: wire.NewBudget(forgeryCPUShare, max(0.1, 16*config.PublicKeyCost.Seconds())),
 	}
 }
@@ -152,6 +156,21 @@ func (s *Server) HandleCertificatesChanged() { s.revision++ }
 
 // SetTime must precede a late call of a reply function.
 func (s *Server) SetTime(now time.Duration) { s.now = now }
+
+// Arrival is what a driver knows about a packet's time in its socket. The zero value means that it has not waited.
+type Arrival struct {
+	// Delay must not exceed the true time from the packet's arrival to its event, since it narrows the sender's known time.
+	Delay time.Duration
+	// FollowsDrop means that the socket has dropped a packet since the previous one, for lack of room.
+	FollowsDrop bool
+}
+
+// SetArrival describes the packet whose event is at now. The zero Arrival must follow that event.
+func (s *Server) SetArrival(now time.Duration, arrival Arrival) {
+	if s.socketDelay = arrival.Delay; arrival.FollowsDrop || arrival.Delay >= minBusyDelay {
+		s.overloadedUntil = now + overloadTime
+	}
+}
 
 func (s *Server) updateLimits(now time.Duration) {
 	cpuShare, rate := ordinaryShare, ordinaryShare*float64(s.config.GetUplink())
@@ -248,7 +267,7 @@ func (s *Server) HandleCertificateRequest(now time.Duration, from netip.AddrPort
 }
 
 func (s *Server) enqueue(update *job) {
-	update.receivedAt, update.queue = s.now, queueOrdinary
+	update.receivedAt, update.queue = s.now-s.socketDelay, queueOrdinary
 	switch c := update.client; {
 	case update.key.isStranger:
 		update.queue = queueStranger
@@ -289,8 +308,10 @@ func (s *Server) estimateDelay(queue, precedingCount int) time.Duration {
 	return time.Duration(count * s.serviceTime * float64(time.Second))
 }
 
-// IsBusy reports whether a new request would have to wait.
-func (s *Server) IsBusy() bool { return s.estimateDelay(queueUrgent, len(s.jobs)) >= minBusyDelay }
+// IsBusy reports whether a new request would have to wait, in the socket or in a queue.
+func (s *Server) IsBusy() bool {
+	return s.now < s.overloadedUntil || s.estimateDelay(queueUrgent, len(s.jobs)) >= minBusyDelay
+}
 
 func (s *Server) getReadyTime() time.Duration {
 	return max(s.cpuBudget.ReadyAt(s.now, 0), s.uplinkBudget.ReadyAt(s.now, 0))

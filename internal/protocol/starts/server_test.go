@@ -307,3 +307,21 @@ func FuzzMessages(f *testing.F) {
 		}
 	})
 }
+
+func TestBacklogOrDropInTheSocketMakesAWitnessBusy(t *testing.T) {
+	for arrival, isBusy := range map[Arrival]bool{{Delay: 30 * time.Millisecond}: false, {Delay: 3 * time.Second}: true, {FollowsDrop: true}: true} {
+		w := newTestWitness(1)
+		w.askAll()
+		w.SetArrival(w.now, arrival)
+		w.ask(1, nil, Request{})
+		w.SetArrival(w.now, Arrival{})
+		w.run(overloadTime)
+		w.ask(1, nil, Request{})
+		w.run(time.Second)
+		first, _ := DecodeSealedAnswer(w.sent[1][0])
+		second, _ := DecodeSealedAnswer(w.sent[1][1])
+		if first.IsBusy != isBusy || first.HeldFor != arrival.Delay || second.IsBusy || second.HeldFor != 0 {
+			t.Errorf("arrival %+v: answers %+v and %+v, expected only the first to state it", arrival, first, second)
+		}
+	}
+}

@@ -18,8 +18,12 @@ import (
 )
 
 const (
-	// maxSentCount limits carrier.sent. It covers the copies that are under way on the longest path.
-	maxSentCount = 8
+	// recentSentCount covers the copies that are under way on the longest path, so an answer to an earlier request is late.
+	// carrier.sent keeps those for fence.MaxDeferralTime, up to maxSentCount.
+	recentSentCount = 8
+	maxSentCount    = 128
+	// A late answer states the time only if its round trip, apart from Answer.HeldFor, is within maxLateRoundTrip.
+	maxLateRoundTrip = time.Second
 	// A datagram is repeated after minDatagramDelay plus the time of datagramRetryBytes, or later.
 	minDatagramDelay   = 400 * time.Millisecond
 	datagramRetryBytes = 1 << 10
@@ -82,6 +86,8 @@ type sentRequest struct {
 	hasCertificate bool
 	// isQueued means that a datagram with Answer.RetryAfter has arrived, so any further one is a copy.
 	isQueued bool
+	// isLate means that recentSentCount further requests have followed without its answer.
+	isLate bool
 }
 
 // narrow drops the parts that q lacks, and reports whether q has further ones.
@@ -145,7 +151,18 @@ func (s *Service) sendQuestion(now time.Duration, w *contact) {
 	} else {
 		s.sendDatagram(now, w, &sent)
 	}
-	e.sent = append(slices.Delete(e.sent, 0, max(0, len(e.sent)+1-maxSentCount)), sent)
+	e.recordSent(now, sent)
+}
+
+// recordSent adds sent, and discards the requests whose answers no longer count.
+func (c *carrier) recordSent(now time.Duration, sent sentRequest) {
+	c.sent = append(c.sent, sent)
+	for index := range len(c.sent) - recentSentCount {
+		c.sent[index].isLate = true
+	}
+	c.sent = slices.DeleteFunc(c.sent[max(0, len(c.sent)-maxSentCount):], func(other sentRequest) bool {
+		return other.isLate && other.sentAt < now-fence.MaxDeferralTime
+	})
 }
 
 // takeLinkTurn is takeTurn, but gives up after maxSendCount copies.
@@ -365,7 +382,8 @@ func (s *Service) handleLinkAnswer(now time.Duration, l *link.Link, body []byte)
 func (s *Service) handleAnswer(now time.Duration, w *contact, sent *sentRequest, answer *starts.Answer) (err error) {
 	st, e := &s.start, &w.exchange
 	e.silenceCount, e.silences, e.answeredAt = 0, backoff{}, now
-	if s.wakeAt(now); answer.IsBusy || answer.RetryAfter > 0 {
+	// A witness of an earlier release does not see the backlog in its socket.
+	if s.wakeAt(now); answer.IsBusy || answer.RetryAfter > 0 || sent.isLate {
 		// A hostile witness must not keep this peer from the others for longer than a start.
 		st.busyUntil = max(st.busyUntil, min(now+busyTime+answer.RetryAfter, st.tracker.GetStartTime()+fence.MaxBusyWaitTime))
 		st.tracker.HandleBusyWitness()
@@ -376,7 +394,9 @@ func (s *Service) handleAnswer(now time.Duration, w *contact, sent *sentRequest,
 		}
 		return nil
 	}
-	e.sent = slices.DeleteFunc(e.sent, func(other sentRequest) bool { return other.Nonce == sent.Nonce })
+	e.sent = slices.DeleteFunc(e.sent, func(other sentRequest) bool {
+		return other.Nonce == sent.Nonce || other.isLate && other.sentAt < sent.sentAt
+	})
 	readAt := min(sent.sentAt+answer.HeldFor, now)
 	head, headErr := chain.DecodeHead(answer.Head)
 	hasHead := headErr == nil
@@ -387,7 +407,7 @@ func (s *Service) handleAnswer(now time.Duration, w *contact, sent *sentRequest,
 	if sent.isDatagram && sent.NeedsHead && (!hasHead || !s.config.Chain.HasRotationsOf(head)) {
 		return nil
 	}
-	if st.clock.NeedsSample(w.key) && (sent.NeedsHead || !sent.isDatagram) {
+	if st.clock.NeedsSample(w.key) && (sent.NeedsHead || !sent.isDatagram) && (!sent.isLate || now-readAt <= maxLateRoundTrip) {
 		s.addSample(now, w, readAt, answer.WallTime, answer.UnverifiedFor)
 	}
 	if sent.Token != nil && answer.Token != nil {

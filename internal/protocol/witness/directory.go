@@ -197,11 +197,12 @@ func (s *Service) HandleCertificatesChanged(now time.Duration) {
 	s.Wake(now)
 }
 
-// discardStatements removes the clock sample of a device, its answer to the registration and its confirmations.
+// discardStatements removes the clock sample of a device, its answers to the registration and to the fence, and its confirmations.
 func (s *Service) discardStatements(now time.Duration, key linkKey) {
 	isOther := func(other linkKey) bool { return other != key }
 	s.start.clock.RetainSamples(now, isOther)
-	s.start.registrar.RetainAnswers(isOther)
+	s.start.registrar.DiscardWitness(key)
+	s.start.tracker.DiscardWitness(now, key, s.describeWitnesses(nil))
 	s.wakeAt(now)
 	for _, j := range s.confirmations.jobs {
 		j.holders = slices.DeleteFunc(j.holders, func(h *holder) bool { return h.key == key })

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/fence"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 )
 
@@ -38,6 +39,23 @@ func (s *Service) GetWitnessContact(since time.Duration) chain.WitnessContact {
 		}
 	}
 	return result
+}
+
+// mayLackRevocation reports whether a witness claims an amendment that this peer lacks, which may revoke another witness.
+// The claim is unproven, so it counts for fence.MaxWaitTime from the first one of a start.
+func (s *Service) mayLackRevocation(now time.Duration) bool {
+	st, chain := &s.start, s.config.Chain
+	claimsAmendment := func(w *contact) bool {
+		if w.Link != nil {
+			return chain.LacksAmendmentsOfLink(w.Link)
+		}
+		return w.exchange.hasHead && chain.LacksAmendmentsOf(w.exchange.head)
+	}
+	if s.contacts.usesNeighbors() || s.contacts.count() < 2 || !slices.ContainsFunc(s.contacts.list, claimsAmendment) {
+		return false
+	}
+	st.amendmentClaimedAt = min(st.amendmentClaimedAt, now)
+	return now < st.amendmentClaimedAt+fence.MaxWaitTime
 }
 
 func (s *Service) needsHead() bool {

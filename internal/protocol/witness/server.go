@@ -61,6 +61,11 @@ func (s *Service) newServer(tokens *registration.Table) server {
 	return server{tokens: tokens, refusedAt: wire.Past, starts: startServer}
 }
 
+// SetArrival is starts.Server.SetArrival.
+func (s *Service) SetArrival(now time.Duration, arrival starts.Arrival) {
+	s.server.starts.SetArrival(now, arrival)
+}
+
 // CanServe reports whether the peer may answer a registration or a request for heads.
 func (s *Service) CanServe() bool {
 	return !s.config.HasDiskCap && !s.start.tracker.IsRecovering() && !s.start.tracker.IsCopying()

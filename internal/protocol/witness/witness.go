@@ -214,7 +214,7 @@ func (s *Service) IsBusy(now time.Duration, l *link.Link) bool {
 
 // Wake makes the Service reconsider unfinished work, after a change of the links, the chain or the log.
 func (s *Service) Wake(now time.Duration) {
-	if s.needsHead() || s.start.isActive || s.move != nil || len(s.handovers.recipients) > 0 ||
+	if s.needsHead() || s.start.isActive || s.start.areAmendmentsAwaited || s.move != nil || len(s.handovers.recipients) > 0 ||
 		s.config.Heads.IsDue(now) || len(s.confirmations.jobs) > 0 || s.clients.Len() > 0 {
 		s.wakeAt(now)
 	}

@@ -1,0 +1,82 @@
+package peer
+
+import (
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/fence"
+	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// isolateRevokedWitness lets witnesses[1] talk only to the station, so that it never learns of its revocation.
+// witnesses[2] is hidden from the station.
+func (s *site) isolateRevokedWitness() {
+	s.hideWitnesses(s.witnesses[2])
+	isVisible, isIsolated := s.Filter, isolateWith(s.witnesses[1], s.station)
+	s.Filter = func(from, to *virtualnet.Host, datagram []byte) bool {
+		return isVisible(from, to, datagram) && isIsolated(from, to, datagram)
+	}
+}
+
+func TestWitnessThatWasRevokedWhileAStationWasOffConfirmsNoStart(t *testing.T) {
+	runSite(t, func(_ *testing.T, s *site) {
+		s.isolateRevokedWitness()
+		setOffline(true, s.station)
+		s.revokeAt(s.relay, s.witnesses[1].config.Certificate)
+		s.publishWhileOff(s.newCommand(0))
+		s.restartStation()
+		s.expectActions(5 * time.Minute)
+		s.requireHeld(decision.StatusAwaitsConfirmation)
+		s.Filter = nil
+		s.expectActions(time.Minute, "sound")
+	})
+}
+
+func TestRevocationVoidsOnlyTheEvidenceThatDependsOnItsWitness(t *testing.T) {
+	for name, revokedIndex := range map[string]int{"voter": 1, "hidden witness": 2} {
+		t.Run(name, func(t *testing.T) {
+			runSite(t, func(t *testing.T, s *site) {
+				s.publishSetpoint("open")
+				s.hideWitnesses(s.witnesses[2])
+				s.wipeStation()
+				s.expectActions(time.Minute, "open", "open again")
+				s.revokeAt(s.relay, s.witnesses[revokedIndex].config.Certificate)
+				s.Run(time.Minute)
+				isVoid := revokedIndex == 1
+				if evidence := s.getEvidence(); evidence.IsConfirmed == isVoid || evidence.IsFenceOpen != isVoid {
+					t.Fatalf("evidence %+v, expected the confirmation and the fence to be void: %t", evidence, isVoid)
+				}
+				s.Filter = nil
+				s.restart(s.witnesses[2])
+				hasEvidence := func() bool { return s.getEvidence().IsConfirmed && !s.getEvidence().IsFenceOpen }
+				if !s.RunUntil(10*time.Minute, hasEvidence) {
+					t.Errorf("evidence %+v, expected it from the two valid witnesses", s.getEvidence())
+				}
+				s.expectActions(time.Minute, "open", "open again")
+			})
+		})
+	}
+}
+
+func TestMissedSupplementProlongsAStartOnlyUntilItArrives(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		sealed, omitted := s.publishSetpoint("open"), s.signOrder("auto", record.Header{Subject: "mode"})
+		setOffline(true, s.station)
+		s.rotateAt(s.relay, sealed)
+		s.requirePublication(s.station, omitted.File, nil)
+		setOffline(false, s.station)
+		s.Run(5 * time.Minute)
+		s.requireUnsealed(s.station, omitted, true)
+		setOffline(true, s.station)
+		s.requirePublication(s.relay, s.keys.Adopt(omitted.ID), nil)
+		s.settle()
+		setOffline(false, s.station)
+		s.LossRate = 0
+		s.restart(s.station, append(s.witnesses, s.relay)...)
+		if s.Run(fence.MinWaitTime / 2); s.getEvidence().IsStartAwaited {
+			t.Errorf("evidence %+v after %v, expected the end of the wait", s.getEvidence(), fence.MinWaitTime/2)
+		}
+	})
+}

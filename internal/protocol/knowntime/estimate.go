@@ -103,6 +103,9 @@ func (c *Clock) computeEstimate(now time.Duration) estimate {
 	if len(set) == 0 || len(set) < len(clocks) && now < c.disputeUntil {
 		isOutvoted := len(set) > 0 && !set[0].isOwn() // It would date a fence if the start's wait ended before the dispute.
 		own.isKnown = isOwnSet && !isOutvoted && (c.isSynchronized || c.sources.IsWallClockTrusted)
+		if !own.isKnown && c.carried.isKnown {
+			return c.carried
+		}
 		return own
 	}
 	median := findMedian(set)

@@ -87,6 +87,9 @@ type Clock struct {
 	polledAt        time.Duration
 	// missedTime is how far other clocks have shown both of the device's to be behind, until Observe reports it.
 	missedTime int64
+	// carried is the known time of a start that only a neighbor's clock has begun, until a witness answers.
+	// CheckForMissedTime leaves it in nextCarried.
+	carried, nextCarried estimate
 	// isLeadDismissed is set by DismissLead, until the next start.
 	isLeadDismissed bool
 
@@ -133,17 +136,22 @@ func (c *Clock) HasStepped(now time.Duration) bool {
 	return max(c.measureOffset(now)-c.ownOffset, c.missedTime) > maxSlew.Milliseconds()
 }
 
-// CheckForMissedTime takes the clock of any peer. One that is ahead of the known time counts as a forward step.
-func (c *Clock) CheckForMissedTime(now time.Duration, wallTime uint64) {
-	if known := c.GetTime(now); known.IsKnown {
-		c.RecordMissedTime(int64(min(wallTime, maxWallTime)) - known.Latest)
+// CheckForMissedTime takes the clock that any peer has read since sentAt. One that is ahead of the known time counts as a
+// forward step. Either of the two may be right, so the time stays known as the interval that covers both, up to MaxRoundTrip.
+func (c *Clock) CheckForMissedTime(now, sentAt time.Duration, wallTime uint64) {
+	known, reading := c.GetTime(now), int64(min(wallTime, maxWallTime))
+	if !known.IsKnown || reading-known.Latest <= Tolerance.Milliseconds() || c.HasStepped(now) {
+		return
 	}
+	offsets := interval{known.Earliest - now.Milliseconds(), reading - sentAt.Milliseconds() + 1}
+	c.missedTime = reading - known.Latest
+	c.nextCarried = estimate{interval: offsets, at: now, isKnown: offsets.high-offsets.low <= MaxRoundTrip.Milliseconds()}
 }
 
 // RecordMissedTime takes milliseconds that the device's clocks have not counted. Above Tolerance, they are a forward step.
 func (c *Clock) RecordMissedTime(lead int64) {
 	if lead > Tolerance.Milliseconds() {
-		c.missedTime = lead
+		c.missedTime, c.nextCarried = lead, estimate{}
 	}
 }
 
@@ -152,6 +160,9 @@ func (c *Clock) Observe(now time.Duration) (forwardStep time.Duration) {
 	isChanged := c.pollKernel(now)
 	step := c.measureOffset(now) - c.ownOffset
 	if forward := max(step, c.missedTime); forward > maxSlew.Milliseconds() {
+		if c.carried, c.nextCarried = c.nextCarried, (estimate{}); step > maxSlew.Milliseconds() {
+			c.carried = estimate{}
+		}
 		c.reset(now)
 		return convertMilliseconds(forward)
 	}
@@ -241,7 +252,7 @@ func (c *Clock) AddSample(now, sentAt time.Duration, witness [32]byte, name stri
 	if unverifiedFor > 0 {
 		resumedAt = now - unverifiedFor
 	}
-	c.samples = append(c.samples, sample{witness, name, now, resumedAt, offsets})
+	c.samples, c.carried = append(c.samples, sample{witness, name, now, resumedAt, offsets}), estimate{}
 	if !c.hasCompleteRound {
 		c.disputeUntil = now + disputeTimeout
 	}

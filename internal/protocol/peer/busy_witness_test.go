@@ -192,3 +192,19 @@ func TestNewCommandWaitsForDeferredHeadsOnlyUntilItsExpiryOrTheLimit(t *testing.
 		})
 	}
 }
+
+func TestNewCommandOvertakesNoSetpointWhileTheWitnessesSupplyTheHeads(t *testing.T) {
+	runSite(t, func(_ *testing.T, s *site) {
+		s.wipeWithDeferredHeads()
+		for _, w := range s.witnesses {
+			w.dropsRequest = nil
+		}
+		s.Run(5 * time.Minute)
+		s.station.actuator.actions = nil
+		s.wipeStation()
+		s.Run(5 * time.Second)
+		s.publishCommand("dose")
+		s.expectActions(20 * time.Second)
+		s.requireHeld(decision.StatusAwaitsLowerOrder)
+	})
+}

@@ -99,3 +99,25 @@ func TestResumedSnapshotIgnoresTheClockOfANeighborThatWasResumedWithIt(t *testin
 	}
 	knownbug.AllowFailure(t, "K90", violation)
 }
+
+// Either clock may be right, so only a command that is issued after the start by both of them is new.
+func TestNeighborWithAFastClockHoldsOnlyTheCommandsOfItsLead(t *testing.T) {
+	const lead = 10 * time.Second
+	runSite(t, func(t *testing.T, s *site) {
+		tablet := s.addPeer(wiredClass)
+		tablet.setClock(lead)
+		s.Filter = isolateWith(s.station, tablet)
+		s.Run(10 * time.Minute)
+		startedAt := s.getEvidence().StartedAt
+		s.restart(tablet, s.station)
+		if !s.RunUntil(time.Minute, func() bool { return !s.getEvidence().IsConfirmed }) {
+			t.Fatalf("the start is still dated %d, expected the tablet's clock to begin another", startedAt)
+		}
+		s.publishAt(s.signOrder("dose", record.Header{Subject: "dosing", OneShot: true}), s.station)
+		s.Run(2 * lead)
+		s.publishAt(s.signOrder("flush", record.Header{OneShot: true}), s.station)
+		s.expectActions(liveDeadline, "flush")
+		s.Filter = nil
+		s.expectActions(time.Minute, "flush", "dose")
+	})
+}

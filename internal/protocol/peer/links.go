@@ -50,6 +50,9 @@ func (p *linkHandler) BuildHello(purpose byte) []byte {
 }
 
 func (p *linkHandler) HandleDialFailed(now time.Duration, request session.DialRequest, err error) {
+	if errors.Is(err, session.ErrRefused) {
+		p.witnesses.HandleDialRefused(request.Address)
+	}
 	if p.overlay.HandleDialFailed(now, request, err); p.cell.station != nil {
 		p.cell.station.HandleDialFailed(now, request, err)
 	}

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -77,6 +78,23 @@ func TestMissedSupplementProlongsAStartOnlyUntilItArrives(t *testing.T) {
 		s.restart(s.station, append(s.witnesses, s.relay)...)
 		if s.Run(fence.MinWaitTime / 2); s.getEvidence().IsStartAwaited {
 			t.Errorf("evidence %+v after %v, expected the end of the wait", s.getEvidence(), fence.MinWaitTime/2)
+		}
+	})
+}
+
+func TestStationThatWasRevokedWhileItWasOffReportsTheRefusal(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		listRefusals := func() []netip.AddrPort { return s.station.Status(s.Now()).Witnesses.RefusingWitnesses }
+		setOffline(true, s.station)
+		s.revokeAt(s.relay, s.station.config.Certificate)
+		s.restartStation()
+		if s.settle(); len(listRefusals()) > 0 {
+			t.Fatalf("refusals %v of a station that is cut off, expected none", listRefusals())
+		}
+		setOffline(false, s.station)
+		s.restartStation()
+		if s.settle(); len(listRefusals()) == 0 {
+			t.Error("the station reports no refusal a minute after its start")
 		}
 	})
 }

@@ -1,11 +1,13 @@
 package peer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 )
 
@@ -59,5 +61,23 @@ func TestImageOfAWitnessConfirmsNoImageAfterItsTimeout(t *testing.T) {
 		s.Run(time.Minute)
 		s.witnesses[0].dropsAnswers = nil
 		s.expectActions(2*time.Minute, "dose")
+	})
+}
+
+func TestWitnessWithAnUnreadableTokenHidesNoImageOfAStation(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		restoreStation := s.takeDiskImage(s.station)
+		s.hideWitnesses(s.witnesses[2])
+		s.publishCommand("dose")
+		s.Run(registrationDelay)
+		s.hideWitnesses(s.witnesses[1])
+		s.witnesses[0].journal[fmt.Sprint(registration.TableKeyPrefix, s.station.getSerial())] = []byte{1}
+		s.restart(s.witnesses[0])
+		s.settle()
+		restoreStation(s.relay)
+		s.expectActions(2*time.Minute, "dose")
+		if !s.getEvidence().IsConfirmed {
+			t.Error("the station is unconfirmed, expected the witness to serve after its copy")
+		}
 	})
 }

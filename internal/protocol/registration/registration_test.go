@@ -455,3 +455,48 @@ func checkRoundTrip[Message interface{ Encode() []byte }](t *testing.T, body []b
 		t.Fatalf("decoded %+v (%v), expected %+v", repeated, err, message)
 	}
 }
+
+// The station's enrollment key is abandoned, and it gets another certificate for its device key after its disk was restored.
+func TestTokenOfAnUnknownEnrollmentKeyExposesAnImageWithTheSameDeviceKey(t *testing.T) {
+	n := newTestNetwork(t)
+	trueKeys := n.keys
+	n.keys, _ = n.keys.Rotate(credentials.RotationOptions{RetireEnrollmentKey: true})
+	device := n.enroll("station")
+	n.register(n.startStation(device, nil), 0, 1, 2)
+	n.keys = trueKeys
+	reissued := *n.enroll("station").Certificate
+	reissued.DeviceKey = device.Certificate.DeviceKey
+	image := n.startStation(credentials.Device{Certificate: &reissued, Key: device.Key}, nil)
+	n.register(image, 0, 1)
+	requireState(t, image, true, true)
+}
+
+// The first unit syncs many tokens that reach no witness. The second registers with a value below all of them.
+func TestManyUnsentTokensHideNoLowerTokenOfAnotherUnit(t *testing.T) {
+	n := newTestNetwork(t)
+	first, second := n.startStation(n.enroll("first"), nil), n.startStation(n.enroll("second"), nil)
+	for range 2 * maxKnownCount {
+		first.knownTime = 2000
+		n.ask(first, 0, 1)
+		first.journal.sync(n.now, nil)
+		first = n.startStation(first.device, first.journal.values)
+	}
+	second.knownTime = 1000
+	n.register(second, 0, 1)
+	n.register(first, 0, 1)
+	requireState(t, first, true, true)
+}
+
+func TestWitnessThatHasMissedManyStartsCausesNoFence(t *testing.T) {
+	n := newTestNetwork(t)
+	s := n.startStation(n.enroll("station"), nil)
+	for index := range 4 * maxKnownCount {
+		if index%(2*maxKnownCount) == 2 {
+			n.register(s, 2, 0)
+		} else {
+			n.register(s, 0, 1)
+		}
+		requireState(t, s, true)
+		s = n.startStation(s.device, s.journal.values)
+	}
+}

@@ -39,6 +39,8 @@ type Table struct {
 	batchAt   time.Duration
 	isWriting bool
 	hasFailed bool
+	// hasLostTokens means that the journal had an unreadable token.
+	hasLostTokens bool
 	// unchecked lists the entries that may have a previous token. The next is checked at checkAt.
 	unchecked  []*entry
 	checkAt    time.Duration
@@ -64,7 +66,7 @@ type entry struct {
 	onSynced func(Status)
 }
 
-// NewTable loads the tokens of journal. It ignores unreadable ones.
+// NewTable loads the tokens of journal. See HasLostTokens for unreadable ones.
 func NewTable(now time.Duration, authority Authority, journal map[string][]byte, writeJournal wire.JournalWriter) *Table {
 	t := &Table{authority: authority, writeJournal: writeJournal, batchAt: wire.Past, checkAt: wire.Never, handovers: loadHandovers(journal)}
 	for key, value := range journal {
@@ -83,6 +85,8 @@ func NewTable(now time.Duration, authority Authority, journal map[string][]byte,
 		}
 		if err == nil && reader.Finish() == nil {
 			t.entries = append(t.entries, e)
+		} else {
+			t.hasLostTokens = true
 		}
 	}
 	slices.SortFunc(t.entries, func(a, b *entry) int { return cmp.Compare(a.serial, b.serial) })
@@ -93,6 +97,10 @@ func NewTable(now time.Duration, authority Authority, journal map[string][]byte,
 	}
 	return t
 }
+
+// HasLostTokens reports whether a saved token was unreadable. The table would answer that its device has none, so it must not
+// serve before it has merged the tokens of the other witnesses.
+func (t *Table) HasLostTokens() bool { return t.hasLostTokens }
 
 func newStoreBudget() wire.Budget { return wire.NewBudget(storeRate, storeBurst) }
 
@@ -168,7 +176,7 @@ func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, req
 		replyStatus(StatusRead)
 	case isUnseen || e.token.Value >= request.Token.Value && !t.isExcluded(e.token):
 		later := e.token
-		if isSameSender {
+		if isSameSender || isSignedBySender(later, sender) && !t.hasValidCertificate(later) {
 			later.Certificate = nil
 		}
 		reply(Answer{Status: StatusRead, Later: &later, Handovers: t.findHandovers(request.Handovers)})
@@ -187,11 +195,19 @@ func (t *Table) HandleRequest(now time.Duration, sender *record.Certificate, req
 	return nil
 }
 
-// isVerifiable is false once a pin has abandoned the enrollment key of token's signer. The station would reject each answer with it.
+// isVerifiable is false once a pin has abandoned the enrollment key of token's signer, unless that is the sender's own device key.
+// Its holder could have signed the token of any other key, and the station would reject each answer with it.
 func (t *Table) isVerifiable(token Token, sender *record.Certificate) bool {
-	if bytes.Equal(token.Certificate, sender.Encode()) {
-		return true
-	}
+	return bytes.Equal(token.Certificate, sender.Encode()) || isSignedBySender(token, sender) || t.hasValidCertificate(token)
+}
+
+// isSignedBySender requires a token whose signature has been checked.
+func isSignedBySender(token Token, sender *record.Certificate) bool {
+	signer, err := record.DecodeCertificate(token.Certificate)
+	return err == nil && signer.DeviceKey == sender.DeviceKey
+}
+
+func (t *Table) hasValidCertificate(token Token) bool {
 	_, _, err := t.authority.VerifyCertificate(token.Certificate)
 	return err == nil
 }

@@ -38,6 +38,8 @@ type contact struct {
 	keptUntil time.Duration
 	visits    backoff
 	exchange  exchange
+	// hasRefused means that the latest handshake with its address was refused, and that it has not answered since.
+	hasRefused bool
 }
 
 func newContact() *contact {
@@ -50,6 +52,7 @@ func (w *contact) identify(certificate *record.Certificate) {
 		w.exchange = newExchange()
 	}
 	w.certificate, w.key, w.name = certificate, certificate.LinkKey, certificate.Name
+	w.hasRefused = false
 }
 
 // backoff spaces the attempts to get an answer. The zero value allows one at once.

@@ -118,7 +118,7 @@ func (s *Service) requestTime(now time.Duration, l *link.Link) {
 	s.send(l, link.Message{Kind: KindTimeRequest, Body: binary.BigEndian.AppendUint64(nil, uint64(now)), Unreliable: true})
 }
 
-// finishProbe takes a clock from l. A false one costs only the wait of a start.
+// finishProbe takes a clock from l. A false one costs a start, and widens the known time until a witness answers.
 func (s *Service) finishProbe(now time.Duration, l *link.Link, wallTime uint64) {
 	if st := &s.start; slices.Contains(st.probe.links, l) {
 		// A new link to a neighbor with a fast clock must survive its answer, or each reconnection would begin another start.
@@ -126,7 +126,7 @@ func (s *Service) finishProbe(now time.Duration, l *link.Link, wallTime uint64) 
 		if st.probe.hasOtherAnswer = true; l == st.probe.links[0] || st.probe.hasNewestLinkFailed(now) {
 			st.probe.links, st.probe.isAwaited = nil, false
 		}
-		st.clock.CheckForMissedTime(now, wallTime)
+		st.clock.CheckForMissedTime(now, st.probe.beganAt, wallTime)
 		s.observeClock(now, false, resumedBy)
 		s.reportEvidence(now)
 	}

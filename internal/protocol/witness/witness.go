@@ -170,6 +170,14 @@ func (s *Service) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseRe
 	s.Wake(now)
 }
 
+// HandleDialRefused records that the peer at address has refused this device's certificate. Nothing authenticates that,
+// so it is only reported.
+func (s *Service) HandleDialRefused(address netip.AddrPort) {
+	for _, w := range s.contacts.list {
+		w.hasRefused = w.hasRefused || w.Address == address
+	}
+}
+
 // hasResponsiveLink reports whether a link other than excluded answers.
 func (s *Service) hasResponsiveLink(excluded *link.Link) bool {
 	for l := range s.config.Endpoint.Links() {

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/registration"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/protocol/system"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
@@ -587,4 +590,34 @@ func TestStationReportsAMoveWithoutTheOldWitnesses(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOneWitnessOfAListCannotInventAHandover(t *testing.T) {
+	runSystemTest(t, func(f *systemFleet) {
+		restoreImage := f.takeDiskImage(f.station)
+		f.issue("dose", plainCommand)
+		f.Run(registrationDelay)
+		f.station.host.Offline = true
+		f.enrollUnrelatedWitnesses()
+		setOffline(true, f.oldWitnesses...)
+		order := f.signList(buildWitnessList(f.newWitnesses))
+		var serials []uint32
+		for _, w := range f.oldWitnesses {
+			serials = append(serials, w.getSerial())
+		}
+		f.newWitnesses[0].filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+			if answer, _ := starts.DecodeAnswer(message.Body); message.Kind == starts.KindAnswer && answer.Token != nil {
+				answer.Token.Handovers = &registration.Handovers{OrderID: order.ID, Serials: serials, TokenSerials: serials, WasInForce: true}
+				message.Body = answer.Encode()
+			}
+			return true
+		}
+		f.publishAt(order, f.relays...)
+		f.settle()
+		f.station.host.Offline = false
+		restoreImage(f.relays...)
+		f.waitForReceipt(order, survey.StateApplied, "", f.station)
+		f.settle()
+		f.requireOutcome([]string{"dose"}, "dose: fenced")
+	})
 }

@@ -31,13 +31,15 @@ type Move struct {
 // SetMove must precede Advance.
 func (r *Registrar) SetMove(move Move) {
 	if move.Order != r.move.Order {
-		r.wasInForce = false
-		if clear(r.handedOver); !r.isConfirmed && r.phase == phaseReading {
+		if clear(r.handovers); !r.isConfirmed && r.phase == phaseReading {
 			clear(r.statuses) // A witness that is in both lists must state the handovers too.
 		}
 	}
 	r.move = move
 }
+
+// SetMembers takes all other devices of the next list. A handover is not signed, so it counts once most of them have stated it.
+func (r *Registrar) SetMembers(members [][32]byte) { r.members = members }
 
 // SetList takes the rank of the order that has named the present witnesses, or the zero rank.
 func (r *Registrar) SetList(rank record.Rank) { r.list = rank }
@@ -54,29 +56,42 @@ func (r *Registrar) buildHandoverQuestion() *Handovers {
 	return &Handovers{OrderID: r.move.Order.ID, Serials: serials[:min(len(serials), MaxHandoverCount)]}
 }
 
-func (r *Registrar) addHandovers(stated *Handovers) {
-	if stated == nil || stated.OrderID != r.move.Order.ID {
-		return
-	}
-	r.wasInForce = r.wasInForce || stated.WasInForce
-	for serial := range r.move.Witnesses {
-		if slices.Contains(stated.Serials, serial) {
-			r.handedOver[serial] = r.handedOver[serial] || slices.Contains(stated.TokenSerials, serial)
-		}
+func (r *Registrar) addHandovers(witness [32]byte, stated *Handovers) {
+	if stated != nil && stated.OrderID == r.move.Order.ID {
+		r.handovers[witness] = stated
 	}
 }
 
-// CountHandovers returns the number of present witnesses whose handover an answer of this round has stated, and whether one
-// has stated Handovers.WasInForce.
+// isStatedByMajority reports whether most members of the next list have stated handovers in this round for which isStated is true.
+func (r *Registrar) isStatedByMajority(isStated func(*Handovers) bool) bool {
+	count := 0
+	for _, member := range r.members {
+		if stated := r.handovers[member]; stated != nil && isStated(stated) {
+			count++
+		}
+	}
+	return 2*count > len(r.members)
+}
+
+// CountHandovers returns the number of present witnesses whose handover the next list has stated in this round, and whether
+// it has stated Handovers.WasInForce.
 func (r *Registrar) CountHandovers() (count int, wasInForce bool) {
-	return len(r.handedOver), r.wasInForce
+	for serial := range r.move.Witnesses {
+		if r.isStatedByMajority(func(h *Handovers) bool { return slices.Contains(h.Serials, serial) }) {
+			count++
+		}
+	}
+	return count, r.isStatedByMajority(func(h *Handovers) bool { return h.WasInForce })
 }
 
 // NeedsFence reports whether a start has yet to read majority present witnesses, directly or through their handovers.
 func (r *Registrar) NeedsFence(majority int) bool {
 	readCount := r.CountAnswers()
 	for serial, key := range r.move.Witnesses {
-		if r.handedOver[serial] && !r.HasRead(key) && !r.move.IsSuperseded {
+		hasTokens := func(h *Handovers) bool {
+			return slices.Contains(h.Serials, serial) && slices.Contains(h.TokenSerials, serial)
+		}
+		if r.isStatedByMajority(hasTokens) && !r.HasRead(key) && !r.move.IsSuperseded {
 			readCount++
 		}
 	}

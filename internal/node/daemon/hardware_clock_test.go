@@ -95,8 +95,10 @@ func TestCoreReadsItsKeysFromTheKernel(t *testing.T) {
 	t.Parallel()
 	station := enrollPeer(t, 1)
 	station.NewCore = func(now time.Duration, config peer.Config) (*peer.Peer, error) {
-		if source := config.KeySource; source != (kernelRandomSource{}) || source.Uint64() == source.Uint64() {
-			t.Errorf("KeySource is %T, expected a kernelRandomSource that never repeats", source)
+		if config.KeySource != (kernelRandomSource{}) {
+			t.Errorf("KeySource is %T, expected a kernelRandomSource", config.KeySource)
+		} else if first, second := config.KeySource.Uint64(), config.KeySource.Uint64(); first == second {
+			t.Errorf("KeySource has returned %d twice", first)
 		}
 		return peer.New(now, config)
 	}

@@ -40,7 +40,7 @@ func TestCoverageRecallsThatAWipedStationHadAppliedACommand(t *testing.T) {
 	}
 	requireSuccess(t, station.Stop())
 	c.restartFirstPeer()
-	c.requireCoverage(1, `skipped \(fenced\) at 20[^;]*; it had reported applied at 20.*, not answering now`, "--wait", "--targeted", "--timeout", "1s", id)
+	c.requireCoverage(1, `uncertain \(fenced, but may have run: record lost\) at 20[^;]*; it had reported applied at 20.*, not answering now`, "--wait", "--targeted", "--timeout", "1s", id)
 }
 
 func TestCoverageReportsDamageToTheSavedResults(t *testing.T) {

@@ -59,9 +59,9 @@ func TestCoverageKeepsTheResultOfAStationThatWentOffline(t *testing.T) {
 	c.requireCoverage(0, "station-4 4 west applied 1 (ALARM|REGION)", "--applied", "--targeted", id)
 	c.wipePeer(station)
 	requireSuccess(t, station.Start(newContext(t, liveDeadline)))
-	c.requireCoverage(1, "skipped 1 .*fenced.* NOTE fenced: .*Check the equipment", "--wait", "--targeted", id)
+	c.requireCoverage(1, "uncertain 1 .*fenced.* NOTE fenced, but may have run: .*Check the equipment", "--wait", "--targeted", id)
 	requireSuccess(t, station.Stop())
-	c.requireCoverage(1, `skipped \(fenced\) at 20.*, not answering now`, "--wait", "--targeted", "--timeout", "1s", id)
+	c.requireCoverage(1, `uncertain \(fenced, but may have run: record lost\) at 20.*, not answering now`, "--wait", "--targeted", "--timeout", "1s", id)
 }
 
 func TestCoverageIsNeverRefusedBesideTheDashboard(t *testing.T) {

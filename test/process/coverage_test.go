@@ -146,7 +146,9 @@ func TestCoverageOfWipedStationWithoutConsumer(t *testing.T) {
 	requireSuccess(t, station.Start(ctx))
 	c.waitForConvergence(catchUpDeadline)
 	for expected, orders := range map[string][]credentials.Order{
-		"skipped: fenced": {command}, "skipped: superseded": {superseded}, "stored: no consumer": {superseded, current},
+		"uncertain: fenced, but may have run: record lost":     {command},
+		"uncertain: superseded, but may have run: record lost": {superseded},
+		"stored: no consumer":                                  {superseded, current},
 	} {
 		options := coverage.Options{AwaitsConsumers: true}
 		for _, order := range orders {

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -200,7 +201,20 @@ func (d *Daemon) appendOrders(writes []orderset.Write) error {
 		orders[index].IsAwaited = !orders[index].Published // The core takes a pruned order from a neighbor only on request.
 	}
 	entries, err := d.store.Append(d.writer.knownTime.Load().correctTime(d.options.Now()), orders)
+	var storedIDs []record.OrderID
+	if errors.Is(err, store.ErrRetiredUnreadable) { // An old order must not hold back the others of its batch.
+		ids = slices.DeleteFunc(ids, func(id record.OrderID) bool {
+			_, isStored := d.store.FindEntry(id)
+			if isStored {
+				storedIDs = append(storedIDs, id)
+			}
+			return isStored
+		})
+	}
 	d.Call(func(now time.Duration, core *peer.Peer) {
+		if len(storedIDs) > 0 {
+			core.HandleOrdersWritten(now, storedIDs, nil)
+		}
 		core.HandleOrdersWritten(now, ids, markDiskError(err))
 		d.log.HandleAppendReported()
 	})

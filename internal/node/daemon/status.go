@@ -157,8 +157,9 @@ func listProblems(core *peer.Status, storage store.Status) []client.Problem {
 			"if this recurs, replace the disk", storage.DamagedCount)
 	}
 	if storage.LostRetiredCount > 0 {
-		add(client.ProblemLogDamaged, "the file log/retired lacks %d records, so their cursors are refused and no export can list them; "+
-			"stop the daemon and restore that file from a backup, or accept the loss by extending it with zeros to %d bytes", storage.LostRetiredCount, storage.RetiredBytes)
+		add(client.ProblemLogDamaged, "the file log/retired has %d missing or damaged records, so their cursors are refused and no export can list them; "+
+			"stop the daemon and restore that file from a backup, or accept the loss by extending it with zeros to %d bytes, "+
+			"after emptying it if it has that size", storage.LostRetiredCount, storage.RetiredBytes)
 	}
 	if storage.IsCapUnmet {
 		add(client.ProblemDiskCapExceeded, "the log takes %d bytes, more than storage.max_mib, because it keeps the IDs of %d pruned orders and "+

@@ -109,7 +109,8 @@ func (s *Store) appendRecords(records []pendingRecord) ([]Entry, error) {
 		return nil, ErrNotWritable
 	}
 	var delivered []Entry
-	for records = s.assignSequences(records); len(records) > 0; {
+	records, retiredErr := s.assignSequences(records)
+	for len(records) > 0 {
 		count := s.countFittingRecords(records)
 		entries, err := s.appendToSegment(records[:count])
 		if err != nil {
@@ -117,7 +118,7 @@ func (s *Store) appendRecords(records []pendingRecord) ([]Entry, error) {
 		}
 		delivered, records = append(delivered, entries...), records[count:]
 	}
-	return delivered, nil
+	return delivered, retiredErr
 }
 
 // countFittingRecords returns how many of records go into the next segment. A segment is pruned as a whole,
@@ -194,10 +195,12 @@ func (s *Store) commitRecords(summary *segment, records []pendingRecord, addedIn
 
 // assignSequences returns the records that must be written: new orders, with
 // the next sequence numbers, and repairs, with the identity of their entry.
-func (s *Store) assignSequences(records []pendingRecord) []pendingRecord {
+// With an error, it omits the records that may belong to a retired entry.
+func (s *Store) assignSequences(records []pendingRecord) ([]pendingRecord, error) {
 	selected := records[:0]
 	batchIDs := make(map[record.OrderID]bool, len(records))
-	lastSequence, retired := s.LastSequence(), s.findRetired(records)
+	lastSequence := s.LastSequence()
+	retired, retiredErr := s.findRetired(records)
 	for _, pending := range records {
 		if batchIDs[pending.id] {
 			continue
@@ -206,6 +209,8 @@ func (s *Store) assignSequences(records []pendingRecord) []pendingRecord {
 		sequence := s.findSequence(pending.id)
 		if original, isRetired := retired[pending.id]; isRetired {
 			sequence, pending.startID, pending.deliveredAt = original.Sequence, original.startID, original.DeliveredAt
+		} else if retiredErr != nil && s.mayBeRetired(&pending) {
+			continue
 		} else if sequence == 0 {
 			lastSequence++
 			sequence, pending.startID = lastSequence, s.startID
@@ -220,7 +225,7 @@ func (s *Store) assignSequences(records []pendingRecord) []pendingRecord {
 		pending.entryNumber = s.numbering.findEntryNumber(sequence)
 		selected = append(selected, pending)
 	}
-	return selected
+	return selected, retiredErr
 }
 
 // writeRecords sets the records' locations, writes them and syncs.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -176,7 +177,7 @@ func (s *Store) loadLastSegment(summary *segment, markers *markerListing) (recor
 	_, birthTime := s.statFile(s.buildSegmentPath(summary.number, dataExtension))
 	recordedBirthTime := contents.findBirthTime()
 	isCopy := birthTime != recordedBirthTime && birthTime != 0 && recordedBirthTime != 0
-	isIntact := contents.second.hasHeader && contents.second.readError == nil && endOffset <= len(data)
+	isIntact := contents.second.hasHeader && contents.second.readError == nil && endOffset <= len(data) && !errors.Is(err, errUnreadRecords)
 	if !isCopy && isIntact && !s.config.ReadOnly {
 		if s.active, err = s.openSegmentFiles(summary.number, 0); err != nil {
 			s.config.Logger.Warn("cannot open the last segment; the next append starts a new one", "error", err)
@@ -224,6 +225,9 @@ func (s *Store) commitTail(number uint32, dataFile *segmentFile, syncedOffset, e
 	size := endOffset
 	if dataFile.readError != nil { // What could not be read may be intact.
 		size = len(data)
+		if !dataFile.hasHeader {
+			syncedOffset = max(syncedOffset, fileHeaderSize)
+		}
 	} else if endOffset < len(data) {
 		s.config.Logger.Info("removing an interrupted append from the log", "path", path, "byte_count", len(data)-endOffset)
 	}

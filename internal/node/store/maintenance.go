@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -28,9 +29,11 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int) error {
 			sleep = 0
 		}
 	}
+	firstErr := s.scrubRetired()
 	for index := 0; ctx.Err() == nil; index++ {
-		if hasNext, err := s.scrubIndex(index); err != nil || !hasNext {
-			return err
+		hasNext, err := s.scrubIndex(index)
+		if firstErr = cmp.Or(firstErr, err); !hasNext { // One unreadable segment must not keep the later ones unchecked.
+			return firstErr
 		}
 	}
 	return ctx.Err()

@@ -1,6 +1,11 @@
 package store
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
 	"iter"
 	"os"
 	"path/filepath"
@@ -33,10 +38,14 @@ func computeRetiredChecksum(encoded []byte, sequence uint64) uint16 {
 	return uint16(computeChecksum(encoded[:retiredRecordSize-2])) ^ uint16(sequence)
 }
 
+func isRetiredRecordIntact(encoded []byte, sequence uint64) bool {
+	return byteOrder.Uint16(encoded[retiredRecordSize-2:]) == computeRetiredChecksum(encoded, sequence)
+}
+
 // decodeRetiredRecord returns only the sequence number for a damaged record.
 func decodeRetiredRecord(encoded []byte, sequence uint64) Entry {
 	entry := Entry{Sequence: sequence, State: StateLost}
-	if byteOrder.Uint16(encoded[retiredRecordSize-2:]) == computeRetiredChecksum(encoded, sequence) {
+	if isRetiredRecordIntact(encoded, sequence) {
 		copy(entry.ID[:], encoded[:RetiredIDSize])
 		fields := encoded[RetiredIDSize+copy(entry.retiredTag[:], encoded[RetiredIDSize:]):]
 		entry.startID, entry.DeliveredAt = byteOrder.Uint32(fields), int64(byteOrder.Uint64(fields[4:]))>>16
@@ -76,42 +85,77 @@ func (s *Store) CountRetired() uint64 {
 // DeliveredAt and RetiredIDSize bytes of its ID, or only its sequence number if its record is unreadable.
 func (s *Store) ReadRetired(first uint64) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		buffer, unread := make([]byte, retiredBufferSize), []byte(nil)
-		for sequence, last := first, s.CountRetired(); sequence <= last; sequence, unread = sequence+1, unread[retiredRecordSize:] {
-			if len(unread) == 0 {
-				unread = buffer[:min(last-sequence+1, retiredBufferSize/retiredRecordSize)*retiredRecordSize]
-				clear(unread)
-				err := useFile(s.config.FileSystem, s.buildRetiredPath(), os.O_RDONLY, func(file File) error {
-					_, err := file.ReadAt(unread, int64(sequence-1)*retiredRecordSize)
-					return err
-				})
-				if err != nil {
-					s.config.Logger.Warn("cannot read the records of retired entries", "sequence", sequence, "error", err)
-				}
-			}
-			if !yield(decodeRetiredRecord(unread, sequence)) {
-				return
-			}
+		err := s.scanRetired(first, func(sequence uint64, encoded []byte) bool { return yield(decodeRetiredRecord(encoded, sequence)) })
+		if err != nil {
+			s.config.Logger.Warn("cannot read the records of retired entries", "error", err)
 		}
 	}
 }
 
-// findRetired returns the retired entries of those records that the table lacks. It reads the whole file if one
-// is old enough, as a head is that the device has begun to need.
-func (s *Store) findRetired(records []pendingRecord) map[record.OrderID]Entry {
+// scanRetired passes each record to visit until that returns false. A record that the file lacks or that cannot be read is zero.
+// It returns the first failure of a read, which says nothing about the records.
+func (s *Store) scanRetired(first uint64, visit func(sequence uint64, encoded []byte) bool) (firstErr error) {
+	buffer, unread := make([]byte, retiredBufferSize), []byte(nil)
+	for sequence, last := first, s.CountRetired(); sequence <= last; sequence, unread = sequence+1, unread[retiredRecordSize:] {
+		if len(unread) == 0 {
+			unread = buffer[:min(last-sequence+1, retiredBufferSize/retiredRecordSize)*retiredRecordSize]
+			clear(unread)
+			err := useFile(s.config.FileSystem, s.buildRetiredPath(), os.O_RDONLY, func(file File) error {
+				_, err := file.ReadAt(unread, int64(sequence-1)*retiredRecordSize)
+				return err
+			})
+			if !errors.Is(err, io.EOF) && !errors.Is(err, fs.ErrNotExist) {
+				firstErr = cmp.Or(firstErr, err)
+			}
+		}
+		if !visit(sequence, unread[:retiredRecordSize]) {
+			break
+		}
+	}
+	return firstErr
+}
+
+// scrubRetired adds the damaged records to Status.LostRetiredCount. One that an operator has set to zeros is an accepted loss.
+func (s *Store) scrubRetired() error {
+	var damagedCount uint64
+	err := s.scanRetired(1, func(sequence uint64, encoded []byte) bool {
+		if !isRetiredRecordIntact(encoded, sequence) && [retiredRecordSize]byte(encoded) != [retiredRecordSize]byte{} {
+			damagedCount++
+		}
+		return true
+	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.damagedRetiredCount = damagedCount
+	return err
+}
+
+// mayBeRetired reports whether the table lacks an order that is old enough, as a head is that the device has begun to need.
+func (s *Store) mayBeRetired(pending *pendingRecord) bool {
+	return pending.issuedAt <= s.retiredIssuedAt && s.findSequence(pending.id) == 0
+}
+
+// findRetired returns the retired entries of records. It reads the whole file if mayBeRetired holds for one.
+// With an error, any such record that the result lacks may be retired too.
+func (s *Store) findRetired(records []pendingRecord) (map[record.OrderID]Entry, error) {
 	ids, entries := map[[RetiredIDSize]byte]record.OrderID{}, map[record.OrderID]Entry{}
 	for index := range records {
-		if id := records[index].id; records[index].issuedAt <= s.retiredIssuedAt && s.findSequence(id) == 0 {
+		if id := records[index].id; s.mayBeRetired(&records[index]) {
 			ids[[RetiredIDSize]byte(id[:])] = id
 		}
 	}
 	if len(ids) == 0 {
-		return nil
+		return nil, nil
 	}
-	for entry := range s.ReadRetired(1) {
+	err := s.scanRetired(1, func(sequence uint64, encoded []byte) bool {
+		entry := decodeRetiredRecord(encoded, sequence)
 		if id, isSought := ids[[RetiredIDSize]byte(entry.ID[:])]; isSought {
 			entries[id] = entry
 		}
+		return true
+	})
+	if err != nil && len(entries) < len(ids) {
+		return entries, fmt.Errorf("%w: %w; if this lasts, restore or delete %s", ErrRetiredUnreadable, err, s.buildRetiredPath())
 	}
-	return entries
+	return entries, nil
 }

@@ -21,6 +21,8 @@ const (
 	prunedExtension = ".pruned"
 )
 
+var errUnreadRecords = errors.New("some record headers are unreadable in both copies")
+
 // segment summarizes one segment's files.
 type segment struct {
 	number         uint32
@@ -211,15 +213,41 @@ func (c *segmentContents) findBirthTime() int64 {
 	return c.index.header.birthTime
 }
 
+// checkAllRecordsRead returns a read error unless the records have no gap and reach the end of each file that failed.
+// What could not be read may be intact, so only such records may replace a file.
+func (c *segmentContents) checkAllRecordsRead(isPruned bool) error {
+	readError := errors.Join(c.index.readError, c.second.readError)
+	if readError == nil {
+		return nil
+	}
+	dataSize, indexSize := fileHeaderSize, fileHeaderSize
+	for index := range c.records {
+		if int(c.records[index].offset) != dataSize {
+			return fmt.Errorf("%w: %w", errUnreadRecords, readError)
+		}
+		dataSize, indexSize = c.records[index].endOffset(), indexSize+c.records[index].headerSize()
+	}
+	secondSize := dataSize
+	if isPruned {
+		secondSize = indexSize
+	}
+	isReadToEnd := func(file *segmentFile, size int) bool { return file.readError == nil || size >= len(file.contents) }
+	if !c.index.hasHeader && !c.second.hasHeader || !isReadToEnd(&c.index, indexSize) || !isReadToEnd(&c.second, secondSize) {
+		return fmt.Errorf("%w: %w", errUnreadRecords, readError)
+	}
+	return nil
+}
+
 // restoreRedundancy rewrites the index, and the copy in a pruned segment,
 // where they differ from the merged contents. It returns the index size.
+// It writes nothing if a read error may hide a record.
 func (s *Store) restoreRedundancy(summary segment, contents *segmentContents) (int, error) {
 	encoded := s.encodeIndex(contents)
 	if s.config.ReadOnly {
 		return len(encoded), nil
 	}
-	var err error
-	if !bytes.Equal(encoded, contents.index.contents) {
+	err := contents.checkAllRecordsRead(summary.pruned)
+	if err == nil && !bytes.Equal(encoded, contents.index.contents) {
 		err = replaceFile(s.config.FileSystem, s.buildSegmentPath(summary.number, indexExtension), encoded)
 	}
 	if err == nil && summary.pruned && !bytes.Equal(encoded, contents.second.contents) {

@@ -34,6 +34,7 @@ var (
 	ErrBranchUnknown      = errors.New("the record of a pin or a fork is lost")
 	ErrInvalidCursor      = errors.New("invalid cursor")
 	ErrCursorMismatch     = errors.New("the cursor is from another log, or the disk was wiped or restored")
+	ErrRetiredUnreadable  = errors.New("cannot tell whether an old order was delivered before, so it is not stored")
 	ErrNotWritable        = errors.New("the store is closed or read-only")
 )
 
@@ -128,6 +129,7 @@ type Store struct {
 	stateCounts           [StateLost + 1]int // of entries, with those in numbering; the count for StateStored is unused
 	criticalStates        map[string]bool    // the names of those on disk; changed under stateMutex too
 	isCapUnmet            bool
+	damagedRetiredCount   uint64
 	epochError            error
 	appendError           error
 	stateErrors           map[string]error
@@ -143,7 +145,8 @@ type Status struct {
 	DamagedCount int
 	PrunedCount  int
 	LostCount    int
-	// LostRetiredCount is the number of records that the end of the file of retired entries lacked at the start.
+	// LostRetiredCount is the number of records that the end of the file of retired entries lacked at the start,
+	// or that the latest Scrub has found damaged.
 	LostRetiredCount uint64
 	RetiredBytes     int64 // the size that it should have
 	DiskBytes        int64 // of the log
@@ -202,19 +205,20 @@ func (s *Store) prepareDirectory() error {
 	if s.config.ReadOnly {
 		return nil
 	}
-	fileSystem := s.config.FileSystem
-	if err := fileSystem.MakeDirectory(s.config.Directory); err != nil {
-		return err
-	}
-	lock, err := fileSystem.LockFile(filepath.Join(s.config.Directory, LockFileName))
-	if errors.Is(err, ErrLocked) {
-		return fmt.Errorf("%w; stop that process or use another directory", err)
+	lock, err := s.lockDirectory()
+	if IsDiskFault(err) && s.isUnused() { // The store is empty, and saveEpoch takes the lock before any other write.
+		deferred := new(deferredLock)
+		lock, s.epochWrites = deferred, append(s.epochWrites, func() error { return s.takeDeferredLock(deferred) })
 	} else if err != nil {
 		return err
 	}
 	s.lock, s.journal.isWritable = lock, true
 	if err := s.finishStateDirectoryReplacement(); err != nil {
 		return err
+	}
+	if len(s.epochWrites) > 0 {
+		s.epochWrites = append(s.epochWrites, s.syncDirectories)
+		return nil
 	}
 	_, err = s.writeOrDefer(s.syncDirectories)
 	return err
@@ -261,7 +265,7 @@ func (s *Store) Status() Status {
 		DamagedCount:          s.stateCounts[StateDamaged],
 		PrunedCount:           s.stateCounts[StatePruned],
 		LostCount:             s.stateCounts[StateLost],
-		LostRetiredCount:      s.lostRetiredCount,
+		LostRetiredCount:      s.lostRetiredCount + s.damagedRetiredCount,
 		StateWriteStartedAt:   s.stateWriteStartedAt,
 		IsCapUnmet:            s.isCapUnmet,
 		WriteError:            cmp.Or(s.appendError, s.epochError, s.journalError),

@@ -32,7 +32,7 @@ type Consumers struct {
 	isClosed   bool
 	observers  map[string]*observer
 	activities map[string]*activity
-	// deletedNames has the consumers that were deleted since the start. Any other missing one was lost with the store.
+	// deletedNames has the consumers that were deleted since the start. It ends their epochs of any disk.
 	deletedNames map[string]bool
 }
 
@@ -136,15 +136,15 @@ func (c *Consumers) awaitConsumer(name string, epoch uint64, start func(time.Dur
 			return
 		}
 		refusal, _ := errors.AsType[*client.Error](convertError(err))
-		refusal.Reopen = epoch != 0 && !c.deletedNames[name] && !c.wasOpenedAfter(core, name, epoch)
+		refusal.Reopen = epoch != 0 && !c.deletedNames[name] && !c.hasEndedEpoch(core, name, epoch)
 		finish(refusal)
 	})
 }
 
-// wasOpenedAfter reports whether another process has replaced the one with epoch. Otherwise the store has lost that epoch.
-func (c *Consumers) wasOpenedAfter(core *peer.Peer, name string, epoch uint64) bool {
-	_, presentEpoch, err := core.Actuators().GetOptions(name)
-	return err == nil && (presentEpoch > epoch || c.getActivity(name).isOpenedSinceStart)
+// hasEndedEpoch reports whether another process or a deletion has ended epoch. Otherwise the store has lost it.
+func (c *Consumers) hasEndedEpoch(core *peer.Peer, name string, epoch uint64) bool {
+	_, _, err := core.Actuators().GetOptions(name)
+	return core.Actuators().HasEndedEpoch(name, epoch) || err == nil && c.getActivity(name).isOpenedSinceStart
 }
 
 // Open creates a consumer, or replaces the options of an existing one, and starts a new epoch.

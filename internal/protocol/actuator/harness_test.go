@@ -23,10 +23,11 @@ var errDisk = errors.New("disk failure")
 // testDevice is a Device with exact clocks, and a driver whose journal syncs only in syncJournal.
 type testDevice struct {
 	*Set
-	t        testing.TB
-	now      time.Duration
-	targets  []string
-	logEpoch uint64
+	t          testing.TB
+	now        time.Duration
+	targets    []string
+	logEpoch   uint64
+	isReissued bool
 	// evidence lacks the times, which GetEvidence adds.
 	evidence      decision.Evidence
 	isTimeUnknown bool
@@ -155,7 +156,8 @@ func (d *testDevice) restart() {
 	var err error
 	if d.Set, err = New(d.now, Config{
 		Device: d, Targets: d.targets, Journal: d.disk, LogEpoch: d.logEpoch, IsInHistory: d.isInHistory,
-		OnChanged: func() { d.wakeCount++ }, OnWitnessesAwaited: func(time.Duration) {},
+		IsCertificateReissued: d.isReissued,
+		OnChanged:             func() { d.wakeCount++ }, OnWitnessesAwaited: func(time.Duration) {},
 		OnFloorRaised: register, OnCommandHandedOut: register,
 		OnBodyAwaited: func(id record.OrderID) { d.awaitedID = id },
 		WriteJournal: func(onSynced func(time.Duration, error), writes ...wire.JournalWrite) {

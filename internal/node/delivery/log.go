@@ -133,7 +133,14 @@ func (l *Log) WaitForEntry(ctx context.Context, afterSequence uint64) bool {
 func (l *Log) ReadCurrentOrders(subjectPatterns []string) (iter.Seq[client.Order], error) {
 	var orders []actuator.Order
 	reportedSequence := l.reportedSequence.Load()
-	l.inspectCore(func(_ time.Duration, core Core) { orders = core.Actuators().ListCurrentOrders(subjectPatterns) })
+	var evidence decision.Evidence
+	l.inspectCore(func(now time.Duration, core Core) {
+		orders, evidence = core.Actuators().ListCurrentOrders(subjectPatterns), core.GetEvidence(now)
+	})
+	if evidence.IsJoining() {
+		return nil, client.NewError(client.CodeUnavailable,
+			"this peer has joined a group, and its witnesses have yet to supply that group's current orders; see 'quorumcast status'")
+	}
 	var entries []store.Entry
 	for _, order := range orders {
 		entry, isStored := l.store.FindEntry(order.Rank.ID)

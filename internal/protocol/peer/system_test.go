@@ -360,13 +360,14 @@ func TestStartWaitsABoundedTimeForTheBodyOfAKnownCertificate(t *testing.T) {
 		expectedActions []string
 	}{
 		"within the timeout": {decision.LowerOrderTimeout / 2, nil},
-		"after the timeout":  {2 * decision.LowerOrderTimeout, []string{"open north"}},
+		"after the timeout":  {2 * decision.LowerOrderTimeout, []string{"pump on"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSystemTest(t, func(f *systemFleet) {
 				f.station.actuator.isPaused = true
 				f.restartAsEnrolled()
 				f.issue("open north", record.Header{TargetGroups: []string{"north"}})
+				f.issue("pump on", record.Header{Subject: "pump"})
 				setOffline(true, append(f.oldWitnesses, f.station)...)
 				order := f.spread(f.signCertificate(f.issueCertificate("south")))
 				disk := newDelayedDisk(f.station, rand.New(f.random))

@@ -10,8 +10,8 @@ type deletedName struct {
 
 // recordDeletedName keeps the latest MaxCount deletions.
 func (s *Set) recordDeletedName(a *actuator) {
-	names := slices.DeleteFunc(s.deletedNames, func(deleted deletedName) bool { return deleted.Name == a.name })
-	s.deletedNames = append(names[max(0, len(names)+1-MaxCount):], deletedName{a.name, a.Epoch})
+	s.deletedNames = slices.DeleteFunc(s.deletedNames, func(deleted deletedName) bool { return deleted.Name == a.name })
+	s.deletedNames = append(s.deletedNames[max(0, len(s.deletedNames)+1-MaxCount):], deletedName{a.name, a.Epoch})
 	s.journal.changedKeys.add(journalKey{kind: keyDeletedNames})
 }
 
@@ -21,5 +21,7 @@ func (s *Set) HasEndedEpoch(name string, epoch uint64) bool {
 	if a, err := s.findActuator(name, 0); err == nil {
 		return a.Epoch > epoch && a.LogEpoch == s.config.LogEpoch
 	}
-	return slices.ContainsFunc(s.deletedNames, func(deleted deletedName) bool { return deleted.Name == name && deleted.Epoch >= epoch })
+	return slices.ContainsFunc(s.deletedNames, func(deleted deletedName) bool {
+		return deleted.Name == name && deleted.Epoch >= epoch
+	})
 }

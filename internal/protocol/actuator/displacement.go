@@ -19,10 +19,12 @@ func (s *Set) listRivals(a *actuator) []*actuator {
 	})
 }
 
-// listAliases returns the rivals that certainly are other names of a, even if they have been served beside it.
+// listAliases returns the actuators that certainly are other names of a, even if they have been served beside it.
+// Their filters do not matter, since they may have had others.
 func (s *Set) listAliases(a *actuator) []*actuator {
-	return slices.DeleteFunc(s.listRivals(a), func(other *actuator) bool {
-		return a.Options.Equipment == "" || other.Options.Equipment != a.Options.Equipment ||
+	return slices.DeleteFunc(slices.Clone(s.actuators), func(other *actuator) bool {
+		return other == a || !a.Options.movesEquipment() || !other.Options.movesEquipment() ||
+			a.Options.Equipment == "" || other.Options.Equipment != a.Options.Equipment ||
 			!slices.Equal(other.Options.Groups, a.Options.Groups)
 	})
 }
@@ -119,10 +121,10 @@ func (s *Set) findLastHandouts(a *actuator) map[string]decision.Cursor {
 	return handouts
 }
 
-// adoptCursors fences each subject of a in which other has got a higher order, or has run the command that is due at a.
+// adoptCursors fences each subject of a in which other has got a higher order, or has run the one that a has returned.
 func (s *Set) adoptCursors(a, other *actuator) {
 	hasNoEffect := func(cursor *decision.Cursor) bool {
-		return cursor.IsCommand && (cursor.Result == decision.ResultUnstarted || cursor.Result == decision.ResultRetry)
+		return cursor.Result == decision.ResultUnstarted || cursor.IsCommand && cursor.Result == decision.ResultRetry
 	}
 	handouts := s.findLastHandouts(other)
 	for _, subject := range slices.Sorted(maps.Keys(handouts)) {

@@ -1,6 +1,7 @@
 package actuator
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -115,4 +116,56 @@ func TestFenceOfAHandoutDependsOnNoOrder(t *testing.T) {
 	if fenceTime := d.requireNext("a", "close").FenceTime; fenceTimes != [2]int64{fenceTime, fenceTime} {
 		t.Errorf("fences %v and %d, expected no change", fenceTimes, fenceTime)
 	}
+}
+
+func TestNarrowedFilterWithdrawsADueOrder(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	d.publish("gate", "open")
+	d.requireActions("a", "open")
+	d.publish("gate", "close")
+	d.open("a", Options{Subjects: []string{"valve"}})
+	d.requireActions("a")
+}
+
+func TestReceiptCallsACommandSupersededOnlyOnceItsSkipIsOnDisk(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	command := d.publish("gate", "dose", asCommand)
+	d.diskError = errDisk
+	d.publish("gate", "cancellation", asTombstone, withTargets("north"))
+	d.requireReceipt(command, survey.StatePending, "a")
+	d.diskError = nil
+	d.advance(writeRetryDelay)
+	d.requireReceipt(command, survey.StateSkipped, ReasonSuperseded)
+}
+
+func TestUnstartedSetpointEndsNoFloor(t *testing.T) {
+	for _, hasOtherConsumer := range []bool{false, true} {
+		d := newDeviceAfterGroupCommands(t, 1)
+		setpoint := d.publish("gate/0", "half", withTargets("north"))
+		d.requireNext("a", "half")
+		if d.respond("a", setpoint, ResponseUnstarted); hasOtherConsumer {
+			d.open("b", Options{})
+			d.requireActions("b", "half#2")
+			d.requireNext("a", "", "gate/0")
+		}
+		d.setGroups()
+		d.requireActions("a")
+	}
+}
+
+func TestRestoreWithANarrowerGroupUndoesNoCommand(t *testing.T) {
+	d := newTestDevice(t)
+	d.setGroups("north", "south")
+	d.open("a", Options{})
+	backup := maps.Clone(d.disk)
+	d.publish("gate", "open")
+	d.publish("gate", "close", asCommand, withTargets("north"))
+	d.requireActions("a", "open", "close")
+	d.isTimeUnknown = true
+	d.restore(backup)
+	d.MergeFloors(d.now, d.tokenNote)
+	d.open("a", Options{Groups: []string{"south"}})
+	d.isTimeUnknown = false
+	d.HandleEvidenceChanged()
+	d.requireActions("a")
 }

@@ -83,7 +83,7 @@ func (a *actuator) selectSubjects(deviceSubjects []string) []string {
 		}
 	}
 	for subject := range a.watches {
-		if !subjects.contains(subject) && a.cursors[subject] == nil {
+		if !subjects.contains(subject) && (a.cursors[subject] == nil || !MatchesSubject(a.View.Subjects, subject)) {
 			others = append(others, subject)
 		}
 	}

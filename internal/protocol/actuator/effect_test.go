@@ -99,6 +99,8 @@ func TestSkipOfAnOrderFromBeforeTheStartNeedsAConfirmedDisk(t *testing.T) {
 	d.publish("doser", "cancellation", asTombstone)
 	d.requireReceipt(earlier, survey.StateHeld, "awaits_start")
 	d.evidence.IsStartAwaited = false
+	d.HandleEvidenceChanged()
+	d.advance(0) // It writes the skip.
 	d.requireUncertainReceipt(earlier, ReasonSuperseded, survey.CauseDiskUnconfirmed)
 	d.requireReceipt(later, survey.StateSkipped, ReasonSuperseded)
 	d.evidence.IsConfirmed = true

@@ -90,7 +90,7 @@ type OrderResult struct {
 	State ReceiptState `json:"state"`
 	// Reason explains the states stored, failed, skipped, uncertain, held and pending, as far as the receipt has room.
 	Reason string `json:"reason,omitempty"`
-	// ReceivedAt is the start of the receipt's survey, plus the whole minutes until its arrival. Only SavedResults has it.
+	// ReceivedAt is the rounded arrival of the last receipt with this result, or of a later one. Only SavedResults has it.
 	ReceivedAt Timestamp `json:"received_at,omitzero"`
 	// AppliedAt is the ReceivedAt of the last receipt with ReceiptApplied, if a later one has another state. Only SavedResults has it.
 	AppliedAt Timestamp `json:"applied_at,omitzero"`

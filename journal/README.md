@@ -106,6 +106,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Drafting versions, cancelling orders, and listing those in force](drafting-versions-and-cancellation.md)
 - [Enrollment and the roster](enrollment.md)
 - [Asking what is in force](fleet-state.md)
+- [One record of results, and of what has been reported](record-of-results.md)
 - [Input files under a memory cap](input-limits.md)
 - [Order batches, device targets and the default expiry](order-batches.md)
 - [When a publication is confirmed](publish-confirmation.md)

@@ -79,7 +79,7 @@ func TestCoverageOfASilentStationThatHadAClone(t *testing.T) {
 	c.writeRoster(4, nil)
 	c.requireCoverage(1, "ALARM cloned_identity", "--wait", id)
 	requireSuccess(t, errors.Join(original.Stop(), clone.Stop()))
-	c.requireCoverage(1, "ALARM cloned_identity; stored .*not answering now.* shares its key", "--wait", "--timeout", "2s", id)
+	c.requireCoverage(1, "ALARM cloned_identity; reported stored .*not answering now.* shares its key", "--wait", "--timeout", "2s", id)
 }
 
 func TestCoverageStartsBesideLongSurveysInEverySlot(t *testing.T) {

@@ -39,7 +39,7 @@ func (c *cluster) publishToStation(peerIndex int, header record.Header) credenti
 	return c.publishOrder(c.Peers[0], c.Network.SignOrder(header, nil))
 }
 
-const silentResultPattern = `applied at 20\d\d-\d\d-\d\d \d\d:\d\d:\d\d UTC, not answering now`
+const silentResultPattern = `reported applied at 20\d\d-\d\d-\d\d \d\d:\d\d:\d\d UTC, not answering now`
 
 func TestCoverageKeepsTheResultOfAStationThatWentOffline(t *testing.T) {
 	t.Parallel()

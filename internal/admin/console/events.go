@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"path/filepath"
 	"runtime/debug"
@@ -134,6 +135,31 @@ func (l *eventLog) EmitWithState(key string, value []byte, events ...Event) erro
 	return l.commit(func(transaction *bbolt.Tx) error { return transaction.Bucket(stateBucket).Put([]byte(key), value) }, events...)
 }
 
+// EmitWithStates is EmitWithState for several values, whose keys get prefix.
+func (l *eventLog) EmitWithStates(prefix string, values map[string][]byte, events ...Event) error {
+	return l.commit(func(transaction *bbolt.Tx) error {
+		for _, key := range slices.Sorted(maps.Keys(values)) { // bbolt takes quadratic time for unsorted keys in one page.
+			if err := transaction.Bucket(stateBucket).Put([]byte(prefix+key), values[key]); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, events...)
+}
+
+// LoadStates returns the last values of EmitWithStates with prefix.
+func (l *eventLog) LoadStates(prefix string) map[string][]byte {
+	values := map[string][]byte{}
+	_ = l.database.View(func(transaction *bbolt.Tx) error { // It fails only after Close.
+		iterator := transaction.Bucket(stateBucket).Cursor()
+		for key, value := iterator.Seek([]byte(prefix)); key != nil && strings.HasPrefix(string(key), prefix); key, value = iterator.Next() {
+			values[string(key[len(prefix):])] = slices.Clone(value)
+		}
+		return nil
+	})
+	return values
+}
+
 // LoadState returns the last value of key, or nil.
 func (l *eventLog) LoadState(key string) []byte { return l.loadValue(stateBucket, key) }
 
@@ -254,6 +280,10 @@ func (s *Server) serveEvents(writer http.ResponseWriter, request *http.Request) 
 			return err
 		}
 		writer.Header().Set("Content-Type", "text/event-stream")
+		writer.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold the events until its buffer is full.
+		if !hasStarted && cursor != "" {
+			fmt.Fprintf(writer, "id: %s\n\n", cursor) // It dispatches no event, but a client that reconnects resumes from here.
+		}
 		hasStarted, _ = true, controller.SetWriteDeadline(time.Now().Add(transferTimeout))
 		if len(events) == 0 || time.Since(writtenAt) > heartbeatInterval {
 			writtenAt = time.Now()

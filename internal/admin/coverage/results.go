@@ -261,7 +261,7 @@ func (r *Result) describe() string {
 		text += " (" + r.Detail + ")"
 	}
 	if !r.EarlierReceiptAt.IsZero() {
-		text += " at " + formatTime(r.EarlierReceiptAt.Time)
+		text = "reported " + text + " at " + formatTime(r.EarlierReceiptAt.Time)
 	}
 	return r.appendAppliedAt(text)
 }

@@ -25,7 +25,7 @@ func TestSilentStationKeepsItsDatedResultUntilItAnswers(t *testing.T) {
 	s.applyUpdate(client.SurveyUpdate{Finished: true})
 	report := s.BuildReport()
 	station := report.Stations[0]
-	if station.State != StateApplied || station.Detail != "applied at 1970-01-01 00:01:20 UTC, not answering now" || !station.NeedsAttention() ||
+	if station.State != StateApplied || station.Detail != "reported applied at 1970-01-01 00:01:20 UTC, not answering now" || !station.NeedsAttention() ||
 		station.Signed != nil || station.Generation != 0 || !errors.Is(report.CheckGoal(true), ErrEarlierReceipts) {
 		t.Errorf("the station is %+v with error %v, expected a dated result and ErrEarlierReceipts", station, report.CheckGoal(true))
 	}
@@ -45,7 +45,7 @@ func TestEarlierReceiptConfirmsOnlyItsOwnOrders(t *testing.T) {
 	s := newSurvey(newTestRoster(t, 1), []client.Order{newTestOrder("a"), newTestOrder("b")}, client.Status{}, Options{})
 	s.saveResults(1, client.OrderResult{Count: 1, State: client.ReceiptApplied, ReceivedAt: savedAt}, client.OrderResult{Count: 1})
 	s.applyUpdate(client.SurveyUpdate{Finished: true})
-	report, expected := s.BuildReport(), "gate/b unconfirmed (no receipt); gate/a applied at 1970-01-01 00:01:20 UTC; not answering now"
+	report, expected := s.BuildReport(), "gate/b unconfirmed (no receipt); gate/a reported applied at 1970-01-01 00:01:20 UTC; not answering now"
 	if err := report.CheckGoal(false); report.Stations[0].Detail != expected || err == nil || errors.Is(err, ErrEarlierReceipts) {
 		t.Errorf("the station is %+v with error %v, expected %q and a missed goal", report.Stations[0], err, expected)
 	}

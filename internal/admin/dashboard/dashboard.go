@@ -27,7 +27,9 @@ const AnyPort = "127.0.0.1:0"
 const (
 	// maxSummaryNameCount limits the stations that the summary of an event names.
 	maxSummaryNameCount = 5
-	reportedUntilKey    = "results_reported_until"
+	// reportKeyPrefix precedes the keys of fleet.Options.OnChanges. Earlier releases saved only reportedUntilKey.
+	reportKeyPrefix  = "reports/"
+	reportedUntilKey = "results_reported_until"
 )
 
 //go:embed page
@@ -73,9 +75,11 @@ func Serve(ctx context.Context, options Options, onReady func(*console.Server)) 
 	}
 	(&routes{stations, peer, options.isTemporary}).addRoutes(server)
 	tracking.OnProblem = server.SetProblem
-	_ = tracking.ReportedUntil.UnmarshalText(server.LoadState(reportedUntilKey)) // It is zero at the first start.
-	tracking.OnChanges = func(changes []fleet.Change, until time.Time) error {
-		return server.EmitWithState(reportedUntilKey, []byte(until.Format(time.RFC3339Nano)), buildEvents(changes)...)
+	var reportedUntil time.Time
+	_ = reportedUntil.UnmarshalText(server.LoadState(reportedUntilKey)) // It stays zero without that key.
+	stations.RestoreReports(server.LoadStates(reportKeyPrefix), reportedUntil)
+	tracking.OnChanges = func(changes []fleet.Change, values map[string][]byte) error {
+		return server.EmitWithStates(reportKeyPrefix, values, buildEvents(changes)...)
 	}
 	var tracker sync.WaitGroup
 	defer tracker.Wait()

@@ -3,19 +3,17 @@ package fleet
 import (
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"strconv"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/coverage"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/resultrange"
 )
 
 // The methods of Fleet in this file require its mutex, except addOrder.
-
-// maxDetailCount limits the orders of one station for which a survey of orders is made. They are the newest.
-const maxDetailCount = 64
 
 // profile stands for the stations that have the same rows, apart from times and values, for the orders to every device.
 // Those are evaluated once for all of them, so the work does not grow with the product of stations and orders.
@@ -41,25 +39,21 @@ func (f *Fleet) findProfile(s *station, overlaps []string) *profile {
 	if s.state != nil {
 		stateTime = s.state.ReceivedAt.Time
 	}
-	addResult := func(number uint64, r *result) {
-		addFields(number, string(r.State)+" "+r.Reason, r.ReceivedAt.Before(stateTime), r.ReceivedAt.Before(s.common.ReceivedAt.Time))
-	}
 	addFields(uint64(f.log.countBroadcasts(stateTime)), "", s.state == nil, s.isComplete, s.isSilent, s.isRevoked, s.HasDeviceKey())
-	addFields(uint64(f.log.countBroadcasts(stateTime.Add(-minAbsence))), "")
-	broadcastCount, _ := slices.BinarySearch(f.log.broadcastSequences, s.commonSequence+1)
-	addResult(uint64(broadcastCount), &s.common)
+	addFields(uint64(f.log.countBroadcasts(stateTime.Add(-f.absence))), "")
+	broadcastCount, _ := slices.BinarySearch(f.log.broadcastSequences, s.logSequence+1)
+	addFields(uint64(broadcastCount), "")
+	addFields(uint64(len(overlaps)), "")
 	for _, subject := range overlaps {
 		addFields(0, subject)
 	}
-	for _, prefix := range slices.Sorted(maps.Keys(s.results)) {
-		if o := f.log.byPrefix[prefix]; o == nil || len(o.TargetGroups) == 0 { // The order of a receipt may be on its way.
-			addResult(prefix, new(s.results[prefix]))
-		}
-	}
+	key = s.results.Select(f.log.broadcastIndexes).Transform(func(result resultrange.Result) resultrange.Result {
+		return resultrange.Result{Value: result.Value, ReceivedAt: int64(countIf(result.ReceivedAt < stateTime.UnixMilli()))}
+	}).Encode(key)
 	found := f.profiles[string(key)]
 	if found == nil {
 		found = &profile{sample: *s, overlaps: overlaps}
-		found.sample.results, found.sample.profile, f.profiles[string(key)] = maps.Clone(s.results), nil, found
+		found.sample.profile, f.profiles[string(key)] = nil, found
 	}
 	return found
 }
@@ -84,6 +78,8 @@ func (f *Fleet) flushProfiles() {
 func (s *station) countRows(rows []row, stationCount int) {
 	for index := range rows {
 		r := &rows[index]
+		r.openCount += stationCount * countIf(r.needsAttention())
+		r.failedCount += stationCount * countIf(r.needsAttention() && r.state.IsFailure())
 		if r.counts.AddStations(r.state, s.isSilent && !r.asOf.IsZero(), stationCount); r.isHead {
 			r.headCount += stationCount
 			r.followedCount += stationCount * countIf(r.isFollowed)
@@ -92,16 +88,14 @@ func (s *station) countRows(rows []row, stationCount int) {
 	}
 }
 
-// countStation adds s to the counts if sign is 1, and removes it if sign is -1. It returns the rows outside its profile.
-func (f *Fleet) countStation(s *station, sign int) []row {
+// countStation adds s to the counts if sign is 1, and removes it if sign is -1.
+func (f *Fleet) countStation(s *station, sign int) {
 	orders, overlaps := f.log.listOwnOrders(s)
 	if s.summary = nil; sign > 0 {
 		s.profile = f.findProfile(s, overlaps)
 	}
-	rows := s.evaluateOrders(orders)
-	s.countRows(rows, sign)
+	s.countRows(s.evaluateOrders(orders), sign)
 	s.profile.stationCount += sign
-	return rows
 }
 
 func (f *Fleet) setFlags(o *order) {
@@ -111,40 +105,27 @@ func (f *Fleet) setFlags(o *order) {
 
 // recount must follow each change other than by addOrder and updateStation.
 func (f *Fleet) recount() {
-	f.profiles = map[string]*profile{}
+	f.profiles, f.log.broadcastIndexes = map[string]*profile{}, nil
 	for _, o := range f.log.byPrefix {
-		o.counts, o.headCount, o.followedCount, o.noConsumerCount = coverage.Counts{}, 0, 0, 0
+		o.counts, o.headCount, o.followedCount, o.noConsumerCount, o.openCount, o.failedCount = coverage.Counts{}, 0, 0, 0, 0, 0
+		if o.index = f.indexes.byPrefix[o.prefix]; o.index != 0 && len(o.TargetGroups) == 0 {
+			f.log.broadcastIndexes = append(f.log.broadcastIndexes, o.index)
+		}
 		f.setFlags(o)
 	}
+	slices.Sort(f.log.broadcastIndexes)
 	for _, s := range f.stations {
-		s.resolveHeads(&f.log)
 		f.countStation(s, 1)
+		f.markUnreported(s)
 	}
 }
 
-// updateStation keeps the counts in step with modify, and records the results that it changes.
+// updateStation keeps the counts in step with modify.
 func (f *Fleet) updateStation(s *station, modify func()) {
-	before, previous := f.countStation(s, -1), s.profile
+	f.countStation(s, -1)
 	modify()
-	for _, key := range listChanges(before, f.countStation(s, 1)) {
-		f.recordChange(key, s)
-	}
-	if previous != s.profile {
-		f.recordChange(changeKey{kind: ChangeResult, from: previous, to: s.profile}, s)
-	}
-}
-
-// listChanges takes rows of the same orders. The first result of an old order is news only if it needs attention.
-func listChanges(before, after []row) (keys []changeKey) {
-	for index, r := range after {
-		if r.state != before[index].state && r.isResult() && (!r.isOld || r.state.NeedsAttention() || !before[index].asOf.IsZero()) {
-			keys = append(keys, changeKey{kind: ChangeResult, order: r.order, state: r.state, detail: r.detail})
-		}
-		if fault := r.getFault(); fault != "" && fault != before[index].getFault() {
-			keys = append(keys, changeKey{kind: ChangeFault, order: r.order, detail: fault})
-		}
-	}
-	return keys
+	f.countStation(s, 1)
+	f.markUnreported(s)
 }
 
 // addOrder follows readLog.
@@ -154,13 +135,19 @@ func (f *Fleet) addOrder(delivered client.Order) {
 	f.flushProfiles()
 	added, isBroadcast := newOrder(delivered), len(delivered.TargetGroups) == 0
 	f.setFlags(added)
-	surplus := f.log.selectSurplus(added)
-	// The profiles take care of the other targeted stations.
+	added.index = f.indexes.byPrefix[added.prefix]
+	surplus := f.log.selectSurplus(added, (*order).needsAttention)
+	// The profiles take care of the other targeted stations, unless a result has preceded the order.
 	var recounted []*station
+	areProfilesValid := !isBroadcast || added.index == 0 || f.log.addBroadcastIndex(added.index)
 	for _, index := range f.roster.ListTargeted(delivered.TargetGroups) {
 		s := f.stations[index]
+		if !s.results.Find(added.index).IsZero() {
+			areProfilesValid = areProfilesValid && !isBroadcast
+			f.markUnreported(s)
+		}
 		isOwnSubject := func(target string) bool { return len(f.log.byTarget[target][added.Subject]) > 0 }
-		if s.summary = nil; !isBroadcast || s.awaitsOrder(added) || slices.ContainsFunc(s.targets, isOwnSubject) {
+		if s.summary = nil; !isBroadcast || slices.ContainsFunc(s.targets, isOwnSubject) {
 			recounted = append(recounted, s)
 			f.countStation(s, -1)
 		}
@@ -177,10 +164,10 @@ func (f *Fleet) addOrder(delivered client.Order) {
 	f.log.insertOrder(added, surplus)
 	countProfiles(1)
 	for _, s := range recounted {
-		if s.awaitsOrder(added) {
-			s.resolveHeads(&f.log)
-		}
 		f.countStation(s, 1)
+	}
+	if !areProfilesValid {
+		f.recount()
 	}
 	f.scheduleTargeted(added)
 }
@@ -196,8 +183,24 @@ type tally struct {
 	faulty *order
 	// mayChange means that a later receipt may state another result.
 	lacksConsumer, needsRanks, mayChange bool
-	// details has the newest orders whose results only a survey of orders can tell.
-	details []*order
+	// details has orders whose results only a survey of orders can tell. hasOpenDetail means that no successor stands for one of them.
+	details       []detail
+	hasOpenDetail bool
+}
+
+// detail is an order for a survey of orders.
+type detail struct {
+	*order
+	// hasResult means that the survey would only renew a result.
+	hasResult, isExcused bool
+}
+
+// selectFirstDetails returns those for one survey, the most important first. It sorts details.
+func selectFirstDetails(details []detail) []detail {
+	slices.SortFunc(details, func(a, b detail) int {
+		return cmp.Or(countIf(a.isExcused)-countIf(b.isExcused), countIf(a.hasResult)-countIf(b.hasResult), cmp.Compare(b.Sequence, a.Sequence))
+	})
+	return slices.Clone(details[:min(len(details), survey.MaxOrderCount)])
 }
 
 func (t *tally) addWorst(o *order, state coverage.State) {
@@ -206,13 +209,15 @@ func (t *tally) addWorst(o *order, state coverage.State) {
 	}
 }
 
-// addRows does not modify the array of t.details.
-func (t *tally) addRows(s *station, rows []row) {
-	t.details = slices.Clip(t.details)
-	previousCount := len(t.details)
+// addRows replaces t.details by those of rows. absence is that of needsDetail.
+func (t *tally) addRows(s *station, rows []row, absence time.Duration) {
+	t.details = nil
 	for index := range rows {
 		r := &rows[index]
-		if r.isEnded || !r.isHead && !r.state.NeedsAttention() {
+		if !r.isEnded && s.needsDetail(r, absence) {
+			t.details, t.hasOpenDetail = append(t.details, detail{r.order, r.isResult(), r.isExcused}), t.hasOpenDetail || !r.isExcused
+		}
+		if r.isEnded || !r.isHead && !r.needsAttention() {
 			continue
 		}
 		if t.addWorst(r.order, r.state); r.getFault() != "" && !slices.Contains(t.faults, r.detail) {
@@ -221,14 +226,9 @@ func (t *tally) addRows(s *station, rows []row) {
 		t.headCount += countIf(r.isHead && !r.Tombstone)
 		t.lacksConsumer, t.needsRanks = t.lacksConsumer || r.lacksConsumer(), t.needsRanks || coverage.NeedsRanks(&r.Order)
 		isUnreported := r.state == coverage.StateStored && !r.isOld && (r.detail != client.ReasonNoConsumer || r.lacksConsumer())
-		if t.mayChange = t.mayChange || r.state.NeedsAttention() && r.state != coverage.StateSkipped && !r.isFinallyUncertain() || isUnreported; s.needsDetail(r) {
-			t.details = append(t.details, r.order)
-		}
+		t.mayChange = t.mayChange || r.state.NeedsAttention() && r.state != coverage.StateSkipped && !r.isFinallyUncertain() || isUnreported
 	}
-	if len(t.details) > previousCount {
-		slices.SortFunc(t.details, func(a, b *order) int { return cmp.Compare(b.Sequence, a.Sequence) })
-		t.details = slices.Clone(t.details[:min(len(t.details), maxDetailCount)])
-	}
+	t.details = selectFirstDetails(t.details)
 }
 
 // Condition is the one word that describes a station.
@@ -251,7 +251,7 @@ const (
 // Conditions lists the values of Condition, worst first.
 var Conditions = []Condition{ConditionAttention, ConditionSilent, ConditionUnknown, ConditionWaiting, ConditionOK, ConditionRevoked}
 
-// summary is what follows from all rows of a station.
+// summary is what follows from all rows of a station. Its details omit those of the profile.
 type summary struct {
 	tally
 	condition Condition
@@ -264,11 +264,11 @@ func (f *Fleet) getSummary(s *station) *summary {
 	}
 	if p := s.profile; p.tally == nil {
 		p.tally = new(tally)
-		p.tally.addRows(&p.sample, f.evaluateProfile(p))
+		p.tally.addRows(&p.sample, f.evaluateProfile(p), f.absence)
 	}
 	v := &summary{tally: *s.profile.tally, condition: ConditionOK}
 	orders, _ := f.log.listOwnOrders(s)
-	if v.addRows(s, s.evaluateOrders(orders)); s.state != nil {
+	if v.addRows(s, s.evaluateOrders(orders), f.absence); s.state != nil {
 		generation := f.status.Generation
 		if s.state.ReceivedAt.Before(f.generationSeenAt) { // The station may have followed the rotation since.
 			generation = s.state.Generation
@@ -290,7 +290,7 @@ func (f *Fleet) getSummary(s *station) *summary {
 		v.condition = ConditionSilent
 	case s.state == nil:
 		v.condition = ConditionUnknown
-	case v.worst != nil && v.worstState.NeedsAttention() || len(v.details) > 0:
+	case v.worst != nil && v.worstState.NeedsAttention() || v.hasOpenDetail:
 		v.condition = ConditionWaiting
 	}
 	s.summary = v

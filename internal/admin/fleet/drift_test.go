@@ -2,14 +2,13 @@ package fleet
 
 import (
 	"testing"
-	"time"
 
 	"marrowbasin.example/quorumcast/client"
 )
 
 // countFaultChanges counts those of any fault if fault is empty.
 func (f *testFleet) countFaultChanges(fault string) (stationCount int) {
-	_ = f.reportChanges(func(changes []Change, _ time.Time) error {
+	_ = f.reportChanges(func(changes []Change, _ map[string][]byte) error {
 		for _, change := range changes {
 			stationCount += change.StationCount * countIf(change.Kind == ChangeFault && (fault == "" || change.Detail == fault))
 		}
@@ -20,7 +19,7 @@ func (f *testFleet) countFaultChanges(fault string) (stationCount int) {
 
 func TestDriftIsReportedOnceAndOnlyForItsStation(t *testing.T) {
 	for _, description := range []string{"gate", "gate s1 s2"} {
-		f := newTestFleet(2)
+		f := newTestFleet(t, 2)
 		gate := f.publish(description)
 		var lastFault string
 		report := func(serial uint32, value string, fault string) {
@@ -50,6 +49,7 @@ func TestDriftIsReportedOnceAndOnlyForItsStation(t *testing.T) {
 		requireCounts(0, 1)
 		report(1, "40", "")
 		f.requireStation(t, "s1", "ok; gate applied 40")
+		requireCounts(0, 0)
 		report(1, "100", "drifted")
 		requireCounts(1, 1)
 		report(1, "", "unreadable")

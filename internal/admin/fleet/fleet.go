@@ -33,17 +33,20 @@ type Fleet struct {
 	status           client.Status
 	generationSeenAt time.Time
 	stateCursor      uint64
-	revokedPrefixes  []string
+	indexes          indexTable
+	// hasUnsentTargets means that the peer may lack the targets of a station.
+	hasUnsentTargets bool
+	// absence is that of needsDetail.
+	absence         time.Duration
+	revokedPrefixes []string
 	// saveError is the peer's reason for not saving receipts, and lostUntil the time up to which it has lost some.
 	saveError string
 	lostUntil time.Time
-	// receivedUntil is the arrival of the latest receipt.
-	receivedUntil time.Time
-	// The remaining fields are zero until Run.
-	changes                  map[changeKey]*Change
-	isPeerDown               bool
-	watch                    Watch
-	watchedAt, reportedUntil time.Time
+	// The remaining fields are zero until RestoreReports or Run.
+	reports    *reportTable
+	isPeerDown bool
+	watch      Watch
+	watchedAt  time.Time
 }
 
 // New returns a Fleet without orders and receipts. Load or Survey must follow.
@@ -51,7 +54,7 @@ func New(ctx context.Context, peer *client.Client, devices *roster.Roster) (*Fle
 	if err := coverage.CheckRoster(devices); err != nil {
 		return nil, err
 	}
-	f := &Fleet{peer: peer, log: newOrderLog(), createdAt: time.Now().Truncate(time.Millisecond)}
+	f := &Fleet{peer: peer, log: newOrderLog(), absence: minAbsence, createdAt: time.Now().Truncate(time.Millisecond)}
 	f.setRoster(devices)
 	_, err := f.readStatus(ctx)
 	return f, err
@@ -61,10 +64,8 @@ func New(ctx context.Context, peer *client.Client, devices *roster.Roster) (*Fle
 func (f *Fleet) Load(ctx context.Context) error {
 	if err := f.readLog(ctx); err != nil {
 		return err
-	} else if err := f.readStates(ctx); err != nil {
-		return err
 	}
-	return f.readSavedResults(ctx)
+	return f.readStates(ctx)
 }
 
 // GetRoster returns the current roster.
@@ -79,6 +80,7 @@ func (f *Fleet) setRoster(devices *roster.Roster) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	previous := f.bySerial
+	f.hasUnsentTargets = true
 	f.roster, f.stations, f.bySerial, f.stateCursor, f.revokedPrefixes = devices, nil, map[uint32]*station{}, 0, nil
 	for _, device := range devices.Devices() {
 		s := previous[device.Serial]
@@ -88,7 +90,6 @@ func (f *Fleet) setRoster(devices *roster.Roster) {
 		s.Device, s.region = device, devices.GetRegionName(device.Region)
 		if targets := device.GetEffectiveCertificate().ListTargets(); !slices.Equal(targets, s.targets) {
 			s.targets = targets
-			s.clearCommonResult()
 			s.repeatRequest()
 		}
 		f.stations, f.bySerial[device.Serial] = append(f.stations, s), s
@@ -116,9 +117,6 @@ func (f *Fleet) setStatus(status client.Status) (isChainNew bool) {
 		f.repeatOpenRequests()
 	}
 	if !slices.Equal(status.UnsealedOrders, previous.UnsealedOrders) {
-		for _, s := range f.stations {
-			s.clearCommonResult()
-		}
 		f.recount()
 	}
 	return status.ChainHead != previous.ChainHead
@@ -131,20 +129,31 @@ func (f *Fleet) readLog(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		added := newOrder(delivered)
-		log.insertOrder(added, log.selectSurplus(added))
+		log.loadOrder(delivered)
 	}
+	f.setLog(log)
+	return nil
+}
+
+func (f *Fleet) setLog(log orderLog) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for prefix, o := range log.byPrefix {
-		if f.changes != nil && f.log.byPrefix[prefix] == nil {
+		if f.reports != nil && !f.log.wasListed[prefix] {
 			f.scheduleTargeted(o)
 		}
 	}
-	for _, s := range f.stations {
-		s.clearCommonResult() // Another log has other sequence numbers.
-	}
 	f.log = log
 	f.recount()
-	return nil
+}
+
+// readNewOrders adds the orders that have followed readLog, and then the results that have waited for them.
+func (f *Fleet) readNewOrders(ctx context.Context) error {
+	for delivered, err := range f.peer.ReadOrders(ctx, f.log.cursor) {
+		if err != nil {
+			return err
+		}
+		f.addOrder(delivered)
+	}
+	return f.readStates(ctx)
 }

@@ -10,6 +10,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/coverage"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 	maxTextSize = 256
 	// Of one subject and target, keptOrderCount orders are kept, and up to maxKeptOrderCount if they need attention.
 	keptOrderCount    = 16
-	maxKeptOrderCount = 64
+	maxKeptOrderCount = survey.MaxOrderCount
 	// recentPeriod is how long a replaced command or an expired order can need attention. A station reports it about as long.
 	recentPeriod = 24 * time.Hour
 	// everyDevice is the target of an order without targets.
@@ -29,15 +30,21 @@ const (
 // order has at most maxTextSize bytes of its payload.
 type order struct {
 	client.Order
-	prefix      uint64
+	prefix uint64
+	// index is that of the peer's record of results, or 0 until the peer has listed it.
+	index       uint32
 	payloadSize int
 	isText      bool
 	// isUnsealed means that a seal omits the order. isOld is set recentPeriod after its arrival, and isEnded as long after its expiry.
 	isUnsealed, isOld, isEnded  bool
 	hasUnknownTarget, isRemoved bool
+	// isRequested means that a user has asked for the results of this order.
+	isRequested bool
 	// counts covers the stations that it targets. It is a head at headCount of them, and at followedCount a command follows it.
 	counts                                    coverage.Counts
 	headCount, followedCount, noConsumerCount int
+	// It needs attention at openCount of them, and has failed at failedCount of those.
+	openCount, failedCount int
 }
 
 // parsePrefix returns 0, which no order has, unless id starts with prefixLength hexadecimal digits.
@@ -62,7 +69,7 @@ func (o *order) listTargets() []string {
 }
 
 func (o *order) needsAttention() bool {
-	return !o.isEnded && (o.counts.CountExceptions() > 0 || o.noConsumerCount > 0)
+	return !o.isEnded && (o.openCount > 0 || o.noConsumerCount > 0)
 }
 
 // needsOwnResult reports whether a successor cannot stand for the order: it is a recent command, or has missed its seal.
@@ -95,21 +102,6 @@ func (h *headFilter) acceptOrder(o *order) (isHead bool) {
 	return isHead
 }
 
-// selectHeads returns the heads among those of a station's orders that the log had at sequence.
-func selectHeads(orders []*order, sequence uint64) []*order {
-	var filter headFilter
-	heads := make([]*order, 0, len(orders))
-	for index, o := range orders {
-		if index > 0 && o.Subject != orders[index-1].Subject {
-			filter = headFilter{}
-		}
-		if o.Sequence <= sequence && filter.acceptOrder(o) {
-			heads = append(heads, o)
-		}
-	}
-	return heads
-}
-
 // orderLog indexes the orders of the peer's log. Each list of a station's orders has those of one subject together,
 // by descending rank. Callers must not modify the lists.
 type orderLog struct {
@@ -122,22 +114,32 @@ type orderLog struct {
 	broadcasts         []*order
 	broadcastTimes     []time.Time
 	broadcastSequences []uint64
+	// broadcastIndexes has their known indexes, in ascending order. It includes those that were removed since the last recount.
+	broadcastIndexes []uint32
+	// wasListed has the prefixes of all orders, including the removed ones.
+	wasListed map[uint64]bool
 }
 
 func newOrderLog() orderLog {
-	return orderLog{byPrefix: map[uint64]*order{}, byTarget: map[string]map[string][]*order{}}
+	return orderLog{byPrefix: map[uint64]*order{}, byTarget: map[string]map[string][]*order{}, wasListed: map[uint64]bool{}}
 }
 
-// selectSurplus returns, for each target of added, the order to forget for it, or nil. That is never a head.
-func (l *orderLog) selectSurplus(added *order) (surplus []*order) {
+// selectSurplus returns, for each target of added, the order to forget for it, or nil. That is never a head, and one for which
+// mayNeedAttention is true only at the limit.
+func (l *orderLog) selectSurplus(added *order, mayNeedAttention func(*order) bool) (surplus []*order) {
 	for _, target := range added.listTargets() {
 		orders := l.byTarget[target][added.Subject]
 		var heads headFilter
-		var lowest *order
+		var lowest, lowestSettled *order
 		for index, o := range orders {
-			if !heads.acceptOrder(o) && index+1 >= keptOrderCount && (len(orders) >= maxKeptOrderCount || !o.needsAttention()) {
-				lowest = o
+			if !heads.acceptOrder(o) && index+1 >= keptOrderCount {
+				if lowest = o; !mayNeedAttention(o) {
+					lowestSettled = o
+				}
 			}
+		}
+		if lowestSettled != nil || len(orders) < maxKeptOrderCount {
+			lowest = lowestSettled
 		}
 		surplus = append(surplus, lowest)
 	}
@@ -157,6 +159,7 @@ func (l *orderLog) insertOrder(added *order, surplus []*order) {
 		earlier.isRemoved = true
 	}
 	l.cursor, l.byPrefix[added.prefix], l.orders = added.Cursor, added, append(l.orders, added)
+	l.wasListed[added.prefix] = true
 	for index, target := range added.listTargets() {
 		if l.byTarget[target] == nil {
 			l.byTarget[target] = map[string][]*order{}
@@ -175,6 +178,22 @@ func (l *orderLog) insertOrder(added *order, surplus []*order) {
 	if len(l.orders) > 2*len(l.byPrefix) {
 		l.orders = slices.DeleteFunc(l.orders, func(o *order) bool { return o.isRemoved })
 	}
+}
+
+// loadOrder is for a log whose orders have no counts yet. It keeps each one that could need attention.
+func (l *orderLog) loadOrder(delivered client.Order) {
+	added := newOrder(delivered)
+	added.isOld = time.Since(added.DeliveredAt.Time) > recentPeriod
+	l.insertOrder(added, l.selectSurplus(added, (*order).needsOwnResult))
+}
+
+// addBroadcastIndex reports whether index is the highest, so that the others keep their positions.
+func (l *orderLog) addBroadcastIndex(index uint32) (isLast bool) {
+	position, isFound := slices.BinarySearch(l.broadcastIndexes, index)
+	if isLast = position == len(l.broadcastIndexes); !isFound {
+		l.broadcastIndexes = slices.Insert(l.broadcastIndexes, position, index)
+	}
+	return isLast
 }
 
 // countBroadcasts returns the number of orders to every device that arrived before end.

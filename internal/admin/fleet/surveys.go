@@ -3,7 +3,6 @@ package fleet
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -14,78 +13,12 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 )
 
-// minDetailDuration is the least time that Survey gives the stations whose state receipts were not enough.
-const minDetailDuration = 3 * time.Second
-
-// readStates takes over the receipts that the peer has saved since the last call, whoever has asked for them.
-func (f *Fleet) readStates(ctx context.Context) error {
-	f.readMutex.Lock()
-	defer f.readMutex.Unlock()
-	for hasCarriedState := false; ; {
-		f.mutex.Lock()
-		cursor := f.stateCursor
-		f.mutex.Unlock()
-		listed, err := f.peer.ListStationStates(ctx, cursor)
-		if err != nil {
-			return err
-		}
-		f.mutex.Lock()
-		for index := range listed.States {
-			f.setState(&listed.States[index])
-			hasCarriedState = hasCarriedState || listed.States[index].Carried
-		}
-		if len(listed.States) == 0 {
-			f.setRevokedKeys(listed.RevokedKeyPrefixes)
-		}
-		if f.saveError, f.lostUntil = listed.SaveError, listed.LostUntil.Time; f.stateCursor == cursor { // Otherwise a new roster has reset it.
-			f.stateCursor = listed.Cursor
-		}
-		if f.mutex.Unlock(); len(listed.States) == 0 && hasCarriedState { // No survey of orders can reach its station.
-			return f.readSavedResults(ctx)
-		} else if len(listed.States) == 0 {
-			return nil
-		}
-	}
-}
-
-// setRevokedKeys takes ascending prefixes, of which a pin can remove some. It requires f.mutex.
-func (f *Fleet) setRevokedKeys(prefixes []string) {
-	if slices.Equal(prefixes, f.revokedPrefixes) {
-		return
-	}
-	f.revokedPrefixes = prefixes
-	for _, s := range f.stations {
-		if _, isRevoked := slices.BinarySearch(prefixes, s.keyPrefix); isRevoked != s.isRevoked {
-			f.updateStation(s, func() { s.isRevoked, s.isSilent = isRevoked, false })
-		}
-	}
-}
-
-// setState requires f.mutex.
-func (f *Fleet) setState(listed *client.StationState) {
-	s := f.bySerial[listed.Serial]
-	if s == nil || s.keyPrefix != listed.KeyPrefix || s.state != nil && s.state.ReceivedAt.Equal(listed.ReceivedAt.Time) {
-		return
-	}
-	if s.isSilent && !listed.Carried {
-		f.recordChange(changeKey{kind: ChangeReturned}, s)
-	}
-	f.updateStation(s, func() {
-		if s.state != nil && s.state.ReceivedAt.After(listed.ReceivedAt.Time) { // The clock was set back, so older results would prevail.
-			s.results, s.common, s.commonSequence = nil, result{}, 0
-		}
-		s.state, s.isSilent = new(*listed), s.isSilent && listed.Carried
-		s.state.Signed = nil
-		s.resolveHeads(&f.log)
-	})
-	if listed.Carried { // It answers no request, and its time is not that of its arrival.
-		return
-	}
-	s.hasNewState, f.receivedUntil = !listed.ReceivedAt.Before(f.createdAt), listed.ReceivedAt.Time
-	if !s.askedAt.IsZero() && !listed.ReceivedAt.Before(s.askedAt.Truncate(time.Millisecond)) {
-		f.finishRequest(s)
-	}
-}
+const (
+	// minDetailDuration is the least time that Survey gives the stations whose state receipts were not enough.
+	minDetailDuration = 3 * time.Second
+	// maxDetailRoundCount limits the surveys of orders at the end of Survey, so that none waits for the peer's limit of starts.
+	maxDetailRoundCount = survey.StartBurst - 2
+)
 
 func buildRequest(stations []*station, duration time.Duration) client.SurveyRequest {
 	request := client.SurveyRequest{DurationSeconds: duration.Seconds(), Stations: []client.SurveyStation{}}
@@ -95,18 +28,32 @@ func buildRequest(stations []*station, duration time.Duration) client.SurveyRequ
 	return request
 }
 
+// openRequests returns the time that identifies them. It requires f.mutex, as does setTimeouts.
+func (f *Fleet) openRequests(stations []*station) (askedAt time.Time) {
+	askedAt = time.Now()
+	for _, s := range stations {
+		s.askedAt, s.timeoutAt = askedAt, time.Time{}
+	}
+	return askedAt
+}
+
+// setTimeouts leaves out the stations that have answered, and those whose later request has its own timeout.
+func (f *Fleet) setTimeouts(stations []*station, askedAt, timeoutAt time.Time) {
+	for _, s := range stations {
+		if s.askedAt.Equal(askedAt) {
+			s.timeoutAt = timeoutAt
+		}
+	}
+}
+
 // askStations runs a state survey of those of stations that have a key. A shared one goes on after this has returned.
 // readStates gets the answers, and expireRequests finds the silent stations.
 func (f *Fleet) askStations(ctx context.Context, stations []*station, duration time.Duration, isShared bool) error {
 	f.mutex.Lock()
 	stations = slices.DeleteFunc(slices.Clone(stations), func(s *station) bool { return !s.HasDeviceKey() })
-	request := buildRequest(stations, duration)
-	for _, s := range stations {
-		s.askedAt, s.timeoutAt = time.Now(), time.Time{}
-	}
+	request, askedAt := buildRequest(stations, duration), f.openRequests(stations)
 	f.mutex.Unlock()
 	request.State, request.Shared = true, isShared
-	hasStarted := false
 	for update, err := range f.peer.Survey(ctx, request) {
 		f.mutex.Lock()
 		for _, serial := range update.RevokedSerials {
@@ -115,21 +62,20 @@ func (f *Fleet) askStations(ctx context.Context, stations []*station, duration t
 				f.finishRequest(s)
 			}
 		}
-		if err != nil || !hasStarted || update.Finished {
+		switch {
+		case err != nil:
 			for _, s := range stations {
-				switch {
-				case s.askedAt.IsZero():
-				case err != nil:
+				if s.askedAt.Equal(askedAt) {
 					s.repeatRequest()
-				case update.Finished:
-					s.timeoutAt = time.Now()
-				case isShared:
-					s.timeoutAt = time.Now().Add(duration)
 				}
 			}
+		case update.Finished:
+			f.setTimeouts(stations, askedAt, time.Now())
+		case isShared:
+			f.setTimeouts(stations, askedAt, time.Now().Add(duration))
 		}
 		f.mutex.Unlock()
-		if hasStarted = true; err != nil || isShared {
+		if err != nil || isShared {
 			return err
 		}
 	}
@@ -144,122 +90,104 @@ func (f *Fleet) expireRequests(now time.Time) {
 		if s.timeoutAt.IsZero() || s.timeoutAt.After(now) {
 			continue
 		}
-		if !s.isSilent {
-			f.updateStation(s, func() { s.isSilent = true })
-			f.recordChange(changeKey{kind: ChangeDark}, s)
-		}
+		f.updateStation(s, func() { s.isSilent, s.silentAt = true, now })
 		f.finishRequest(s)
 	}
 }
 
-// selectDetails returns the stations that isSelected accepts and that need a survey of orders, and the IDs of the newest
-// of those orders, in ascending order. It requires f.mutex.
+// findFirstDetail returns the most important order of s that needs a survey of orders, or nil. It requires f.mutex.
+func (f *Fleet) findFirstDetail(s *station) *order {
+	own, shared := f.getSummary(s).details, s.profile.tally.details
+	if first := selectFirstDetails(slices.Concat(own[:min(len(own), 1)], shared[:min(len(shared), 1)])); len(first) > 0 {
+		return first[0].order
+	}
+	return nil
+}
+
+// selectDetails returns the stations that isSelected accepts and that need a survey of orders, and the IDs of the most
+// important of those orders, in ascending order. It requires f.mutex.
 func (f *Fleet) selectDetails(isSelected func(*station) bool) (stations []*station, ids []string) {
-	isNeeded := map[*order]bool{}
-	for _, s := range f.stations {
-		if isSelected(s) && len(f.getSummary(s).details) > 0 {
-			stations = append(stations, s)
-			for _, o := range f.getSummary(s).details {
-				isNeeded[o] = true
+	var details []detail
+	positions, isProfileAdded := map[*order]int{}, map[*profile]bool{}
+	addDetails := func(added []detail) {
+		for _, current := range added {
+			if position, isFound := positions[current.order]; isFound {
+				merged := &details[position]
+				merged.hasResult, merged.isExcused = merged.hasResult && current.hasResult, merged.isExcused && current.isExcused
+			} else {
+				positions[current.order], details = len(details), append(details, current)
 			}
 		}
 	}
-	orders := slices.SortedFunc(maps.Keys(isNeeded), func(a, b *order) int { return cmp.Compare(b.Sequence, a.Sequence) })
-	for _, o := range orders[:min(len(orders), survey.MaxOrderCount)] {
-		ids = append(ids, o.ID)
+	for _, s := range f.stations {
+		if isSelected(s) && f.findFirstDetail(s) != nil {
+			stations = append(stations, s)
+			if addDetails(f.getSummary(s).details); !isProfileAdded[s.profile] {
+				isProfileAdded[s.profile] = true
+				addDetails(s.profile.tally.details)
+			}
+		}
+	}
+	for _, current := range selectFirstDetails(details) {
+		ids = append(ids, current.ID)
 	}
 	slices.Sort(ids)
 	return stations, ids
 }
 
-// recordResults takes the results of a survey of ids. If receivedAt is zero, they have their own times. It requires f.mutex.
-func (f *Fleet) recordResults(s *station, ids []string, results []client.OrderResult, receivedAt time.Time) {
-	details := f.getSummary(s).details
-	f.updateStation(s, func() {
-		for _, o := range details {
-			index, isSurveyed := slices.BinarySearch(ids, o.ID)
-			runIndex := slices.IndexFunc(results, func(run client.OrderResult) bool {
-				index -= run.Count
-				return index < 0
-			})
-			if isSurveyed && runIndex >= 0 && results[runIndex].State != "" {
-				stated := result{OrderResult: results[runIndex]}
-				stated.ReceivedAt.Time = cmp.Or(receivedAt, stated.ReceivedAt.Time)
-				s.recordResult(o.prefix, stated)
-			}
-		}
-	})
-}
-
-// readSavedResults adds what earlier surveys of orders know, where the state receipts do not tell.
-func (f *Fleet) readSavedResults(ctx context.Context) error {
-	f.mutex.Lock()
-	_, ids := f.selectDetails(func(*station) bool { return true })
-	if f.mutex.Unlock(); len(ids) == 0 {
-		return nil
-	}
-	saved, err := f.peer.ListSavedResults(ctx, ids)
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.lostUntil = cmp.Or(saved.LostUntil.Time, f.lostUntil)
-	for _, group := range saved.Groups {
-		for _, signer := range group.Stations {
-			if s := f.bySerial[signer.Serial]; s != nil && s.keyPrefix == signer.KeyPrefix {
-				f.recordResults(s, ids, group.Results, time.Time{})
-			}
-		}
-	}
-	return err
-}
-
-// askDetails surveys the orders that the latest state receipts have left open: all of them at a station whose release lacks
-// state surveys, or whose heads differ from those of the log. It reports whether there were any.
-func (f *Fleet) askDetails(ctx context.Context, duration time.Duration, awaitsConsumers bool) (hasAsked bool, err error) {
-	f.mutex.Lock()
-	stations, ids := f.selectDetails(func(s *station) bool {
+// takeDetails is selectDetails for the stations that are due. A station at which a successor stands for each of those orders
+// is due only if includesExcused is set.
+func (f *Fleet) takeDetails(includesExcused bool) (stations []*station, ids []string) {
+	return f.selectDetails(func(s *station) bool {
 		if !s.hasNewState || s.isSilent {
 			return false
 		}
-		details := f.getSummary(s).details
-		if len(details) > 0 && details[0] == s.detailedOrder && time.Since(s.detailedAt) < detailRepeatInterval {
+		first := f.findFirstDetail(s)
+		if first != nil && (first == s.detailedOrder && time.Since(s.detailedAt) < detailRepeatInterval || !includesExcused && !f.getSummary(s).hasOpenDetail) {
 			return false
-		} else if s.hasNewState = false; len(details) > 0 {
-			s.detailedOrder, s.detailedAt = details[0], time.Now()
+		} else if s.hasNewState = false; first != nil {
+			s.detailedOrder, s.detailedAt = first, time.Now()
 		}
 		return true
 	})
+}
+
+// askDetails surveys the orders that the latest state receipts have left open: those that are no heads, and all of them at a
+// station whose release lacks state surveys, or whose heads differ from those of the log. It reports whether there were any.
+func (f *Fleet) askDetails(ctx context.Context, duration time.Duration, awaitsConsumers, includesExcused bool) (hasAsked bool, err error) {
+	f.mutex.Lock()
+	stations, ids := f.takeDetails(includesExcused)
 	request := buildRequest(stations, duration)
 	if f.mutex.Unlock(); len(ids) == 0 {
 		return false, nil
 	}
 	request.OrderIDs = ids
-	asked := map[uint32]*station{}
-	for index, s := range stations {
-		asked[request.Stations[index].Serial], request.Stations[index].AwaitsConsumers = s, awaitsConsumers
+	for index := range stations {
+		request.Stations[index].AwaitsConsumers = awaitsConsumers
 	}
-	for update, err := range f.peer.Survey(ctx, request) {
-		f.mutex.Lock()
-		for _, receipt := range update.Receipts {
-			if s := asked[receipt.Serial]; s != nil && f.bySerial[receipt.Serial] == s {
-				f.recordResults(s, ids, receipt.Results, time.Now())
-			}
-		}
+	for _, surveyErr := range f.peer.Survey(ctx, request) { // The peer's record gets the results.
+		err = cmp.Or(err, surveyErr)
+	}
+	if err == nil {
+		err = f.readStates(ctx)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, s := range stations {
 		if err != nil {
-			for _, s := range stations {
-				s.hasNewState, s.detailedOrder = true, nil
-			}
-		}
-		if f.mutex.Unlock(); err != nil {
-			return true, err
+			s.hasNewState, s.detailedOrder = true, nil
+		} else if len(ids) == survey.MaxOrderCount { // Further orders may lack a result.
+			s.hasNewState = true
 		}
 	}
-	return true, nil
+	return true, err
 }
 
 // Survey is Load, and asks the stations that query selects meanwhile. It returns when all have answered or timeout has passed.
 // After surveyErr, the Fleet still has what arrived before it.
 func (f *Fleet) Survey(ctx context.Context, query Query, timeout time.Duration) (surveyErr, err error) {
 	readCtx := context.WithoutCancel(ctx)
+	f.absence = 0 // No later survey tells why a station lacks an order.
 	load := sync.OnceValue(func() error { return f.Load(readCtx) })
 	if query.Subject != "" && load() != nil { // The orders select the stations.
 		return nil, load()
@@ -287,7 +215,7 @@ func (f *Fleet) Survey(ctx context.Context, query Query, timeout time.Duration) 
 		case <-time.After(time.Until(endsAt) - timeout/2):
 		}
 		err := f.readStates(readCtx)
-		_, detailErr := f.askDetails(ctx, max(time.Until(endsAt), minDetailDuration), false)
+		_, detailErr := f.askDetails(ctx, max(time.Until(endsAt), minDetailDuration), false, false)
 		return cmp.Or(err, detailErr)
 	})
 	go func() { done <- surveys.Wait() }()
@@ -299,9 +227,12 @@ func (f *Fleet) Survey(ctx context.Context, query Query, timeout time.Duration) 
 		}
 		err = f.readStates(readCtx)
 	}
-	if surveyErr = cmp.Or(surveyErr, err); surveyErr == nil {
+	// The receipts may have orders that have arrived meanwhile.
+	if surveyErr = cmp.Or(surveyErr, err, f.readNewOrders(readCtx)); surveyErr == nil {
 		f.expireRequests(time.Now())
-		_, surveyErr = f.askDetails(ctx, minDetailDuration, false)
+	}
+	for round, hasAsked := 0, true; hasAsked && surveyErr == nil && round < maxDetailRoundCount; round++ {
+		hasAsked, surveyErr = f.askDetails(ctx, minDetailDuration, false, false)
 	}
 	return surveyErr, nil
 }

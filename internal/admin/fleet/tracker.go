@@ -1,9 +1,7 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -32,14 +30,14 @@ const (
 	detailBurst          = survey.StartBurst * 2 / 3
 	detailInterval       = 2 * survey.StartInterval
 	detailDuration       = 20 * time.Second
+	// Orders for which a successor stands leave detailReserve surveys to the others.
+	detailReserve = 2
 	// A metered station is asked meteredBurst times, and then once in each meteredInterval, unless a user requests it.
 	// It skips meteredStepCount of repeatDelays, and a silent one silentStepCount.
 	meteredBurst     = 12
 	meteredInterval  = 30 * time.Second
 	meteredStepCount = 3
 	silentStepCount  = 9
-	// maxChangeNameCount limits Change.Stations.
-	maxChangeNameCount = 1000
 )
 
 // repeatDelays are the pauses before the requests to a station whose results may still change.
@@ -91,7 +89,7 @@ func (s *station) repeatRequest() {
 	s.dueAt, s.askedAt, s.timeoutAt = time.Now(), time.Time{}, time.Time{}
 }
 
-// scheduleTargeted, finishRequest, repeatOpenRequests and recordChange require f.mutex.
+// scheduleTargeted, finishRequest and repeatOpenRequests require f.mutex.
 func (f *Fleet) scheduleTargeted(o *order) {
 	indexes := f.roster.ListTargeted(o.TargetGroups)
 	for _, index := range indexes {
@@ -125,6 +123,10 @@ func (f *Fleet) RequestSurvey(query Query) (stationCount int, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	stations, err := f.selectStations(query)
+	if o := f.log.byPrefix[parsePrefix(query.OrderID)]; err == nil && o != nil && o.isOld && !o.isRequested {
+		o.isRequested = true
+		f.recount()
+	}
 	for _, s := range stations {
 		s.detailedOrder = nil
 		s.dueAt, s.isRequested, s.isUrgent = time.Now(), true, s.isUrgent || len(stations) <= maxSharedCount
@@ -158,123 +160,14 @@ func (f *Fleet) takeDueStations(isLarge bool) (due []*station) {
 	return due
 }
 
-// ChangeKind is the type of a Change.
-type ChangeKind int
-
-// The values of ChangeKind.
-const (
-	// ChangeResult means that the stations have reported a new result of an order.
-	ChangeResult ChangeKind = iota
-	// ChangeDark means that they have not answered a survey, and ChangeReturned that they answer again.
-	ChangeDark
-	ChangeReturned
-	// ChangeFault means that an applied setpoint may no longer hold. Change.Detail is the survey fault.
-	ChangeFault
-)
-
-// Change is news about some stations.
-type Change struct {
-	Kind    ChangeKind     `json:"-"`
-	OrderID string         `json:"order_id,omitempty"`
-	Subject string         `json:"subject,omitempty"`
-	State   coverage.State `json:"state,omitempty"`
-	Detail  string         `json:"detail,omitempty"`
-	// IsWatched means that Options.Watch includes the stations.
-	IsWatched    bool `json:"watched"`
-	StationCount int  `json:"station_count"`
-	// Stations has up to maxChangeNameCount names.
-	Stations []string `json:"stations"`
-}
-
-type changeKey struct {
-	kind ChangeKind
-	// A ChangeFault has an order. A ChangeResult has either an order, or the profiles whose differences it stands for.
-	order     *order
-	state     coverage.State
-	detail    string
-	from, to  *profile
-	isWatched bool
-}
-
-func (f *Fleet) recordChange(key changeKey, s *station) {
-	if key.isWatched = s.isWatched; f.changes != nil {
-		addChange(f.changes, key, &Change{StationCount: 1, Stations: []string{s.Name}})
-	}
-}
-
-func addChange(changes map[changeKey]*Change, key changeKey, added *Change) {
-	change := changes[key]
-	if change == nil {
-		change = &Change{Kind: key.kind, State: key.state, Detail: key.detail, IsWatched: key.isWatched}
-		if changes[key] = change; key.order != nil {
-			change.OrderID, change.Subject = key.order.ID, key.order.Subject
-		}
-	}
-	change.StationCount += added.StationCount
-	change.Stations = append(change.Stations, added.Stations[:min(len(added.Stations), maxChangeNameCount-len(change.Stations))]...)
-}
-
-// recordSavedChanges records the results of the stations whose receipts arrived after reportedUntil.
-func (f *Fleet) recordSavedChanges(reportedUntil time.Time) {
-	emptyProfiles := map[*profile]*profile{}
-	for _, s := range f.stations {
-		if s.state == nil || !s.state.ReceivedAt.After(reportedUntil) {
-			continue
-		}
-		orders, overlaps := f.log.listOwnOrders(s)
-		emptyProfiles[s.profile] = cmp.Or(emptyProfiles[s.profile], &profile{sample: station{Device: s.Device}, overlaps: overlaps})
-		for _, key := range listChanges(emptyProfiles[s.profile].sample.evaluateOrders(orders), s.evaluateOrders(orders)) {
-			f.recordChange(key, s)
-		}
-		f.recordChange(changeKey{kind: ChangeResult, from: emptyProfiles[s.profile], to: s.profile}, s)
-	}
-}
-
-// reportChanges keeps the changes for the next call if report fails.
-func (f *Fleet) reportChanges(report func([]Change, time.Time) error) error {
-	f.mutex.Lock()
-	taken, until := map[changeKey]*Change{}, f.receivedUntil
-	for key, change := range f.changes {
-		keys := []changeKey{key}
-		if key.to != nil {
-			keys = listChanges(f.evaluateProfile(key.from), f.evaluateProfile(key.to))
-		}
-		for _, expanded := range keys {
-			expanded.isWatched = key.isWatched
-			addChange(taken, expanded, change)
-		}
-	}
-	clear(f.changes)
-	if f.mutex.Unlock(); len(taken) == 0 && until.Equal(f.reportedUntil) {
-		return nil
-	}
-	var changes []Change
-	for _, key := range slices.SortedFunc(maps.Keys(taken), func(a, b changeKey) int { return int(a.kind - b.kind) }) {
-		changes = append(changes, *taken[key])
-	}
-	err := report(changes, until)
-	if err == nil {
-		f.reportedUntil = until // Only this goroutine uses it.
-	} else {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		for key, change := range taken {
-			addChange(f.changes, key, change)
-		}
-	}
-	return err
-}
-
 // Options configures Run.
 type Options struct {
 	// RosterPath, unless it is empty, is loaded again whenever it changes. RosterFile describes it at the latest attempt.
 	RosterPath string
 	RosterFile os.FileInfo
 	Watch      Watch
-	// OnChanges gets the changes by the receipts that arrived until some time, from one goroutine. After an error it gets them again.
-	OnChanges func(changes []Change, until time.Time) error
-	// ReportedUntil is that time in an earlier process. Every result of a later receipt counts as a change.
-	ReportedUntil time.Time
+	// OnChanges gets changes from one goroutine, and must save values for RestoreReports with them. After an error it gets them again.
+	OnChanges func(changes []Change, values map[string][]byte) error
 	// OnProblem gets the result of each run of a job, which may be nil.
 	OnProblem func(job string, err error)
 }
@@ -290,11 +183,10 @@ func (f *Fleet) CheckOperator(ctx context.Context) error {
 }
 
 // Run keeps the Fleet current until ctx ends. It asks every station at its start, and the stations of each new order until
-// they have a result.
+// they have a result. RestoreReports must precede it.
 func (f *Fleet) Run(ctx context.Context, options Options) {
 	f.mutex.Lock()
-	f.changes, f.watch = map[changeKey]*Change{}, options.Watch
-	f.recordSavedChanges(options.ReportedUntil)
+	f.watch = options.Watch
 	f.mutex.Unlock()
 	_ = f.scheduleWatched() // Its job reports the error.
 	var jobs sync.WaitGroup
@@ -360,7 +252,8 @@ func (f *Fleet) Run(ctx context.Context, options Options) {
 		})
 	})
 	repeatJob("survey single orders", slowInterval/4, func() error {
-		return runWithinBudget(&detailBudget, func() (bool, error) { return f.askDetails(ctx, detailDuration, true) })
+		includesExcused := detailBudget.Available(time.Since(budgetOrigin)) >= detailReserve+1
+		return runWithinBudget(&detailBudget, func() (bool, error) { return f.askDetails(ctx, detailDuration, true, includesExcused) })
 	})
 	repeatJob("watch the stations", slowInterval, f.scheduleWatched)
 	repeatJob("date the orders", recountInterval, func() error {

@@ -95,6 +95,8 @@ type Station struct {
 	Condition   Condition        `json:"condition" jsonschema:"attention, silent, unknown, waiting, ok or revoked"`
 	Silent      bool             `json:"silent" jsonschema:"it has not answered the latest survey"`
 	AskedAt     client.Timestamp `json:"asked_at,omitzero" jsonschema:"set while an answer is awaited"`
+	SilentAt    client.Timestamp `json:"silent_at,omitzero" jsonschema:"the end of the latest survey, if it has not answered that"`
+	NextAskAt   client.Timestamp `json:"next_ask_at,omitzero" jsonschema:"set if it is silent, and will be asked again"`
 	LastContact client.Timestamp `json:"last_contact,omitzero"`
 	Version     string           `json:"version,omitempty"`
 	Generation  uint32           `json:"generation,omitempty"`
@@ -188,6 +190,9 @@ func (f *Fleet) describeStation(s *station) Station {
 		Name: s.Name, Serial: s.Serial, Region: s.region, Condition: v.condition, Silent: s.isSilent, Alarms: v.alarms,
 		OrderCount: v.headCount, AskedAt: client.Timestamp{Time: s.askedAt},
 	}
+	if s.isSilent {
+		described.SilentAt.Time, described.NextAskAt.Time = s.silentAt, s.dueAt
+	}
 	if s.state != nil {
 		described.LastContact, described.Version, described.Generation = s.state.ReceivedAt, s.state.Version, s.state.Generation
 		described.LacksRanks = s.state.LacksRanks
@@ -244,7 +249,7 @@ func (f *Fleet) listRows(s *station, query Query) []row {
 	if query.Subject == "" {
 		orders = f.log.listOrders(s)
 	}
-	rows := slices.DeleteFunc(s.evaluateOrders(orders), func(r row) bool { return !r.isHead && !r.state.NeedsAttention() || r.isEnded })
+	rows := slices.DeleteFunc(s.evaluateOrders(orders), func(r row) bool { return !r.isHead && !r.needsAttention() || r.isEnded })
 	slices.SortFunc(rows, func(a, b row) int { return compareOrders(a.order, b.order) })
 	return rows
 }
@@ -435,7 +440,7 @@ func (f *Fleet) SearchOrders(search string, isOpenOnly bool, offset int) OrderPa
 		}
 		isOpen := o.isExceptional()
 		if isOpen {
-			page.OpenCount, page.FailedCount = page.OpenCount+1, page.FailedCount+min(o.counts.CountFailures(), 1)
+			page.OpenCount, page.FailedCount = page.OpenCount+1, page.FailedCount+min(o.failedCount, 1)
 		}
 		if (isOpen || !isOpenOnly) && (search == "" || strings.Contains(strings.ToLower(o.Subject), search) || len(search) >= 8 && strings.HasPrefix(o.ID, search)) {
 			matches = append(matches, o)

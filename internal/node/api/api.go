@@ -108,6 +108,8 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers, sch
 	newRequestClass(slotTimeout)("POST /v1/surveys", s.newSurveyEndpoint())
 	add("POST /v1/results", s.newResultsEndpoint())
 	add("GET /v1/states", s.serveStationStates, "after")
+	add("GET /v1/stations", s.serveStationRecords, "after")
+	add("POST /v1/stations/targets", s.serveStationTargets)
 	addLogRead("GET /v1/current", s.serveCurrentOrders, "subject")
 	addLogRead("GET /v1/heads", s.serveHeads, "subject", "target", "incomplete")
 	add("GET /v1/consumers", s.serveConsumerList)

@@ -88,13 +88,37 @@ func (s *server) newResultsEndpoint() endpoint {
 	}
 }
 
-func (s *server) serveStationStates(_ http.ResponseWriter, request *http.Request) (any, error) {
+func parseStationCursor(request *http.Request) (uint64, error) {
 	text := cmp.Or(request.URL.Query().Get("after"), "0")
 	cursor, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
-		return nil, client.NewError(client.CodeInvalidRequest, "after is %.40q, expected the cursor of an earlier response", text)
+		return 0, client.NewError(client.CodeInvalidRequest, "after is %.40q, expected the cursor of an earlier response", text)
+	}
+	return cursor, nil
+}
+
+func (s *server) serveStationStates(_ http.ResponseWriter, request *http.Request) (any, error) {
+	cursor, err := parseStationCursor(request)
+	if err != nil {
+		return nil, err
 	}
 	return s.surveys.ListStates(cursor)
+}
+
+func (s *server) serveStationRecords(_ http.ResponseWriter, request *http.Request) (any, error) {
+	cursor, err := parseStationCursor(request)
+	if err != nil {
+		return nil, err
+	}
+	return s.surveys.ListRecords(cursor)
+}
+
+func (s *server) serveStationTargets(writer http.ResponseWriter, request *http.Request) (any, error) {
+	stations, err := parseRecordBody(s, writer, request, decodeJSON[[]client.StationTargets])
+	if err != nil {
+		return nil, err
+	}
+	return struct{}{}, s.surveys.Store.SetTargets(stations)
 }
 
 func newSurveyDecoder(body io.Reader, stationSlots *semaphore.Weighted) *surveyDecoder {

@@ -18,9 +18,6 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// modificationTimeStep is the coarsest resolution of a file's modification time, that of FAT.
-const modificationTimeStep = 2 * time.Second
-
 // computeCourierNonce binds the signatures of carried to its times.
 func computeCourierNonce(carried *client.CourierReceipt) uint64 {
 	digest := sha256.Sum256(fmt.Appendf(nil, "quorumcast courier %d %d", carried.PackedAt.UnixMilli(), carried.SignedAt.UnixMilli()))
@@ -43,7 +40,13 @@ func listPartIDs(carried *client.CourierReceipt) (lists [][]record.OrderID, err 
 func (s *Scheduler) SignForCourier(carried *client.CourierReceipt) error {
 	lists, err := listPartIDs(carried)
 	s.Call(func(now time.Duration, core *peer.Peer) {
-		carried.SignedAt = client.NewTimestamp(s.Now().UnixMilli())
+		signedAt := s.Now().UnixMilli()
+		if known := core.GetEvidence(now).Time; known.IsKnown {
+			signedAt = min(max(signedAt, known.Earliest), known.Latest)
+		} else { // The clock of a cut-off station may have stopped.
+			signedAt = max(signedAt, core.OrderSet().Index().FindNewestIssuedAt())
+		}
+		carried.SignedAt = client.NewTimestamp(signedAt)
 		for index := 0; index < len(lists) && err == nil; index++ {
 			if carried.State, err = core.SignForCourier(now, computeCourierNonce(carried), lists[index]); index < len(carried.Parts) {
 				carried.Parts[index].Signed = carried.State
@@ -70,7 +73,7 @@ func verifyCarried(carried *client.CourierReceipt, lists [][]record.OrderID, net
 }
 
 // SaveCarried verifies and saves a receipt, and returns the time as of which it counts. That is the station's, unless it
-// precedes the bundle or is in the future; then it is the bundle's, so that a wrong clock makes the receipt look older.
+// precedes the bundle or is in the future; then it is the bundle's. checkNewest trusts only the earlier of the two.
 func (s *Scheduler) SaveCarried(carried *client.CourierReceipt) (asOf client.Timestamp, err error) {
 	state := State{Serial: carried.Serial, Signed: carried.State, Nonce: computeCourierNonce(carried), SurveyedAt: carried.PackedAt.UnixMilli(), IsCarried: true}
 	lists, err := listPartIDs(carried)
@@ -93,64 +96,57 @@ func (s *Scheduler) SaveCarried(carried *client.CourierReceipt) (asOf client.Tim
 	}
 	state.collectedAt = s.Now().UnixMilli()
 	state.ReceivedAt, state.IsOtherBranch = asOf.UnixMilli(), receipts[len(carried.Parts)].ContradictsChain(chain)
-	s.courierMutex.Lock()
-	defer s.courierMutex.Unlock()
-	if err := s.Store.checkNewest(&state); err != nil {
-		return asOf, err
-	}
-	asOf = client.NewTimestamp(state.ReceivedAt)
-	for index := range carried.Parts { // The state is last, so that a repetition completes an interrupted call.
-		writer := s.Store.NewWriter(lists[index])
-		if err := cmp.Or(writer.Append(asOf.Time, []Entry{{state.Serial, state.Key, convertSavedResults(receipts[index])}}), writer.Close()); err != nil {
-			return asOf, err
+	err = s.Store.updateRecord(true, func() error {
+		if err := s.Store.checkNewest(&state, carried.SignedAt.UnixMilli()); err != nil {
+			return err
 		}
-	}
-	return asOf, s.Store.SaveStates([]State{state})
+		asOf = client.NewTimestamp(state.ReceivedAt)
+		for index, receipt := range receipts[:len(carried.Parts)] {
+			entry := Entry{state.Serial, state.Key, convertSavedResults(receipt, receipt.Results), receipt.Encoded}
+			s.Store.addEntries(lists[index], state.ReceivedAt, state.ReceivedAt, []Entry{entry})
+		}
+		s.Store.addState(state)
+		return nil
+	})
+	return asOf, err
 }
 
 // checkNewest refuses a carried state unless it follows all that is saved of its station. It moves ReceivedAt behind that.
-func (s *Store) checkNewest(state *State) error {
-	id := newStationID(state.Serial, state.Key)
-	s.table.mutex.Lock()
-	err := s.loadStates()
-	previous := decodeState(s.table.states[id].encoded)
-	if s.table.mutex.Unlock(); err != nil {
-		return err
-	}
+// signedAt is the station's time. It requires s.mutex.
+func (s *Store) checkNewest(state *State, signedAt int64) error {
+	t := cmp.Or(s.stations[newStationID(state.Serial, state.Key)], new(station))
+	previous := t.getState()
 	newStaleError := func(savedAt int64) error {
 		return client.NewError(client.CodeRefused, "the receipt is stale: the one of %s may be newer, and stays", client.NewTimestamp(savedAt))
+	}
+	// If the signature precedes the bundle, either clock may be the wrong one, and nothing protects the bundle's time.
+	earliest := min(state.SurveyedAt, signedAt)
+	// Two misdated receipts have only the times of their bundles.
+	isAfterMisdated := previous.isMisdated && max(previous.ReceivedAt, previous.collectedAt) < state.SurveyedAt
+	isSignedAfter := func(receivedAt int64) bool {
+		return slices.ContainsFunc(t.recent, func(other recentReceipt) bool {
+			return other.receivedAt == receivedAt && survey.IsSignedAfter(state.Signed, other.signed[:])
+		})
 	}
 	switch {
 	case bytes.Equal(previous.Signed, state.Signed) && previous.Nonce == state.Nonce:
 		return client.NewError(client.CodeRefused, "the receipt has been collected before")
 	case survey.IsSignedAfter(previous.Signed, state.Signed):
 		return newStaleError(previous.ReceivedAt)
-	case max(previous.ReceivedAt, previous.collectedAt) < state.SurveyedAt || survey.IsSignedAfter(state.Signed, previous.Signed):
+	case max(previous.ReceivedAt, previous.collectedAt) < earliest || isAfterMisdated || survey.IsSignedAfter(state.Signed, previous.Signed):
 	// Only two carried receipts that are not misdated have times of one clock.
 	case !previous.IsCarried || previous.isMisdated || state.isMisdated || previous.ReceivedAt >= state.ReceivedAt:
 		return newStaleError(previous.ReceivedAt)
 	}
 	state.ReceivedAt = max(state.ReceivedAt, previous.ReceivedAt+1)
 	// A state speaks of every order, also of those that its bundle lacks.
-	since := max(state.SurveyedAt, previous.ReceivedAt)
-	chunks, err := s.listChunks(nil, func(f *file) bool { return f.writtenAt.Add(modificationTimeStep).UnixMilli() > since })
-	for _, saved := range chunks {
-		if savedAt := saved.ReceivedAt.UnixMilli(); savedAt > since && savedAt != state.ReceivedAt && saved.containsStation(id) {
-			return newStaleError(savedAt)
+	for _, saved := range t.getRanges() {
+		if saved.ReceivedAt > max(earliest, previous.ReceivedAt) && !isSignedAfter(saved.ReceivedAt) {
+			return newStaleError(saved.ReceivedAt)
 		}
+		state.ReceivedAt = max(state.ReceivedAt, saved.ReceivedAt+1)
 	}
-	return err
-}
-
-func (c *chunk) containsStation(id stationID) bool {
-	for _, signed := range c.Groups {
-		for other := range slices.Chunk(signed.Stations, stationIDSize) {
-			if stationID(other) == id {
-				return true
-			}
-		}
-	}
-	return false
+	return nil
 }
 
 // ListOwnResults returns what this device would sign about each of ids, with whole reasons.

@@ -46,31 +46,40 @@ func TestCarriedStateMustProvablyFollowTheSavedOne(t *testing.T) {
 		"misdated, after another trip":      {setCollection(newState(1, 5, 10, 10, true), 19), setCollection(newState(2, 1, 20, 20, true), 110), 20},
 		"a repetition":                      {newState(1, 5, 30, 30, true), newState(1, 5, 30, 60, true), 0},
 	} {
-		store := &Store{Directory: t.TempDir(), MaxSize: MaxStoreSize}
+		store := newTestStore(t)
 		if err := store.SaveStates([]State{test.saved}); err != nil {
 			t.Fatal(err)
 		}
-		if err := store.checkNewest(&test.carried); (err != nil) != (test.expectedAsOf == 0) || err == nil && test.carried.ReceivedAt != test.expectedAsOf {
+		if err := store.checkNewest(&test.carried, test.carried.ReceivedAt); (err != nil) != (test.expectedAsOf == 0) || err == nil && test.carried.ReceivedAt != test.expectedAsOf {
 			t.Errorf("%s: time %d and error %v, expected the time %d", name, test.carried.ReceivedAt, err, test.expectedAsOf)
 		}
 	}
 }
 
 func TestCarriedStateDoesNotReplaceALaterResultOfAnOrderOutsideItsBundle(t *testing.T) {
-	store := &Store{Directory: t.TempDir(), MaxSize: MaxStoreSize}
+	store := newTestStore(t)
 	saveSurvey(t, store, testOrderIDs[:1], newEntry(1, 1, client.ReceiptApplied)) // at 1,000 ms
 	for _, test := range []struct {
-		serial   uint32
-		packedAt int64
-		isStale  bool
-	}{{1, 500, true}, {1, 1500, false}, {2, 500, false}} {
+		serial             uint32
+		packedAt, signedAt int64
+		isStale            bool
+	}{{1, 500, 2000, true}, {1, 1500, 2000, false}, {2, 500, 2000, false}, {1, 1500, 900, true}, {1, 1500, 1200, false}} {
 		state := State{
 			Serial: test.serial, Key: record.DeviceKey{byte(test.serial)}, Signed: signCourierState(new(client.CourierReceipt)),
 			SurveyedAt: test.packedAt, ReceivedAt: 2000, IsCarried: true,
 		}
-		if err := store.checkNewest(&state); (err != nil) != test.isStale {
+		if err := store.checkNewest(&state, test.signedAt); (err != nil) != test.isStale {
 			t.Errorf("%+v: error %v", test, err)
 		}
+	}
+}
+
+func TestPostdatedBundleDoesNotMakeAReceiptNewerThanASurvey(t *testing.T) {
+	store := newTestStore(t)
+	saveTestStates(t, store, newTestState(1, 1, 20, 21, client.ReceiptFailed))
+	carried := State{Serial: 1, Signed: signCourierState(new(client.CourierReceipt)), SurveyedAt: 40_000, ReceivedAt: 40_000, IsCarried: true, isMisdated: true}
+	if err := store.checkNewest(&carried, 10_000); !client.HasCode(err, client.CodeRefused) {
+		t.Errorf("a receipt that was signed before the survey has the error %v, expected a refusal", err)
 	}
 }
 

@@ -14,9 +14,6 @@ const (
 	// updateInterval is the time between two updates of a survey, unless the first was full. That of a shared one is shorter.
 	updateInterval       = 250 * time.Millisecond
 	sharedUpdateInterval = 50 * time.Millisecond
-	// timeResolution rounds down the time from the start of a survey to a receipt. Stations with equal results then share
-	// their saved times too. Otherwise each would have a history of its own after a few surveys.
-	timeResolution = time.Minute
 	// maxUpdateReceiptCount bounds the memory of one update, and the time for which it locks the core.
 	maxUpdateReceiptCount = 500
 	// maxLongRunCount runs may exceed survey.DefaultDuration. The remaining slot is therefore free again within that time.
@@ -31,7 +28,7 @@ var receiptStates = [...]client.ReceiptState{
 	survey.StateUncertain: client.ReceiptUncertain,
 }
 
-// run is one survey of the network. It saves each receipt before a caller sees it, and never waits for a caller.
+// run is one survey of the network. It saves each receipt before a caller sees it, unless the disk fails or hangs, and never waits for a caller.
 type run struct {
 	scheduler  *Scheduler
 	request    survey.Request
@@ -115,11 +112,11 @@ func (r *run) removeCaller() {
 // collectReceipts returns when the survey has ended, and all its receipts are on disk.
 func (r *run) collectReceipts(startTime time.Time) {
 	defer close(r.done)
-	store, startedAt, interval := r.scheduler.Store, time.Now(), updateInterval
+	store, interval := r.scheduler.Store, updateInterval
 	if r.request.IsShared {
 		interval = sharedUpdateInterval
 	}
-	writer, ticks, isStateSurvey := store.NewWriter(r.request.OrderIDs), time.Tick(interval), survey.IsStateSurvey(r.request.OrderIDs)
+	ticks, isStateSurvey := time.Tick(interval), survey.IsStateSurvey(r.request.OrderIDs)
 	for next := r.getProgress(); !next.isFinished; {
 		var entries []Entry
 		var states []State
@@ -128,7 +125,7 @@ func (r *run) collectReceipts(startTime time.Time) {
 			for _, serial := range r.collection.TakeChangedSerials(maxUpdateReceiptCount) {
 				key, receipt := r.collection.FindKey(serial), r.collection.FindReceipt(serial)
 				if next.changedSerials = append(next.changedSerials, serial); !isStateSurvey {
-					entries = append(entries, Entry{serial, key, convertSavedResults(receipt)})
+					entries = append(entries, Entry{serial, key, convertSavedResults(receipt, receipt.Results), receipt.Encoded})
 					continue
 				}
 				states = append(states, State{
@@ -140,10 +137,13 @@ func (r *run) collectReceipts(startTime time.Time) {
 		})
 		isFull := len(next.changedSerials)-previousCount == maxUpdateReceiptCount
 		next.isFinished = next.isFinished && !isFull
-		if isStateSurvey {
+		switch {
+		case len(states) > 0:
 			next.saveError = store.SaveStates(states)
-		} else {
-			next.saveError = writer.Append(startTime.Truncate(time.Second).Add(time.Since(startedAt).Truncate(timeResolution)), entries)
+		case len(entries) > 0:
+			next.saveError = store.SaveEntries(r.request.OrderIDs, startTime.UnixMilli(), r.scheduler.Now().UnixMilli(), entries)
+		case next.saveError != nil:
+			next.saveError = store.Flush()
 		}
 		previous := next.replaced
 		next.replaced = make(chan struct{})
@@ -162,7 +162,7 @@ func (r *run) collectReceipts(startTime time.Time) {
 	if r.isLong {
 		r.scheduler.longRunCount.Add(-1)
 	}
-	if err := writer.Close(); err != nil {
+	if err := r.getProgress().saveError; err != nil {
 		r.scheduler.Logger.Error("the results of a survey are not saved", "order_id", r.request.OrderIDs[0], "error", err)
 	}
 }
@@ -176,8 +176,9 @@ func convertResults(results survey.Results) (converted []client.OrderResult) {
 	return converted
 }
 
-func convertSavedResults(receipt *survey.Receipt) []client.OrderResult {
-	results := convertResults(receipt.Results)
+// convertSavedResults takes the results of receipt, or of its heads.
+func convertSavedResults(receipt *survey.Receipt, stated survey.Results) []client.OrderResult {
+	results := convertResults(stated)
 	for index := range results {
 		results[index].Cloned = receipt.Alarms&survey.AlarmCloned != 0
 	}

@@ -32,8 +32,6 @@ type Scheduler struct {
 	Go      func(func())
 
 	longRunCount atomic.Int32
-	// courierMutex serializes the calls of SaveCarried.
-	courierMutex sync.Mutex
 
 	// mutex guards the fields below, and the run and err of each caller.
 	mutex   sync.Mutex

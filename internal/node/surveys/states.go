@@ -3,32 +3,19 @@ package surveys
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
+	"encoding/hex"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
-	"sync"
-	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/node/journal"
-	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/resultrange"
 	"marrowbasin.example/quorumcast/record"
 )
 
-const (
-	statesFileName = "states"
-	// maxHistoryLength limits client.StationState.History. The oldest result is removed.
-	maxHistoryLength = 8
-	// maxStatePageLength limits the states of one response.
-	maxStatePageLength = 2000
-	// carriedFlag encodes State.IsCarried, in the byte of IsOtherBranch. collectedAt and isMisdated then follow that byte.
-	carriedFlag = 2
-)
+// carriedFlag encodes State.IsCarried, in the byte of IsOtherBranch. collectedAt and isMisdated then follow that byte.
+const carriedFlag = 2
 
 // State is a verified receipt of a state survey.
 type State struct {
@@ -44,13 +31,6 @@ type State struct {
 	// collectedAt is when a carried state was saved. isMisdated means that the station's time was not between SurveyedAt and that.
 	collectedAt int64
 	isMisdated  bool
-	// history starts with the newest result.
-	history []namedResult
-}
-
-type namedResult struct {
-	prefix uint64
-	client.OrderResult
 }
 
 func appendFlag(encoded []byte, isSet bool) []byte {
@@ -67,216 +47,147 @@ func (s *State) encode() []byte {
 		encoded[len(encoded)-1] |= carriedFlag
 		encoded = appendFlag(binary.AppendUvarint(encoded, uint64(s.collectedAt)), s.isMisdated)
 	}
-	encoded = wire.AppendLengthPrefixed(encoded, s.Signed)
-	for _, result := range s.history {
-		encoded = append(binary.BigEndian.AppendUint64(encoded, result.prefix), byte(slices.Index(receiptStates[:], result.State)))
-		encoded = wire.AppendLengthPrefixed(appendFlag(encoded, result.Cloned), []byte(result.Reason))
-		encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(result.ReceivedAt.UnixMilli())), uint64(max(result.AppliedAt.UnixMilli(), 0)))
-	}
-	return slices.Clip(encoded)
+	return wire.AppendLengthPrefixed(encoded, s.Signed)
 }
 
-// decodeState returns a State without Signed for nil. The journal's checksums have covered encoded.
-func decodeState(encoded []byte) State {
-	reader := wire.NewReader(encoded)
+// decodeState returns a State without Signed for an empty reader.
+func decodeState(reader *wire.Reader) State {
 	s := State{Nonce: reader.Uint64(), SurveyedAt: int64(reader.Uvarint()), ReceivedAt: int64(reader.Uvarint())}
 	flags := reader.Byte()
 	if s.IsOtherBranch, s.IsCarried = flags&1 != 0, flags&carriedFlag != 0; s.IsCarried {
 		s.collectedAt, s.isMisdated = int64(reader.Uvarint()), reader.Byte() == 1
 	}
 	s.Signed = reader.LengthPrefixed()
-	for reader.Len() > 0 && reader.Err() == nil {
-		s.history = append(s.history, namedResult{reader.Uint64(), client.OrderResult{
-			Count: 1, State: receiptStates[reader.Count(len(receiptStates)-1)], Cloned: reader.Byte() == 1, Reason: string(reader.LengthPrefixed()),
-			ReceivedAt: client.NewTimestamp(int64(reader.Uvarint())), AppliedAt: client.NewTimestamp(int64(reader.Uvarint())),
-		}})
-	}
 	return s
 }
 
-// stateTable has the latest receipt of each device in a state survey. Its file is a journal, whose size limit bounds it.
-type stateTable struct {
-	mutex sync.Mutex
-	// contents is nil until the file has been read.
-	contents *journal.Journal
-	states   map[stationID]savedState
-	// lastCursor starts at the time of loading, so a cursor of an earlier process lists every state.
-	lastCursor uint64
-	saveError  error
+// SaveStates adds states and their results to the record. It returns like SaveEntries.
+func (s *Store) SaveStates(states []State) error {
+	return s.updateRecord(len(states) > 0, func() error {
+		for _, state := range states {
+			s.addState(state)
+		}
+		return nil
+	})
 }
 
-type savedState struct {
-	id      stationID
-	encoded []byte
-	cursor  uint64
+// addState and the other unexported methods of this file require s.mutex.
+func (s *Store) addState(state State) {
+	t := s.getStation(newStationID(state.Serial, state.Key))
+	if previous := t.getState(); previous.ReceivedAt > state.SurveyedAt && survey.IsSignedAfter(previous.Signed, state.Signed) {
+		// Two surveys overlap, and this receipt is delayed or unchanged. It counts as an answer, but replaces nothing.
+		state.Signed, state.Nonce, state.SurveyedAt, state.IsOtherBranch = previous.Signed, previous.Nonce, previous.SurveyedAt, previous.IsOtherBranch
+	}
+	t.state = state.encode()
+	t.addResults(s.decodeHeads(t), state.Signed, state.SurveyedAt, state.ReceivedAt)
+	s.markChanged(t)
 }
 
-type journalFile struct{ *os.File }
-
-func (f journalFile) SyncData() error { return f.Sync() }
-
-// loadStates requires s.table.mutex.
-func (s *Store) loadStates() error {
-	table := &s.table
-	if table.contents != nil {
+// decodeHeads returns the results that the state of t gives for known orders, and sets the fields of t that describe the state.
+// If it matches no start of the log, t waits in s.unmatched for further orders.
+func (s *Store) decodeHeads(t *station) resultrange.Ranges {
+	state := t.getState()
+	t.match, t.isComplete, t.values = headMatch{}, false, nil
+	delete(s.unmatched, t)
+	receipt, err := survey.DecodeReceipt(state.Signed, 1)
+	if err != nil || receipt.Heads == nil {
 		return nil
 	}
-	content, err := os.ReadFile(filepath.Join(s.Directory, statesFileName))
-	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		table.contents, err = journal.Load(content)
+	heads, results := receipt.Heads, convertSavedResults(receipt, receipt.Heads.Results)
+	var others []*headCandidate
+	if t.match, others = s.log.matchHeads(heads, t.targets); !t.match.isMatched {
+		s.unmatched[t] = state.ReceivedAt
 	}
-	if err != nil {
-		return fmt.Errorf("read the saved states: %w", err)
+	statedCount := 0
+	for _, result := range results {
+		statedCount += result.Count
 	}
-	hasLoss := len(content) > 0 && table.contents.GetSequence() == 0
-	table.states, table.lastCursor = map[stationID]savedState{}, uint64(time.Now().UnixNano())
-	for key, value := range table.contents.CopyValues() {
-		if _, err := survey.DecodeReceipt(decodeState(value).Signed, 1); err == nil && len(key) == stationIDSize {
-			table.setState(stationID([]byte(key)), value)
-		} else {
-			hasLoss = true
-			table.contents.DeferWrites([]wire.JournalWrite{{Key: key}})
+	t.isComplete = t.match.isMatched && statedCount == len(heads.Named)+heads.OtherCount
+	// The sequence of the others matters only if a run ends or a value stands among them.
+	if len(others) > 0 && (!t.isComplete || results[len(results)-1].Count < len(others) || len(heads.Values) > 0) {
+		slices.SortFunc(others, func(a, b *headCandidate) int { return cmp.Compare(a.prefix, b.prefix) })
+	}
+	indexes := make([]uint32, 0, len(heads.Named)+len(others))
+	for _, prefix := range heads.Named {
+		indexes = append(indexes, s.assignIndex(prefix, false))
+	}
+	for _, order := range others {
+		indexes = append(indexes, order.index)
+	}
+	for _, value := range heads.Values {
+		if value.Index < len(indexes) {
+			if t.values == nil {
+				t.values = map[uint32]string{}
+			}
+			t.values[indexes[value.Index]] = value.Text
 		}
 	}
-	if hasLoss {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.recordLoss(time.Now())
-	}
-	return nil
+	return newIndexSorter(indexes).buildRanges(results, state.ReceivedAt)
 }
 
-func (t *stateTable) setState(id stationID, encoded []byte) {
-	t.lastCursor++
-	t.states[id] = savedState{id, encoded, t.lastCursor}
+// decodeAgain follows a change of the log or of the targets of t.
+func (s *Store) decodeAgain(t *station) {
+	previousMatch, previousRanges := t.match, t.ranges
+	if t.mergeResults(s.decodeHeads(t)); !slices.Equal(t.ranges, previousRanges) {
+		s.markChanged(t)
+	} else if t.match != previousMatch {
+		s.advanceCursor(t)
+	}
 }
 
-// SaveStates syncs states. After an error of the disk they are still listed, and the next call with any writes them.
-func (s *Store) SaveStates(states []State) error {
-	table := &s.table
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	if err := s.loadStates(); err != nil || len(states) == 0 {
-		return cmp.Or(err, table.saveError)
+// indexSorter has the index of each order of a receipt in its high bits, and the position there in its low bits. It ascends.
+type indexSorter []uint64
+
+func newIndexSorter(indexes []uint32) indexSorter {
+	sorter := make(indexSorter, len(indexes))
+	for position, index := range indexes {
+		sorter[position] = uint64(index)<<32 | uint64(position)
 	}
-	var writes []wire.JournalWrite
-	for _, state := range states {
-		id := newStationID(state.Serial, state.Key)
-		previous := decodeState(table.states[id].encoded)
-		if previous.ReceivedAt > state.SurveyedAt && survey.IsSignedAfter(previous.Signed, state.Signed) {
-			// Two surveys overlap, and this receipt is delayed or unchanged. It counts as an answer, but replaces nothing.
-			state.Signed, state.Nonce, state.SurveyedAt, state.IsOtherBranch = previous.Signed, previous.Nonce, previous.SurveyedAt, previous.IsOtherBranch
+	slices.Sort(sorter)
+	return sorter
+}
+
+// buildRanges takes results that may cover more or fewer orders than the sorter has.
+func (sorter indexSorter) buildRanges(results []client.OrderResult, receivedAt int64) (ranges resultrange.Ranges) {
+	converted, runIndexes := make([]resultrange.Result, len(results)), make([]int32, 0, len(sorter))
+	for runIndex, run := range results {
+		converted[runIndex] = resultrange.NewResult(run)
+		converted[runIndex].ReceivedAt = receivedAt
+		for range min(run.Count, len(sorter)-len(runIndexes)) {
+			runIndexes = append(runIndexes, int32(runIndex))
 		}
-		state.extendHistory(previous.history)
-		table.setState(id, state.encode())
-		writes = append(writes, wire.JournalWrite{Key: string(id[:]), Value: table.states[id].encoded})
 	}
-	err := safefile.MakeDirectory(s.Directory, directoryMode)
-	output, openErr := os.OpenFile(filepath.Join(s.Directory, statesFileName), os.O_WRONLY|os.O_CREATE, fileMode)
-	if err = errors.Join(err, openErr); err != nil {
-		table.contents.DeferWrites(writes)
-	} else if err = table.contents.Commit(journalFile{output}, writes); table.contents.GetSequence() == 1 {
-		err = errors.Join(err, safefile.SyncDirectory(s.Directory))
+	for _, element := range sorter {
+		index, position := uint32(element>>32), int(uint32(element))
+		// A faulty device may name one order twice.
+		if position < len(runIndexes) && (len(ranges) == 0 || ranges[len(ranges)-1].End <= index) {
+			ranges = ranges.Append(resultrange.Range{First: index, End: index + 1, Result: converted[runIndexes[position]]})
+		}
 	}
-	if output != nil {
-		err = errors.Join(err, output.Close())
-	}
-	table.saveError = err
-	return err
+	return ranges
 }
 
-func (s *State) extendHistory(earlier []namedResult) {
-	for index := range earlier { // The clock may have been set back.
-		earlier[index].ReceivedAt = client.NewTimestamp(min(earlier[index].ReceivedAt.UnixMilli(), s.ReceivedAt-1))
-	}
-	if receipt, err := survey.DecodeReceipt(s.Signed, 1); err == nil && receipt.Heads != nil {
-		prefixes := receipt.Heads.Named
-		for _, run := range convertResults(receipt.Heads.Results) {
-			count := min(run.Count, len(prefixes))
-			run.Count, run.ReceivedAt, run.Cloned = 1, client.NewTimestamp(s.ReceivedAt), receipt.Alarms&survey.AlarmCloned != 0
-			for ; count > 0; count, prefixes = count-1, prefixes[1:] {
-				added := namedResult{prefixes[0], run}
-				if index := slices.IndexFunc(earlier, func(other namedResult) bool { return other.prefix == added.prefix }); index >= 0 {
-					added.OrderResult, earlier = client.MergeResults(earlier[index].OrderResult, run), slices.Delete(earlier, index, index+1)
+// SetTargets does not wait for the disk. The targets of a device without a receipt stay in memory until it has one.
+func (s *Store) SetTargets(stations []client.StationTargets) error {
+	return s.updateRecord(false, func() error {
+		for _, given := range stations {
+			prefix, err := hex.DecodeString(given.KeyPrefix)
+			if err != nil || len(prefix) != client.KeyPrefixSize {
+				return client.NewError(client.CodeInvalidRequest, "key_prefix is %.40q, expected %d hexadecimal digits", given.KeyPrefix, 2*client.KeyPrefixSize)
+			}
+			id := stationID(append(binary.BigEndian.AppendUint32(nil, given.Serial), prefix...))
+			if s.stations[id] == nil && len(s.stations) >= maxStationCount {
+				return client.NewError(client.CodeTooLarge, "this peer has the targets of %d devices, which is the limit", maxStationCount)
+			}
+			if t := s.getStation(id); !slices.Equal(t.targets, given.Targets) {
+				if t.targets = given.Targets; t.cursor != 0 {
+					s.decodeAgain(t)
+					s.markChanged(t)
 				}
-				s.history = append(s.history, added)
 			}
 		}
-	}
-	s.history = append(s.history, earlier[:min(len(earlier), maxHistoryLength-len(s.history))]...)
-}
-
-// ListStates returns the first page of the states that have changed after cursor.
-func (s *Store) ListStates(cursor uint64) (client.StationStateList, error) {
-	table := &s.table
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	if err := s.loadStates(); err != nil {
-		return client.StationStateList{}, err
-	}
-	if cursor > table.lastCursor { // The clock was set back before this process started.
-		cursor = 0
-	}
-	listed := client.StationStateList{States: []client.StationState{}, Cursor: cursor}
-	s.mutex.Lock()
-	listed.LostUntil.Time = s.lostUntil
-	if s.mutex.Unlock(); table.saveError != nil {
-		listed.SaveError = table.saveError.Error()
-	}
-	if cursor == table.lastCursor {
-		return listed, nil
-	}
-	var changed []savedState
-	for _, saved := range table.states {
-		if saved.cursor > cursor {
-			changed = append(changed, saved)
-		}
-	}
-	slices.SortFunc(changed, func(a, b savedState) int { return cmp.Compare(a.cursor, b.cursor) })
-	for _, saved := range changed[:min(len(changed), maxStatePageLength)] {
-		state, signer := decodeState(saved.encoded), saved.id.describe()
-		receipt, _ := survey.DecodeReceipt(state.Signed, 1) // The survey or loadStates has decoded it.
-		described := client.StationState{
-			Receipt: describeReceipt(signer.Serial, receipt, nil, state.IsOtherBranch), KeyPrefix: signer.KeyPrefix, Nonce: formatPrefix(state.Nonce), Carried: state.IsCarried,
-			SurveyedAt: client.NewTimestamp(state.SurveyedAt), ReceivedAt: client.NewTimestamp(state.ReceivedAt), History: map[string]client.OrderResult{},
-		}
-		for _, result := range state.history {
-			described.History[formatPrefix(result.prefix)] = result.OrderResult
-		}
-		listed.States, listed.Cursor = append(listed.States, described), saved.cursor
-	}
-	return listed, nil
-}
-
-// addStateResults replaces those results in latest that a state survey has renewed.
-func (s *Store) addStateResults(latest map[stationID]*client.SavedResults, orderIDs []record.OrderID) error {
-	s.table.mutex.Lock()
-	defer s.table.mutex.Unlock()
-	if err := s.loadStates(); err != nil {
-		return err
-	}
-	type transition struct {
-		previous *client.SavedResults
-		result   namedResult
-	}
-	prefixes, successors := listPrefixes(orderIDs), map[transition]*client.SavedResults{}
-	for id, saved := range s.table.states {
-		for _, result := range decodeState(saved.encoded).history {
-			index, isRequested := slices.BinarySearch(prefixes, result.prefix)
-			if !isRequested {
-				continue
-			}
-			result.ReceivedAt.Time = result.ReceivedAt.Truncate(time.Second)
-			key := transition{latest[id], result}
-			if successors[key] == nil {
-				byOrder := expandSavedResults(key.previous, len(orderIDs))
-				byOrder[index] = client.MergeResults(byOrder[index], result.OrderResult)
-				successors[key] = compressResults(byOrder)
-			}
-			latest[id] = successors[key]
-		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func formatPrefix(prefix uint64) string { return fmt.Sprintf("%016x", prefix) }

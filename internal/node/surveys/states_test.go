@@ -52,7 +52,7 @@ func listAllStates(t testing.TB, store *Store, cursor uint64) (states []client.S
 }
 
 func TestLatestStateSurvivesARestartAndADelayedReceipt(t *testing.T) {
-	store := &Store{Directory: t.TempDir()}
+	store := newTestStore(t)
 	saveTestStates(t, store, newTestState(1, 1, 10, 11, client.ReceiptApplied), newTestState(2, 1, 10, 11, client.ReceiptApplied))
 	_, cursor := listAllStates(t, store, 0)
 	saveTestStates(t, store, newTestState(1, 3, 20, 21, client.ReceiptFailed))
@@ -60,7 +60,7 @@ func TestLatestStateSurvivesARestartAndADelayedReceipt(t *testing.T) {
 	if states, _ := listAllStates(t, store, cursor); len(states) != 1 || states[0].Heads.Results[0].State != client.ReceiptFailed || states[0].ReceivedAt.Unix() != 22 {
 		t.Errorf("the changed states are %+v, expected the failed order of station 1, and its latest answer at 22", states)
 	}
-	store = &Store{Directory: store.Directory}
+	store = reopenStore(t, store)
 	if states, _ := listAllStates(t, store, cursor); len(states) != 2 {
 		t.Errorf("an old cursor lists %d states after a restart, expected both", len(states))
 	}
@@ -76,9 +76,9 @@ func TestLatestStateSurvivesARestartAndADelayedReceipt(t *testing.T) {
 }
 
 func TestStatesThatCannotBeWrittenAreListedWithTheErrorAndWrittenLater(t *testing.T) {
-	store := &Store{Directory: t.TempDir()}
+	store := newTestStore(t)
 	listAllStates(t, store, 0)
-	path := filepath.Join(store.Directory, statesFileName)
+	path := filepath.Join(store.Directory, recordFileName)
 	if err := os.Mkdir(path, directoryMode); err != nil {
 		t.Fatal(err)
 	}
@@ -90,13 +90,13 @@ func TestStatesThatCannotBeWrittenAreListedWithTheErrorAndWrittenLater(t *testin
 		t.Fatal(err)
 	}
 	saveTestStates(t, store, newTestState(2, 1, 10, 11, client.ReceiptApplied))
-	if states, _ := listAllStates(t, &Store{Directory: store.Directory}, 0); len(states) != 2 {
+	if states, _ := listAllStates(t, reopenStore(t, store), 0); len(states) != 2 {
 		t.Errorf("%d states are on disk, expected 2", len(states))
 	}
 }
 
 func TestNewStatePrevailsAfterTheClockIsSetBack(t *testing.T) {
-	store := &Store{Directory: t.TempDir()}
+	store := newTestStore(t)
 	saveTestStates(t, store, newTestState(1, 1, 100, 101, client.ReceiptApplied))
 	saveTestStates(t, store, newTestState(1, 2, 10, 11, client.ReceiptFailed))
 	if states, _ := listAllStates(t, store, 0); states[0].History[formatPrefix(stateOrderID.Prefix())].State != client.ReceiptFailed {
@@ -105,16 +105,16 @@ func TestNewStatePrevailsAfterTheClockIsSetBack(t *testing.T) {
 }
 
 func TestStateThatDoesNotDecodeIsDroppedAndReported(t *testing.T) {
-	store := &Store{Directory: t.TempDir()}
+	store := newTestStore(t)
 	saveTestStates(t, store, newTestState(1, 1, 10, 11, client.ReceiptApplied), State{Serial: 2, Signed: []byte("other format")})
-	if listed, err := (&Store{Directory: store.Directory}).ListStates(0); err != nil || len(listed.States) != 1 || listed.LostUntil.IsZero() {
+	if listed, err := reopenStore(t, store).ListStates(0); err != nil || len(listed.States) != 1 || listed.LostUntil.IsZero() {
 		t.Errorf("the list is %+v with error %v, expected one state and a loss", listed, err)
 	}
 }
 
 func TestLossOfTheStatesIsReported(t *testing.T) {
-	store := &Store{Directory: t.TempDir()}
-	if err := os.WriteFile(filepath.Join(store.Directory, statesFileName), make([]byte, 1<<20), fileMode); err != nil {
+	store := newTestStore(t)
+	if err := os.WriteFile(filepath.Join(store.Directory, recordFileName), make([]byte, 1<<20), fileMode); err != nil {
 		t.Fatal(err)
 	}
 	saveTestStates(t, store, newTestState(1, 1, 10, 11, client.ReceiptApplied))
@@ -123,9 +123,8 @@ func TestLossOfTheStatesIsReported(t *testing.T) {
 	}
 }
 
-// Each state has a full history.
 func BenchmarkSaveAndLoadSixtyThousandStates(b *testing.B) {
-	store := &Store{Directory: b.TempDir()}
+	store := newTestStore(b)
 	saveAll := func(round int64) {
 		for first := uint32(0); first < 60_000; first += maxUpdateReceiptCount {
 			var states []State
@@ -140,12 +139,12 @@ func BenchmarkSaveAndLoadSixtyThousandStates(b *testing.B) {
 		for round := int64(2); b.Loop(); round++ {
 			saveAll(round)
 		}
-		information, _ := os.Stat(filepath.Join(store.Directory, statesFileName))
+		information, _ := os.Stat(filepath.Join(store.Directory, recordFileName))
 		b.ReportMetric(float64(information.Size())/1e6, "MB")
 	})
 	b.Run("load", func(b *testing.B) {
 		for b.Loop() {
-			listAllStates(b, &Store{Directory: store.Directory}, 0)
+			listAllStates(b, reopenStore(b, store), 0)
 		}
 	})
 }

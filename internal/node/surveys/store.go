@@ -1,272 +1,228 @@
 package surveys
 
 import (
-	"bufio"
-	"cmp"
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"iter"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/resultrange"
 	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
 const (
-	// MaxStoreSize holds about 1,000 surveys of 60,000 stations. The oldest file is deleted first.
-	MaxStoreSize = 1 << 30
-	// minChargedSize and chargedOrderSize also limit the number of files, and the memory of their index.
-	minChargedSize   = 32 << 10
-	chargedOrderSize = 512
-	// The high bits of a sequence number count the processes that have written a file.
-	processShift  = 32
-	directoryMode = 0o750
-	fileMode      = 0o640
-	// lossMarkerName is an empty file whose modification time is Store.lostUntil, so that it needs no space on a full disk.
-	lossMarkerName = "lost"
+	// MaxStoreSize leaves room for the stations' states and targets in a journal of journal.MaxFileSize, which has two copies.
+	MaxStoreSize = 128 << 20
+	// maxStationCount bounds the memory that SetTargets can take.
+	maxStationCount = 1 << 20
 )
 
-// Store keeps the latest verified result of each station and order. It reads Directory at its first use.
-// It is safe for concurrent use, and must not be copied.
+// Store is the record of results: the latest verified one of each device key and order, from surveys of either kind and from
+// couriers. It answers from memory, and reads Directory at its first use. It is safe for concurrent use, and must not be copied.
 type Store struct {
 	Directory string
-	// MaxSize is in bytes.
+	// MaxSize bounds the encoded results, in bytes. The oldest are deleted first.
 	MaxSize int64
+	// ListOrders, if set, iterates over the peer's log. ListInvalidOrders, if set, returns those orders that are nobody's heads.
+	ListOrders        func(afterSequence uint64) iter.Seq[LoggedOrder]
+	ListInvalidOrders func() []record.OrderID
+	// Epoch changes when the peer's data is lost or restored, which was noticed at OpenedAt. In the first epoch, it never was.
+	Epoch        uint64
+	IsFirstEpoch bool
+	OpenedAt     time.Time
 
-	// removalMutex keeps results from moving between files during a read. It precedes mutex, and does not delay Writer.Append.
-	removalMutex sync.Mutex
-	// mutex guards the fields below.
+	// mutex guards the fields below. It is not held during a write.
 	mutex sync.Mutex
-	files []*file // oldest first
-	// lastSequence is 0 until the directory has been read.
-	lastSequence uint64
+	// stations is nil until Directory has been read.
+	stations map[stationID]*station
+	indexes  indexTable
+	log      headLog
+	// unmatched has the time of each state that matches no start of the log.
+	unmatched map[*station]int64
+	// firstCursor is the time of loading, so a cursor of an earlier process lists everything.
+	firstCursor, lastCursor uint64
+	// assigned has the indexes of this process, in ascending order of cursor.
+	assigned []assignedIndex
 	// lostUntil is the time of the newest result that may be missing, or zero.
 	lostUntil time.Time
-
-	// The mutex of table precedes mutex.
-	table stateTable
+	saver
 }
 
-// file is the index entry of one survey. Its name is a sequence number.
-type file struct {
-	path string
-	// prefixes holds the prefixes of the order IDs, in ascending order.
-	prefixes []uint64
-	size     int64
-	isOpen   bool
-	// writtenAt is not before the newest result.
-	writtenAt time.Time
+type assignedIndex struct{ prefix, cursor uint64 }
+
+// Entry is the results of one verified receipt of a survey of orders.
+type Entry struct {
+	Serial  uint32
+	Key     record.DeviceKey
+	Results []client.OrderResult
+	Signed  []byte
 }
 
-func listPrefixes(ids []record.OrderID) []uint64 {
-	prefixes := slicesx.Map(ids, record.OrderID.Prefix)
-	slices.Sort(prefixes)
-	return prefixes
-}
-
-func (f *file) countOrders(prefixes []uint64) (count int) {
-	for _, prefix := range f.prefixes {
-		if _, isFound := slices.BinarySearch(prefixes, prefix); isFound {
-			count++
-		}
-	}
-	return count
-}
-
-// readChunks takes a file that an administrator has deleted as damaged.
-func (f *file) readChunks() (orderIDs []record.OrderID, chunks []chunk, isDamaged bool, err error) {
-	content, err := os.ReadFile(f.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, false, err
-	}
-	orderIDs, chunks, isDamaged = decodeFile(content)
-	return orderIDs, chunks, isDamaged, nil
-}
-
-// recordLoss requires s.mutex. If the marker cannot be written, the loss is reported only until the process ends.
-func (s *Store) recordLoss(until time.Time) {
-	if until.After(s.lostUntil) {
-		path := filepath.Join(s.Directory, lossMarkerName)
-		s.lostUntil = until
-		if os.WriteFile(path, nil, fileMode) == nil {
-			_ = os.Chtimes(path, until, until) // Otherwise the marker has the present time, which errs towards a report.
-		}
-	}
-}
-
-// loadIndex requires s.mutex.
-func (s *Store) loadIndex() error {
-	if s.lastSequence != 0 {
+// SaveEntries takes receipts for orderIDs, with times in Unix milliseconds. It waits up to saveTimeout for the disk. After an
+// error of the disk the results are still listed, and a later call writes them.
+func (s *Store) SaveEntries(orderIDs []record.OrderID, surveyedAt, receivedAt int64, entries []Entry) error {
+	return s.updateRecord(len(entries) > 0, func() error {
+		s.addEntries(orderIDs, surveyedAt, receivedAt, entries)
 		return nil
-	}
-	entries, err := os.ReadDir(s.Directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	})
+}
+
+// updateRecord runs update with s.mutex, and starts to save its changes. Its caller waits for that only if isAwaited is set.
+func (s *Store) updateRecord(isAwaited bool, update func() error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.refreshRecord(); err != nil {
 		return err
 	}
-	var files []*file
-	var highest uint64
+	err := update()
+	if s.startSaving(); err != nil || !isAwaited {
+		return err
+	}
+	return s.waitUntilSaved()
+}
+
+// addEntries and the remaining methods of this file require s.mutex.
+func (s *Store) addEntries(orderIDs []record.OrderID, surveyedAt, receivedAt int64, entries []Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	sorter := s.newOrderSorter(orderIDs)
 	for _, entry := range entries {
-		if sequence, err := strconv.ParseUint(entry.Name(), 16, 64); err == nil {
-			indexed, err := indexFile(filepath.Join(s.Directory, entry.Name()))
-			if err != nil {
-				return err
-			}
-			files, highest = append(files, indexed), max(highest, sequence)
+		t := s.getStation(newStationID(entry.Serial, entry.Key))
+		t.addResults(sorter.buildRanges(entry.Results, receivedAt), entry.Signed, surveyedAt, receivedAt)
+		if state := t.getState(); state.ReceivedAt >= receivedAt { // The clock was set back, and the state must not follow these results.
+			state.ReceivedAt = receivedAt - 1
+			t.state = state.encode()
 		}
+		s.markChanged(t)
 	}
-	if marker, err := os.Stat(filepath.Join(s.Directory, lossMarkerName)); err == nil && marker.ModTime().After(s.lostUntil) {
-		s.lostUntil = marker.ModTime()
+}
+
+func (s *Store) newOrderSorter(orderIDs []record.OrderID) indexSorter {
+	return newIndexSorter(slicesx.Map(orderIDs, func(id record.OrderID) uint32 { return s.assignIndex(id.Prefix(), false) }))
+}
+
+func (s *Store) getStation(id stationID) *station {
+	if s.stations[id] == nil {
+		s.stations[id] = &station{id: id}
 	}
-	s.files, s.lastSequence = files, (highest>>processShift+1)<<processShift
+	return s.stations[id]
+}
+
+// assignIndex returns the existing index of an order, if it has one.
+func (s *Store) assignIndex(prefix uint64, isTargeted bool) uint32 {
+	index := s.indexes.byPrefix[prefix]
+	if index == 0 {
+		index = s.indexes.addPrefix(prefix, isTargeted)
+		s.lastCursor++
+		s.assigned, s.unsavedPages[index/indexPageLength] = append(s.assigned, assignedIndex{prefix, s.lastCursor}), true
+	}
+	return index
+}
+
+func (s *Store) advanceCursor(t *station) {
+	s.lastCursor++
+	t.cursor = s.lastCursor
+}
+
+func (s *Store) markChanged(t *station) {
+	s.advanceCursor(t)
+	s.unsavedStations[t] = true
+}
+
+// refreshRecord loads the record if necessary, and decodes the states whose orders have arrived since the last call.
+func (s *Store) refreshRecord() error {
+	if s.stations == nil {
+		return s.loadRecord()
+	}
+	s.readLog()
 	return nil
 }
 
-func indexFile(path string) (*file, error) {
-	input, err := os.Open(path)
-	if err != nil {
-		return nil, err
+func (s *Store) readLog() {
+	var invalidIDs []record.OrderID
+	if s.ListInvalidOrders != nil {
+		invalidIDs = s.ListInvalidOrders()
 	}
-	defer func() { _ = input.Close() }()
-	information, err := input.Stat()
-	if err != nil {
-		return nil, err
+	isRebuilt := s.log.subjects == nil || !slices.Equal(invalidIDs, s.log.invalidIDs)
+	if isRebuilt {
+		s.log = newHeadLog(invalidIDs)
 	}
-	line, _ := bufio.NewReader(input).ReadBytes('\n') // The checksum reveals an incomplete line.
-	return &file{path: path, prefixes: listPrefixes(decodeHeader(line)), size: information.Size(), writtenAt: information.ModTime()}, nil
-}
-
-// sourcedChunk has, for each order of its file, the index among the requested orders, or -1.
-type sourcedChunk struct {
-	chunk
-	source         *file
-	requestIndexes []int
-}
-
-// statement identifies the groups that have the same effect on a station's results.
-type statement struct {
-	source     *file
-	receivedAt int64
-	resultsKey string
-}
-
-// ListResults returns the latest result of each station for orderIDs, which must be in ascending order.
-func (s *Store) ListResults(orderIDs []record.OrderID) (client.SavedResultList, error) {
-	prefixes := listPrefixes(orderIDs)
-	chunks, err := s.listChunks(orderIDs, func(f *file) bool { return len(f.prefixes) == 0 || f.countOrders(prefixes) > 0 })
-	if err != nil {
-		return client.SavedResultList{}, fmt.Errorf("read the saved results: %w", err)
-	}
-	slices.SortFunc(chunks, func(a, b sourcedChunk) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	// Stations with the same history share their results, so each is computed once.
-	latest := map[stationID]*client.SavedResults{}
-	transitions := map[statement]map[*client.SavedResults]*client.SavedResults{}
-	for _, current := range chunks {
-		for _, signed := range current.Groups {
-			key := statement{current.source, current.ReceivedAt.UnixMilli(), client.FormatResultsKey(signed.Results)}
-			if transitions[key] == nil {
-				transitions[key] = map[*client.SavedResults]*client.SavedResults{}
-			}
-			successors := transitions[key]
-			for id := range slices.Chunk(signed.Stations, stationIDSize) {
-				previous := latest[stationID(id)]
-				if successors[previous] == nil {
-					successors[previous] = current.overwriteResults(previous, signed.Results, len(orderIDs))
+	oldestIssuedAt := int64(orderset.AnyTime)
+	if s.ListOrders != nil {
+		var isInvalid map[record.OrderID]bool
+		for logged := range s.ListOrders(s.log.lastSequence) {
+			if isInvalid == nil {
+				isInvalid = map[record.OrderID]bool{}
+				for _, id := range invalidIDs {
+					isInvalid[id] = true
 				}
-				latest[stationID(id)] = successors[previous]
+			}
+			if index := s.assignIndex(logged.Rank.ID.Prefix(), len(logged.Targets) > 0); !isInvalid[logged.Rank.ID] {
+				s.log.addOrder(&logged, index)
+			}
+			s.log.lastSequence, oldestIssuedAt = logged.Sequence, min(oldestIssuedAt, logged.IssuedAt)
+		}
+	}
+	var due []*station
+	if isRebuilt {
+		for _, t := range s.stations {
+			due = append(due, t)
+		}
+	} else if oldestIssuedAt != orderset.AnyTime {
+		for t, receivedAt := range s.unmatched {
+			// A receipt has no order that was issued long after it, unless that was postdated. The receipt then has a surplus head.
+			if t.match.isUnexpected || oldestIssuedAt <= receivedAt+orderset.MaxIssueLead.Milliseconds() {
+				due = append(due, t)
 			}
 		}
 	}
-	if err := s.addStateResults(latest, orderIDs); err != nil {
-		return client.SavedResultList{}, err
+	for _, t := range due {
+		if len(t.state) > 0 {
+			s.decodeAgain(t)
+		}
 	}
-	listed := client.SavedResultList{Groups: groupStations(latest)}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	listed.LostUntil.Time = s.lostUntil
-	return listed, nil
 }
 
-func groupStations(latest map[stationID]*client.SavedResults) []client.SavedResults {
-	var distinct []*client.SavedResults
-	for id, saved := range latest {
-		if saved.Stations = append(saved.Stations, id.describe()); len(saved.Stations) == 1 {
-			distinct = append(distinct, saved)
-		}
+// recordLoss raises the alarm for the results up to until.
+func (s *Store) recordLoss(until time.Time) {
+	if until.After(s.lostUntil) {
+		s.lostUntil, s.isSummaryUnsaved = until, true
 	}
-	return slicesx.Map(distinct, func(saved *client.SavedResults) client.SavedResults { return *saved })
 }
 
-// listChunks reads the files that isSelected accepts, which it calls with s.mutex.
-func (s *Store) listChunks(orderIDs []record.OrderID, isSelected func(*file) bool) (listed []sourcedChunk, err error) {
-	s.removalMutex.Lock()
-	defer s.removalMutex.Unlock()
-	s.mutex.Lock()
-	err = s.loadIndex()
-	files := slices.Clone(s.files)
-	if s.mutex.Unlock(); err != nil {
-		return nil, err
-	}
-	for _, f := range files {
-		s.mutex.Lock()
-		isNeeded, isOpen := isSelected(f), f.isOpen // A read can see a part of a concurrent write.
-		if s.mutex.Unlock(); !isNeeded {
-			continue
-		}
-		fileIDs, chunks, isDamaged, err := f.readChunks()
-		if err != nil {
-			return nil, err
-		} else if isDamaged && !isOpen {
-			s.mutex.Lock()
-			s.recordLoss(f.writtenAt)
-			s.mutex.Unlock()
-		}
-		requestIndexes := slicesx.Map(fileIDs, func(id record.OrderID) int { return slices.Index(orderIDs, id) })
-		for _, decoded := range chunks {
-			listed = append(listed, sourcedChunk{decoded, f, requestIndexes})
+// deleteOldestResults removes a tenth of the ranges, by their times.
+func (s *Store) deleteOldestResults() {
+	counts, totalCount := map[int64]int{}, 0
+	for _, t := range s.stations {
+		for _, current := range t.getRanges() {
+			counts[current.ReceivedAt/1000]++
+			totalCount++
 		}
 	}
-	return listed, nil
-}
-
-// overwriteResults returns previous, which may be nil, with the requested orders among results.
-func (c *sourcedChunk) overwriteResults(
-	previous *client.SavedResults, results []client.OrderResult, orderCount int,
-) *client.SavedResults {
-	byOrder := expandSavedResults(previous, orderCount)
-	for index, result := range client.ExpandResults(results) {
-		if requestIndex := c.requestIndexes[index]; requestIndex >= 0 {
-			result.ReceivedAt = c.ReceivedAt
-			if result.State != client.ReceiptApplied {
-				result.AppliedAt = byOrder[requestIndex].GetAppliedAt()
+	seconds := make([]int64, 0, len(counts))
+	for second := range counts {
+		seconds = append(seconds, second)
+	}
+	slices.Sort(seconds)
+	var end int64
+	for deletedCount := 0; deletedCount*10 < totalCount; seconds = seconds[1:] {
+		end, deletedCount = (seconds[0]+1)*1000, deletedCount+counts[seconds[0]]
+	}
+	for _, t := range s.stations {
+		kept := t.getRanges().Transform(func(result resultrange.Result) resultrange.Result {
+			if result.ReceivedAt < end {
+				return resultrange.Result{}
 			}
-			byOrder[requestIndex] = result
+			return result
+		}).Encode(nil)
+		if !slices.Equal(kept, t.ranges) {
+			t.ranges = kept
+			s.markChanged(t)
 		}
 	}
-	return compressResults(byOrder)
-}
-
-// expandSavedResults takes nil for a station without results.
-func expandSavedResults(saved *client.SavedResults, orderCount int) []client.OrderResult {
-	if saved == nil {
-		return make([]client.OrderResult, orderCount)
-	}
-	return client.ExpandResults(saved.Results)
-}
-
-func compressResults(byOrder []client.OrderResult) *client.SavedResults {
-	merged := new(client.SavedResults)
-	for index, result := range byOrder {
-		if index == 0 || result != byOrder[index-1] {
-			result.Count = 0
-			merged.Results = append(merged.Results, result)
-		}
-		merged.Results[len(merged.Results)-1].Count++
-	}
-	return merged
+	s.recordLoss(time.UnixMilli(end))
 }

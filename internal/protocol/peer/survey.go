@@ -77,6 +77,9 @@ func (p *Peer) describeSurveyChannel() (channel survey.Channel) {
 	return channel
 }
 
+// ListUnsealedOrderIDs returns the held orders that have missed their seal.
+func (p *Peer) ListUnsealedOrderIDs() []record.OrderID { return p.chain.ListUnsealedOrders() }
+
 func (p *Peer) listOwnHeads(now time.Duration) (heads []survey.Head) {
 	targets := p.config.Certificate.ListTargets()
 	for _, subject := range p.ListSubjects(targets) {

@@ -6,6 +6,8 @@ const orderPageLength = 50;
 const maxRegionCardCount = 60;
 // An awaited answer is mentioned after overdueSeconds.
 const overdueSeconds = 5;
+// A survey without an answer describes the present for recentSilenceSeconds.
+const recentSilenceSeconds = 60;
 const stateNames = Object.fromEntries(states.map((state) => [state, state]));
 
 function renderTiles({ counts, silent_count: silentCount, oldest_contact: oldestContact, watch, has_proposals: hasProposals }, orders, proposals) {
@@ -34,7 +36,7 @@ function createOrder(order) {
       createElement("div", "muted line", `for ${formatTargets(order)}`)),
     createElement("div", "cell", createElement("div", isCurrent ? "standing" : "standing superseded", order.standing), createNote(createAge(order.delivered_at))),
     createElement("div", "cell", ...createTally(counts, stateNames),
-      counts.earlier > 0 && createElement("span", "muted", `(${formatCount(counts.earlier)} not answering now)`),
+      counts.earlier > 0 && createElement("span", "muted", `(${formatCount(counts.earlier)} did not answer the latest survey)`),
       order.warning && createElement("div", "muted error", order.warning)));
 }
 
@@ -76,11 +78,18 @@ function listResultNotes(result) {
   ].filter(Boolean);
 }
 
+// describeSilence claims no more than the latest survey has shown.
+function describeSilence({ silent_at: silentAt, next_ask_at: nextAskAt, asked_at: askedAt }) {
+  const last = getTime() - Date.parse(silentAt) < recentSilenceSeconds * 1000 ? "not answering now" : `no answer ${formatAge(silentAt)}`;
+  if (askedAt) return `${last}, and asked again`;
+  return `${last}, ${nextAskAt ? `next request in ${formatDuration((Date.parse(nextAskAt) - getTime()) / 1000)}` : "no further request is due"}`;
+}
+
 function listStationNotes(station) {
   const isOverdue = station.asked_at && getTime() - Date.parse(station.asked_at) >= overdueSeconds * 1000;
   return [
     ...(station.alarms ?? []).map((name) => `alarm ${name}`), station.lacks_ranks && !station.alarms?.includes("lacks_ranks") && "release without ranks",
-    station.silent ? "not answering now" : isOverdue && `asked ${formatAge(station.asked_at)}, no answer yet`,
+    station.silent ? describeSilence(station) : isOverdue && `asked ${formatAge(station.asked_at)}, no answer yet`,
   ].filter(Boolean);
 }
 

@@ -94,9 +94,18 @@ var (
 	numberPattern  = regexp.MustCompile(`^[+-]?(\d+|\d*[.,]\d+)([eE][+-]?\d{1,2})?$`)
 	// groupedPattern matches a number whose separator marks decimals in some countries, and thousands in others.
 	groupedPattern = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}[.,]\d{3}$`)
+	// durationPartPattern matches a number and its unit at the start of a duration.
+	durationPartPattern = regexp.MustCompile(`^\+?([\d.,]+) ?(\pL+) ?`)
 	// namedValuePattern matches one element at the start of a list. A comma before a digit is a decimal separator.
 	namedValuePattern = regexp.MustCompile(`^(\pL[^=,;|\n]*?)\s*=\s*([+-]?\d+(?:[.,]\d+)?)(?:[\s,;|]+|$)`)
 )
+
+var durationUnits = map[string]time.Duration{
+	"ms": time.Millisecond, "msec": time.Millisecond, "millisecond": time.Millisecond, "milliseconds": time.Millisecond,
+	"s": time.Second, "sec": time.Second, "secs": time.Second, "second": time.Second, "seconds": time.Second,
+	"m": time.Minute, "min": time.Minute, "mins": time.Minute, "minute": time.Minute, "minutes": time.Minute,
+	"h": time.Hour, "hr": time.Hour, "hrs": time.Hour, "hour": time.Hour, "hours": time.Hour,
+}
 
 // referencePrefixes has the first digit with which manuals number each table from 1, such as 40001 for holding register 0.
 var referencePrefixes = map[Table]byte{TableCoil: '0', TableDiscrete: '1', TableInput: '3', TableHolding: '4'}
@@ -143,17 +152,28 @@ func parseInteger(cell string, minimum, maximum int) (int, error) {
 	return int(number), nil
 }
 
-// parseDuration takes a number without a unit for seconds.
+// parseDuration takes a number without a unit for seconds. It accepts only the whole names of durationUnits.
 func parseDuration(cell string, minimum, maximum time.Duration) (time.Duration, error) {
-	text := strings.Replace(strings.Join(strings.Fields(strings.ToLower(cell)), ""), "min", "m", 1)
+	text := strings.Join(strings.Fields(strings.ToLower(cell)), " ")
 	if _, err := parseNumber(text); err == nil {
 		text += "s"
 	}
-	duration, err := time.ParseDuration(strings.Replace(text, ",", ".", 1))
-	if err != nil || duration < minimum || duration > maximum || groupedPattern.MatchString(strings.TrimRight(text, "hms")) {
+	var nanoseconds float64
+	for isFirst := true; isFirst || text != ""; isFirst = false {
+		match := durationPartPattern.FindStringSubmatch(text)
+		if match == nil || durationUnits[match[2]] == 0 {
+			return 0, errors.New("expected a duration in ms, s, min or h, such as 10s")
+		}
+		number, err := parseNumber(match[1])
+		if err != nil {
+			return 0, err
+		}
+		nanoseconds, text = nanoseconds+number*float64(durationUnits[match[2]]), text[len(match[0]):]
+	}
+	if nanoseconds = math.Round(nanoseconds); nanoseconds < float64(minimum) || nanoseconds > float64(maximum) {
 		return 0, fmt.Errorf("expected a duration from %s to %s, such as 10s", minimum, maximum)
 	}
-	return duration, nil
+	return time.Duration(nanoseconds), nil
 }
 
 // parseNamedValues sets written and expected to the same number.

@@ -76,6 +76,12 @@ func Parse(content []byte) (*Map, error) {
 		}
 		return nil, fmt.Errorf("line %d: the column %.40q is unknown; delete it, or rename it to one of %s", rows.GetHeaderLine(), unknown[0], strings.Join(names, ", "))
 	}
+	for column := range notesColumn {
+		if header := rows.GetHeader(column); strings.Contains(header, "%") { // The comparison of headers ignores punctuation.
+			return nil, fmt.Errorf("line %d: the column %.40q is in percent, which may mean of its range; give its cells in scaled units, and name it %s",
+				rows.GetHeaderLine(), header, columns[column][0])
+		}
+	}
 	type location struct {
 		url     string
 		unit    uint8

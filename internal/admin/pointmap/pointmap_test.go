@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 
@@ -73,6 +74,17 @@ func TestSavedFormsGiveTheSameMap(t *testing.T) {
 	}
 }
 
+func TestDurationHasTheUnitThatItNames(t *testing.T) {
+	for cell, expected := range map[string]time.Duration{
+		"2 mins": 2 * time.Minute, "2min": 2 * time.Minute, "2 Minutes": 2 * time.Minute, "2ms": 2 * time.Millisecond, "2": 2 * time.Second,
+		"0": 0, "0,3 sec": 300 * time.Millisecond, "1m30s": 90 * time.Second, "1 min 30 secs": 90 * time.Second, "1 hr": time.Hour,
+	} {
+		if duration, err := parseDuration(cell, 0, time.Hour); err != nil || duration != expected {
+			t.Errorf("%q is %s with the error %v, expected %s", cell, duration, err, expected)
+		}
+	}
+}
+
 func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expected string }{
 		{"scale", "scael", `line 1: the column "scael" is unknown`},
@@ -99,6 +111,10 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		{"open=50", "open=101", `line 2: values is "close=0 half open=101": "half open" is outside`},
 		{"0.1", "#REF!", `line 2: scale is "#REF!"`},
 		{"2.5", "50", `line 2: tolerance is "50": the read-back of "close" would match "half open"`},
+		{"90s", "2 mos", `line 2: timeout is "2 mos": expected a duration in ms, s, min or h`},
+		{"90s", "1 30s", `line 2: timeout is "1 30s": expected a duration`},
+		{"90s", "1.000 s", `line 2: timeout is "1.000 s": the separator is ambiguous`},
+		{"tolerance", "Tolerance (%)", `line 1: the column "Tolerance (%)" is in percent`},
 		{"90s", "1:30", `line 2: timeout is "1:30": expected a duration`},
 		{"auto=1 manual=0", "", `line 6: values is "auto=1 manual=2": the read-back 2 does not fit discrete 0`},
 		{"manual=0", "manaul=0", `line 6: read_back_values is "auto=1 manaul=0": the column values lacks "manaul"`},

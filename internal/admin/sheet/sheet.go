@@ -133,6 +133,14 @@ func Open(input io.Reader, schema *Schema) (*Sheet, error) {
 	return s, nil
 }
 
+// GetHeader returns the header of the element of Schema.Columns at columnIndex as it is written, or "" if there is none.
+func (s *Sheet) GetHeader(columnIndex int) string {
+	if !s.HasColumn(columnIndex) {
+		return ""
+	}
+	return s.table.header[s.cellIndexes[columnIndex]]
+}
+
 // GetHeaderLine returns the line number of the header.
 func (s *Sheet) GetHeaderLine() int { return s.table.headerLine }
 

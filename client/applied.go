@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -54,6 +55,14 @@ func buildNextRequest(acknowledgements []Acknowledgement) (request NextRequest) 
 		}
 	}
 	return request
+}
+
+// maxNextRequestSize is the daemon's limit of the body of a request for the next order.
+const maxNextRequestSize = 16 << 10
+
+func isTooLargeForNextRequest(acknowledgements []Acknowledgement) bool {
+	encoded, _ := json.Marshal(buildNextRequest(acknowledgements)) // Its fields are numbers and strings.
+	return len(encoded) > maxNextRequestSize
 }
 
 // queuedResult is an argument of QueueResult that is not known to be on the daemon's disk.
@@ -111,6 +120,7 @@ func (c *Consumer) discardQueued(id string) {
 // Flush returns once the queued results are on disk. Those with ResultApplied are recorded even if another process has opened the consumer.
 func (c *Consumer) Flush(ctx context.Context) error {
 	var group errgroup.Group
+	group.Go(func() error { return c.sendUnstarted(ctx) })
 	for _, acknowledgement := range c.listQueued(c.getOpening()) {
 		group.Go(func() error { // Concurrent requests share their syncs.
 			err := c.Acknowledge(ctx, acknowledgement)

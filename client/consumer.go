@@ -18,12 +18,8 @@ import (
 	"marrowbasin.example/quorumcast/internal/osutil/graceful"
 )
 
-const (
-	// handoutTimeout bounds how long Consumer.Next continues after its context has ended.
-	handoutTimeout = 5 * time.Second
-	// If a request for an order took over maxUncheckedAge, its response may have waited for a paused process.
-	maxUncheckedAge = 100 * time.Millisecond
-)
+// handoutTimeout bounds how long Consumer.Next continues after its context has ended.
+const handoutTimeout = 5 * time.Second
 
 // Consumer is an open named durable consumer. It has one outstanding order at a time, so only one goroutine should
 // call Next. Its methods wait while the daemon is down, until their context ends. If the daemon returns with an empty
@@ -45,6 +41,8 @@ type Consumer struct {
 	// handouts has the orders without a final acknowledgement, by ID. It holds at most one for each subject.
 	handouts map[string]handout
 	queued   []queuedResult
+	// unstarted is the argument of returnHandout until the daemon has recorded it.
+	unstarted *Acknowledgement
 }
 
 // opening identifies one successful request to open the consumer. The epoch alone can repeat after a loss of the store.
@@ -56,6 +54,10 @@ type opening struct {
 type handout struct {
 	subject string
 	opening opening
+	// requestedAt is the time of the request that returned the order, and confirmedAt that of the last one which showed
+	// that it holds. lifetimeSeconds is the ExpiresInSeconds of that answer.
+	requestedAt, confirmedAt time.Time
+	lifetimeSeconds          *float64
 }
 
 // HasRetained reports whether this or an earlier opening of the consumer had ConsumerOptions.HasRetained.
@@ -169,6 +171,8 @@ func (c *Client) ReportResult(ctx context.Context, name string, acknowledgement 
 // Next waits for the next order. Until a setpoint is acknowledged, every call returns it again with a larger Attempt,
 // unless it has been superseded or has expired. A command is returned once, except with OneShotRetryAlways.
 //
+// The order holds when Next returns. After any wait before its effect, call CheckHandout.
+//
 // The daemon may be handing out an order when ctx ends, so Next then waits up to 5 s for its answer. After
 // a deadline it returns that order. After a cancellation it acknowledges it with ResultUnstarted.
 func (c *Consumer) Next(ctx context.Context) (Delivery, error) {
@@ -185,13 +189,14 @@ func (c *Consumer) Next(ctx context.Context) (Delivery, error) {
 func (c *Consumer) PollNext(ctx context.Context, waitTime time.Duration, busySubjects ...string) (Delivery, bool, error) {
 	extended, cancel := graceful.ExtendContext(ctx, handoutTimeout)
 	defer cancel()
-	for checked := new(Order); ; {
+	for {
 		var delivery Delivery
-		startTime, err := time.Now(), ctx.Err()
+		err := cmp.Or(ctx.Err(), c.sendUnstarted(ctx))
 		if err == nil {
 			err = c.retryRequest(ctx, func(used opening) (err error) {
+				requestedAt := time.Now()
 				if delivery, err = c.requestDelivery(ctx, extended, used, waitTime, busySubjects); delivery.Attempt != 0 {
-					c.recordHandout(&delivery, used)
+					c.recordHandout(&delivery, used, requestedAt)
 				}
 				return err
 			})
@@ -201,38 +206,23 @@ func (c *Consumer) PollNext(ctx context.Context, waitTime time.Duration, busySub
 		} else if delivery.Attempt == 0 {
 			return Delivery{}, false, ctx.Err()
 		}
-		mayBeStale := time.Since(startTime) > maxUncheckedAge
-		isOutdated := mayBeStale && (c.isOutdated(extended, delivery, checked) || c.isReplaced(extended))
-		if !isOutdated && !errors.Is(ctx.Err(), context.Canceled) {
+		check, checkErr := c.CheckHandout(extended, &delivery)
+		if check.State == HandoutValid && !errors.Is(ctx.Err(), context.Canceled) {
 			return delivery, true, nil
 		}
-		_ = c.Acknowledge(extended, Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: ResultUnstarted}) // After a failure, the attempt counts.
+		if err := cmp.Or(checkErr, c.returnHandout(extended, &delivery)); err != nil {
+			return Delivery{}, false, cmp.Or(ctx.Err(), err)
+		}
 	}
-}
-
-// isReplaced reports whether another process has opened the consumer, and so may have got the same order.
-func (c *Consumer) isReplaced(ctx context.Context) bool {
-	return HasCode(c.CheckEpoch(ctx), CodeConsumerReplaced)
-}
-
-// isOutdated reports whether the order's flags may have changed since the daemon sent it, and stores them in checked.
-// They ignore ConsumerOptions.Groups and the cursor, so those that were already in checked do not count for a repeated handout.
-func (c *Consumer) isOutdated(ctx context.Context, delivery Delivery, checked *Order) bool {
-	var order Order
-	err := c.client.retryWhileUnavailable(ctx, func() (err error) {
-		order, err = c.client.GetOrder(ctx, delivery.ID)
-		return err
-	})
-	isRepeated := checked.ID == delivery.ID
-	isChanged := !isRepeated || order.Superseded != checked.Superseded || order.Held != checked.Held
-	*checked, checked.ID = order, delivery.ID
-	return order.Expired && !delivery.Expired || order.ExpiryUnknown && !delivery.ExpiryUnknown ||
-		isChanged && (err != nil || order.Superseded && !delivery.Superseded || order.Held != "")
 }
 
 // requestDelivery sends the queued results in a request that does not wait, so that their confirmation does not either.
 func (c *Consumer) requestDelivery(ctx, extended context.Context, used opening, waitTime time.Duration, busySubjects []string) (Delivery, error) {
-	if queued := c.listQueued(used); len(queued) > 0 {
+	if queued := c.listQueued(used); isTooLargeForNextRequest(queued) {
+		if err := c.Flush(extended); err != nil {
+			return Delivery{}, err
+		}
+	} else if len(queued) > 0 {
 		delivery, err := c.requestNext(ctx, extended, c.buildNextPath(used, 0, busySubjects), buildNextRequest(queued))
 		if err == nil && !delivery.Unsynced {
 			c.removeQueued(queued...)
@@ -270,11 +260,11 @@ func (c *Consumer) buildNextPath(used opening, waitTime time.Duration, busySubje
 	return path
 }
 
-func (c *Consumer) recordHandout(delivery *Delivery, used opening) {
+func (c *Consumer) recordHandout(delivery *Delivery, used opening, requestedAt time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	maps.DeleteFunc(c.handouts, func(_ string, earlier handout) bool { return earlier.subject == delivery.Subject })
-	c.handouts[delivery.ID] = handout{delivery.Subject, used}
+	c.handouts[delivery.ID] = handout{delivery.Subject, used, requestedAt, requestedAt, delivery.ExpiresInSeconds}
 	c.discardQueued(delivery.ID)
 }
 
@@ -301,7 +291,7 @@ func (c *Consumer) Acknowledge(ctx context.Context, acknowledgement Acknowledgem
 	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if isFinal := acknowledgement.Result != ResultRunning && acknowledgement.Result != ResultObserved; err == nil && isFinal && c.handouts[acknowledgement.ID] == handed {
+	if isFinal := acknowledgement.Result != ResultRunning && acknowledgement.Result != ResultObserved; err == nil && isFinal && c.handouts[acknowledgement.ID].requestedAt.Equal(handed.requestedAt) {
 		delete(c.handouts, acknowledgement.ID)
 		c.discardQueued(acknowledgement.ID)
 	}

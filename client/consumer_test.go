@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
 )
 
 func TestOrderThatIsHandedOutDuringCancellationIsReturnedUnstarted(t *testing.T) {
@@ -30,39 +28,6 @@ func TestOrderThatIsHandedOutDuringCancellationIsReturnedUnstarted(t *testing.T)
 	_, err := (&Consumer{client: peer, poller: peer, path: getConsumerPath("valve"), handouts: map[string]handout{}}).Next(ctx)
 	if !errors.Is(err, context.Canceled) || len(acknowledgements) != 1 || <-acknowledgements != (Acknowledgement{ID: "0c18258d", Attempt: 1, Result: "unstarted"}) {
 		t.Errorf("error %v, expected a cancellation after the order was acknowledged as unstarted", err)
-	}
-}
-
-func TestRepeatedHandoutIsCheckedAgainAfterAPause(t *testing.T) {
-	for name, test := range map[string]struct{ firstFlags, secondFlags, expectedID string }{
-		"expired":            {`"held": "backlog"`, `"expired": true`, "marker"},
-		"superseded":         {`"held": "backlog"`, `"superseded": true`, "marker"},
-		"held":               {`"superseded": true`, `"held": "clock"`, "marker"},
-		"expiry unknown":     {`"superseded": true`, `"superseded": true, "expiry_unknown": true`, "marker"},
-		"still held":         {`"held": "backlog"`, `"held": "backlog"`, "siren"},
-		"in another's group": {`"superseded": true`, `"superseded": true`, "siren"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var requestCount atomic.Int32
-			peer := serveHandler(t, func(writer http.ResponseWriter, request *http.Request) {
-				switch path := request.URL.Path; {
-				case path == "/v1/consumers/valve/next" && requestCount.Add(1) <= 2:
-					time.Sleep(2 * maxUncheckedAge)
-					fmt.Fprint(writer, `{"id": "siren", "attempt": 1}`)
-				case path == "/v1/consumers/valve/next":
-					fmt.Fprint(writer, `{"id": "marker", "attempt": 1}`)
-				case path == "/v1/orders/siren":
-					fmt.Fprintf(writer, `{"id": "siren", %s}`, []string{test.firstFlags, test.secondFlags}[requestCount.Load()-1])
-				default:
-					fmt.Fprint(writer, `{}`)
-				}
-			})
-			delivery, err := (&Consumer{client: peer, poller: peer, path: getConsumerPath("valve"), handouts: map[string]handout{}}).Next(t.Context())
-			if err != nil || delivery.ID != test.expectedID {
-				t.Errorf("order %q and error %v, expected order %q", delivery.ID, err, test.expectedID)
-			}
-		})
 	}
 }
 

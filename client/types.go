@@ -223,6 +223,9 @@ type Delivery struct {
 	// Attempt is 1 if the consumer has certainly not seen this order before. A
 	// larger value means that an earlier attempt may have taken effect.
 	Attempt uint32 `json:"attempt"`
+	// Handout identifies this handout among those of the order. Unlike Attempt, it is not reused after ResultUnstarted.
+	// It is 0 in a SubjectStatus, and at a daemon that lacks the endpoint of HandoutCheck.
+	Handout uint32 `json:"handout,omitempty"`
 	// Fence is the time of the latest fence that covers the subject, in Unix milliseconds, or 0 if there was none.
 	// Only an order with a later Fence can have a Rank that is below that of an earlier delivery.
 	Fence int64 `json:"fence"`
@@ -262,6 +265,9 @@ type Acknowledgement struct {
 	Result Result `json:"result,omitempty"`
 	// Attempt, unless it is 0, is Delivery.Attempt. It keeps a repeated request from ending a later attempt.
 	Attempt uint32 `json:"attempt,omitempty"`
+	// Handout, unless it is 0, is Delivery.Handout. It keeps a repeated ResultUnstarted from returning a later handout,
+	// and that result requires it after ResultRunning.
+	Handout uint32 `json:"handout,omitempty"`
 	// Value is the equipment's state, such as "40", for the receipts of state surveys. A result with over MaxValueSize bytes
 	// is recorded with the value "(too long)".
 	Value string `json:"value,omitempty"`

@@ -7,6 +7,8 @@ The effect of an order, its ID and its rank are committed in one transaction, so
 attempt that is repeated after a crash is recognized and has no second effect.
 """
 
+from __future__ import annotations
+
 import base64
 import contextlib
 import http.client
@@ -16,15 +18,18 @@ import socket
 import sqlite3
 import sys
 import time
+from typing import Any
 
 CONSUMER_PATH = "/v1/consumers/python-example"
+# An older answer of the daemon may have waited for a paused process, or for a suspended machine.
+MAX_ANSWER_AGE_S = 1.0
 
 
 class ConsumerLostError(Exception):
     """The daemon has returned with an empty or older store."""
 
 
-def call_api(data_directory, method, path, request=None):
+def call_api(data_directory: str, method: str, path: str, request: dict[str, Any] | None = None) -> Any:
     """Return the decoded response, or None if it is empty. Wait while the daemon is down."""
     while True:
         try:
@@ -46,30 +51,43 @@ def call_api(data_directory, method, path, request=None):
         time.sleep(1)
 
 
-def is_due(database, order):
-    """A command runs once. A setpoint below the last order of its subject is due only after a fence, as after a change of groups."""
+def is_due(database: sqlite3.Connection, order: dict[str, Any]) -> bool:
+    """A command runs once. A setpoint below the last order of its subject is due only with another fence, as after a change of groups."""
     if order["one_shot"]:
         return database.execute("SELECT 1 FROM applied WHERE order_id = ?", (order["id"],)).fetchone() is None
     rank, fence = database.execute("SELECT rank, fence FROM last_order WHERE subject = ?", (order["subject"],)).fetchone() or ("", 0)
-    return order["rank"] > rank or order["rank"] < rank and order["fence"] > fence
+    return bool(order["rank"] > rank or order["rank"] < rank and order["fence"] != fence)
 
 
-def apply_order(database, order):
-    """Raise ValueError if the payload is not a percentage."""
+def is_handout_valid(data_directory: str, epoch: int, order: dict[str, Any]) -> bool:
+    """Ask the daemon whether the order may still be applied. Nothing may wait between this and the effect."""
+    while True:
+        asked_at = time.time()
+        check = call_api(data_directory, "GET", f"{CONSUMER_PATH}/handout?epoch={epoch}&id={order['id']}&handout={order['handout']}")
+        if check["state"] != "valid" or time.time() - asked_at <= min(MAX_ANSWER_AGE_S, check.get("expires_in_s", MAX_ANSWER_AGE_S)):
+            return bool(check["state"] == "valid")
+
+
+def apply_order(data_directory: str, epoch: int, database: sqlite3.Connection, order: dict[str, Any]) -> str:
+    """Return the result. Raise ValueError if the payload is not a percentage."""
     percent = int(base64.b64decode(order["payload"]))
     if not 0 <= percent <= 100:
         raise ValueError(f"opening is {percent}%, expected 0 to 100")
     with database:
+        database.execute("BEGIN EXCLUSIVE")  # This is the last wait, so it precedes the check.
         if not is_due(database, order):
-            return
+            return "applied"
+        if not is_handout_valid(data_directory, epoch, order):
+            return "unstarted"
         if order["one_shot"]:
             database.execute("INSERT INTO applied VALUES (?)", (order["id"],))
         database.execute("INSERT OR REPLACE INTO last_order VALUES (?, ?, ?)", (order["subject"], order["rank"], order["fence"]))
         database.execute("INSERT OR REPLACE INTO opening VALUES (?, ?)", (order["subject"], percent))
     print(f"set {order['subject']!r} to {percent}%", flush=True)
+    return "applied"
 
 
-def run_consumer(data_directory, database_path):
+def run_consumer(data_directory: str, database_path: str) -> None:
     database = sqlite3.connect(database_path)
     database.execute("CREATE TABLE IF NOT EXISTS applied (order_id TEXT PRIMARY KEY)")
     database.execute("CREATE TABLE IF NOT EXISTS last_order (subject TEXT PRIMARY KEY, rank TEXT, fence INTEGER)")
@@ -79,21 +97,23 @@ def run_consumer(data_directory, database_path):
             consume_orders(data_directory, database)
 
 
-def consume_orders(data_directory, database):
+def consume_orders(data_directory: str, database: sqlite3.Connection) -> None:
     # By default, a command is handed out only once. The table of applied IDs makes it safe to repeat one.
     epoch = call_api(data_directory, "PUT", CONSUMER_PATH, {"subjects": ["intake/*"], "one_shot_retry": "always"})["epoch"]
+    # A daemon that is too old for the check ends this program here, before it has taken an order.
+    call_api(data_directory, "GET", f"{CONSUMER_PATH}/handout?epoch={epoch}&id={'0' * 64}")
     while True:
         order = call_api(data_directory, "POST", f"{CONSUMER_PATH}/next?epoch={epoch}")
         if order is None:
             continue
-        acknowledgement = {"id": order["id"], "result": "applied"}
+        acknowledgement = {"id": order["id"], "attempt": order["attempt"], "handout": order["handout"]}
         try:
-            apply_order(database, order)
+            acknowledgement["result"] = apply_order(data_directory, epoch, database, order)
         except ValueError as error:
-            acknowledgement.update(result="failed", reason=str(error))
+            acknowledgement.update(result="failed", reason=str(error), undelivered=True)
         except sqlite3.OperationalError as error:  # A locked database or a full disk may recover.
             database.rollback()
-            acknowledgement.update(result="failed", reason=str(error), retry=True)
+            acknowledgement.update(result="failed", reason=str(error), undelivered=True, retry=True)
         call_api(data_directory, "POST", f"{CONSUMER_PATH}/ack?epoch={epoch}", acknowledgement)
 
 

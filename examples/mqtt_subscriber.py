@@ -7,104 +7,178 @@ Usage: mosquitto_sub -c -i intakes -q 1 -t 'quorumcast/orders/intake/#' -F '%t\t
 It works with MQTT 3.1.1. For a bridge with --raw, add "-V 5" to mosquitto_sub.
 """
 
+from __future__ import annotations
+
 import base64
+import collections
 import contextlib
 import http.client
 import json
 import os
+import queue
 import socket
 import sqlite3
 import sys
+import threading
 import time
-import urllib.parse
+from typing import Any, NamedTuple
+
+RETRY_INTERVAL_S = 0.5
+# An older answer of the daemon may have waited for a paused process, or for a suspended machine.
+MAX_ANSWER_AGE_S = 1.0
 
 
 class RefusalError(Exception):
     """A message is no order of this station."""
 
 
-def call_api(data_directory, method, path, request=None):
-    """Return the decoded response, or None if it is empty. Wait while the daemon is down."""
-    while True:
-        try:
-            with contextlib.closing(http.client.HTTPConnection("localhost")) as connection:
-                connection.sock = socket.socket(socket.AF_UNIX)
-                connection.sock.connect(os.path.join(data_directory, "api.sock"))
-                connection.request(method, path, request and json.dumps(request))
-                response = connection.getresponse()
-                status, body = response.status, response.read()
-        except (OSError, http.client.HTTPException) as error:
-            status, body = 503, str(error).encode()
-        if status < 300:
-            return json.loads(body) if body else None
-        if status != 503:
-            raise RefusalError(f"{method} {path}: {body.decode().strip()}")
-        print(f"waiting for the daemon: {body.decode()}", file=sys.stderr)
-        time.sleep(1)
+class DeferralError(Exception):
+    """A message cannot be handled now, and must be kept."""
 
 
-def parse_message(line):
-    """Return the topic, rank, fence and payload, or None for a deletion."""
+class Message(NamedTuple):
+    topic: str
+    rank: str
+    fence: int
+    payload: bytes
+
+
+def call_api(data_directory: str, method: str, path: str, request: dict[str, Any] | None = None) -> Any:
+    """Return the decoded response, or None if it is empty."""
+    try:
+        with contextlib.closing(http.client.HTTPConnection("localhost")) as connection:
+            connection.sock = socket.socket(socket.AF_UNIX)
+            connection.sock.connect(os.path.join(data_directory, "api.sock"))
+            connection.request(method, path, request and json.dumps(request))
+            response = connection.getresponse()
+            status, body = response.status, response.read()
+    except (OSError, http.client.HTTPException) as error:
+        raise DeferralError(f"waiting for the daemon: {error}") from error
+    if status < 300:
+        return json.loads(body) if body else None
+    # The check gets status 404 from a daemon that is too old, and from an empty one until the bridge has opened its consumer.
+    if status == 503 or status == 404 and method == "GET":
+        raise DeferralError(f"waiting for the daemon: {body.decode().strip()}")
+    raise RefusalError(f"{method} {path}: {body.decode().strip()}")
+
+
+def parse_message(line: str) -> Message | None:
+    """Return None for a deletion."""
     topic, properties, hexadecimal = line.rstrip("\n").split("\t")
     fields, payload = dict(pair.partition(":")[::2] for pair in properties.split()), bytes.fromhex(hexadecimal)
     if not fields and not payload:
         return None
     with contextlib.suppress(ValueError, KeyError, TypeError):
         order = json.loads(payload)
-        return topic, str(order["rank"]), int(order["fence"]), base64.b64decode(order["payload"] or "")
+        return Message(topic, str(order["rank"]), int(order["fence"]), base64.b64decode(order["payload"] or ""))
     with contextlib.suppress(ValueError, KeyError):
-        return topic, fields["rank"], int(fields["fence"]), payload
+        return Message(topic, fields["rank"], int(fields["fence"]), payload)
     raise RefusalError(f"the message on {topic!r} has no rank; remove the bridge's --raw, or subscribe with MQTT 5")
 
 
-def apply_order(database, topic, rank, fence, payload):
-    """Commit the effect together with the rank. Raise ValueError if the payload is not a percentage."""
+def parse_percent(payload: bytes) -> int:
+    """Raise ValueError if the payload is not a percentage."""
     percent = int(payload)
     if not 0 <= percent <= 100:
         raise ValueError(f"opening is {percent}%, expected 0 to 100")
-    with database:
-        database.execute("INSERT OR REPLACE INTO opening VALUES (?, ?, ?, ?)", (topic, rank, fence, percent))
-    print(f"set {topic!r} to {percent}%", flush=True)
+    return percent
 
 
-def handle_message(data_directory, bridge_name, database, topic, rank, fence, payload):
-    """Return the acknowledgement of the message, or None if it needs none."""
-    order_id = bytes.fromhex(rank.rpartition("-")[2]).hex()
-    last_rank, last_fence = database.execute("SELECT rank, fence FROM opening WHERE topic = ?", (topic,)).fetchone() or ("", 0)
-    if rank <= last_rank and fence <= last_fence:
-        # The first acknowledgement may have been lost.
-        return {"id": order_id, "result": "applied"} if rank == last_rank else None
-    # The message may have waited at the broker for any time, or be from another station's bridge.
-    order = call_api(data_directory, "GET", f"/v1/orders/{order_id}")
-    if order["rank"] != rank:
-        raise RefusalError(f"order {order_id} has rank {order['rank']}, not {rank!r}")
-    query = urllib.parse.urlencode({"subject": order["subject"]})
-    statuses = call_api(data_directory, "GET", f"/v1/consumers/{bridge_name}/subjects?{query}")["subjects"]
-    if not order["targeted"] or not statuses or statuses[0]["fence"] != fence:
-        raise RefusalError(f"the message of order {order_id} is from before a fence, or from another station")
-    # The flag superseded ignores the bridge's --group, whereas the subject's status does not.
-    if order["expired"] or order["superseded"] and statuses[0].get("id") != order_id:
-        return {"id": order_id, "result": "failed", "reason": "superseded or expired when it reached the subscriber"}
-    if order["expiry_unknown"]:
-        return {"id": order_id, "result": "failed", "reason": "the expiry is unknown", "retry": True, "undelivered": True}
-    try:
-        apply_order(database, topic, rank, fence, payload)
-    except (ValueError, sqlite3.OperationalError) as error:
-        # A locked database or a full disk may recover, and the transaction has had no effect.
-        can_recover = isinstance(error, sqlite3.OperationalError)
-        return {"id": order_id, "result": "failed", "reason": str(error), "retry": can_recover, "undelivered": can_recover}
-    return {"id": order_id, "result": "applied"}
+class Subscriber:
+    def __init__(self, data_directory: str, bridge_name: str, database_path: str) -> None:
+        self.data_directory, self.consumer_path = data_directory, f"/v1/consumers/{bridge_name}"
+        self.database = sqlite3.connect(database_path, isolation_level=None)
+        # The messages of each topic are handled in sequence, and one that waits delays no other topic.
+        self.backlogs: dict[str, collections.deque[Message]] = collections.defaultdict(collections.deque)
+        self.last_deferral = ""
 
+    def check_handout(self, order_id: str, message: Message) -> str | None:
+        """Return None if the order may be applied now, or else why it must never be."""
+        asked_at = time.time()
+        check = call_api(self.data_directory, "GET", f"{self.consumer_path}/handout?id={order_id}")
+        if check["state"] == "unknown" or (check["rank"], check["fence"]) != (message.rank, message.fence):
+            raise RefusalError(f"the message of order {order_id} is from before a fence, or from another station")
+        if check["state"] == "invalid":
+            return str(check["reason"])
+        if check["state"] != "valid":
+            raise DeferralError(f"an order is held: {check.get('reason')}")
+        if time.time() - asked_at > min(MAX_ANSWER_AGE_S, check.get("expires_in_s", MAX_ANSWER_AGE_S)):
+            raise DeferralError("the daemon's answer was late")
+        return None
 
-def run_subscriber(data_directory, bridge_name, database_path):
-    database = sqlite3.connect(database_path)
-    database.execute("CREATE TABLE IF NOT EXISTS opening (topic TEXT PRIMARY KEY, rank TEXT, fence INTEGER, percent INTEGER)")
-    for line in sys.stdin:
+    def apply_message(self, message: Message) -> dict[str, Any] | None:
+        """Commit the effect together with the rank. Return the acknowledgement, or None if the message needs none."""
+        order_id = bytes.fromhex(message.rank.rpartition("-")[2]).hex()
+        with self.database:
+            self.database.execute("BEGIN EXCLUSIVE")  # This is the last wait, so it precedes the check.
+            self.database.execute("CREATE TABLE IF NOT EXISTS opening (topic TEXT PRIMARY KEY, rank TEXT, fence INTEGER, percent INTEGER)")
+            last_order = self.database.execute("SELECT rank, fence FROM opening WHERE topic = ?", (message.topic,)).fetchone()
+            last_rank, last_fence = last_order or ("", 0)
+            if message.rank <= last_rank and message.fence == last_fence:
+                # The first acknowledgement may have been lost.
+                return {"id": order_id, "result": "applied"} if message.rank == last_rank else None
+            if reason := self.check_handout(order_id, message):
+                return {"id": order_id, "result": "failed", "reason": f"{reason} when it reached the subscriber", "undelivered": True}
+            try:
+                percent = parse_percent(message.payload)
+            except ValueError as error:
+                return {"id": order_id, "result": "failed", "reason": str(error), "undelivered": True}
+            self.database.execute("INSERT OR REPLACE INTO opening VALUES (?, ?, ?, ?)", (message.topic, message.rank, message.fence, percent))
+        print(f"set {message.topic!r} to {percent}%", flush=True)
+        return {"id": order_id, "result": "applied"}
+
+    def handle_backlog(self, topic: str) -> None:
+        """Stop at the first message that must wait. A locked database or a full disk may recover."""
+        backlog = self.backlogs[topic]
+        while backlog:
+            try:
+                if acknowledgement := self.apply_message(backlog[0]):
+                    call_api(self.data_directory, "POST", f"{self.consumer_path}/ack", acknowledgement)
+            except (DeferralError, sqlite3.OperationalError) as error:
+                if self.last_deferral != str(error):
+                    self.last_deferral = str(error)
+                    print(f"keeping a message: {error}", file=sys.stderr)
+                return
+            except (RefusalError, ValueError) as error:
+                print(f"refused a message: {error}", file=sys.stderr)
+            backlog.popleft()
+        del self.backlogs[topic]
+
+    def handle_line(self, line: str) -> None:
         try:
-            if (message := parse_message(line)) and (acknowledgement := handle_message(data_directory, bridge_name, database, *message)):
-                call_api(data_directory, "POST", f"/v1/consumers/{bridge_name}/ack", acknowledgement)
+            message = parse_message(line)
         except (RefusalError, ValueError) as error:
             print(f"refused a message: {error}", file=sys.stderr)
+            return
+        if message:
+            self.backlogs[message.topic].append(message)
+            if len(self.backlogs) == 1 and len(self.backlogs[message.topic]) == 1:
+                self.handle_backlog(message.topic)
+
+
+def read_lines(lines: queue.SimpleQueue[str | None]) -> None:
+    """Pass on the standard input, and then None."""
+    try:
+        for line in sys.stdin:
+            lines.put(line)
+    finally:
+        lines.put(None)
+
+
+def run_subscriber(data_directory: str, bridge_name: str, database_path: str) -> None:
+    subscriber, has_input, retry_at = Subscriber(data_directory, bridge_name, database_path), True, 0.0
+    lines: queue.SimpleQueue[str | None] = queue.SimpleQueue()
+    threading.Thread(target=read_lines, args=(lines,), daemon=True).start()
+    while has_input or subscriber.backlogs:
+        with contextlib.suppress(queue.Empty):
+            if (line := lines.get(timeout=RETRY_INTERVAL_S if subscriber.backlogs else None)) is None:
+                has_input = False
+            else:
+                subscriber.handle_line(line)
+        if time.monotonic() >= retry_at:
+            for topic in list(subscriber.backlogs):
+                subscriber.handle_backlog(topic)
+            retry_at = time.monotonic() + RETRY_INTERVAL_S
 
 
 if __name__ == "__main__":

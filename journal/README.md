@@ -90,6 +90,8 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [The local API on the core's actuators](local-api-on-actuators.md)
 - [The migration to cursors](migration-to-cursors.md)
 - [The Modbus bridge](modbus-bridge.md)
+- [Own Modbus transports](own-modbus-transports.md)
+- [One check of a handout](one-check-of-a-handout.md)
 - [The MQTT bridge carries desired state](mqtt-desired-state.md)
 - [Ranking a postdated order](postdated-ranking.md)
 - [Recovery from a snapshot of the witnesses](recovery-snapshot.md)

@@ -2,6 +2,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +13,15 @@ import (
 	"marrowbasin.example/quorumcast/internal/osutil/graceful"
 )
 
-// ShutdownTimeout bounds the wait for the last acknowledgement at shutdown.
-const ShutdownTimeout = 5 * time.Second
+const (
+	// ShutdownTimeout bounds the wait for the last acknowledgement at shutdown.
+	ShutdownTimeout = 5 * time.Second
+	// checkTimeout bounds the wait for the peer while an attempt holds a connection to its equipment.
+	checkTimeout = 2 * time.Second
+)
+
+// ErrUnconfirmed is wrapped by the failure of an attempt that has ended before its effect, because the peer did not confirm its order.
+var ErrUnconfirmed = errors.New("the peer has not confirmed the order")
 
 // Reporter sends the results of a consumer. Each of its methods continues for up to ShutdownTimeout after its context has ended.
 type Reporter struct {
@@ -57,5 +65,18 @@ func (r *Reporter) FlushResults(ctx context.Context) error {
 
 // ReturnOrder gives back an order on which nothing has acted.
 func (r *Reporter) ReturnOrder(ctx context.Context, delivery client.Delivery) error {
-	return r.AcknowledgeOrder(ctx, client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultUnstarted})
+	return r.AcknowledgeOrder(ctx, delivery.BuildAcknowledgement(client.ResultUnstarted))
+}
+
+// ConfirmOrder returns nil if delivery may be acted on now, or else ErrUnconfirmed. Nothing may wait between it and the effect.
+func (r *Reporter) ConfirmOrder(ctx context.Context, delivery *client.Delivery) error {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	switch check, err := r.Consumer.CheckHandout(ctx, delivery); {
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+	case check.State != client.HandoutValid:
+		return fmt.Errorf("%w: %s", ErrUnconfirmed, cmp.Or(check.Reason, check.State))
+	}
+	return nil
 }

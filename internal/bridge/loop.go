@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// MaxDeliveryAge is the wait in this process after which an order may be superseded, so that the peer is asked again.
-	// The wait is far shorter when it merely overtook the response to its predecessor's acknowledgement.
-	MaxDeliveryAge = 100 * time.Millisecond
+	// completionTimeout is the wait for an attempt whose subject has a new order. It is far shorter when that order has merely
+	// overtaken the response to the attempt's acknowledgement.
+	completionTimeout = 100 * time.Millisecond
 	// heartbeatInterval is a third of the silence after which a consumer counts as stopped.
 	heartbeatInterval = 10 * time.Second
 	// busyPollInterval is the longest request for an order while a subject is busy.
@@ -34,7 +34,7 @@ var errCommandWaiting = errors.New("preempted by a later command")
 
 // Outcome is the result of one attempt.
 type Outcome struct {
-	// Failure is nil if the order was applied. It wraps ErrPreempted if that has ended the attempt.
+	// Failure is nil if the order was applied. It wraps ErrPreempted or ErrUnconfirmed if that has ended the attempt.
 	Failure error
 	// Value is client.Acknowledgement.Value.
 	Value string
@@ -48,7 +48,7 @@ type Outcome struct {
 // Attempts of one subject never overlap.
 type Loop struct {
 	Reporter
-	// RunAttempt acts on one order. Only ErrPreempted ends ctx, so an attempt finishes at shutdown.
+	// RunAttempt acts on one order, directly after a call of ConfirmOrder. Only ErrPreempted ends ctx, so an attempt finishes at shutdown.
 	// A later command, which does not make the order needless, ends only its child waitContext.
 	RunAttempt func(ctx, waitContext context.Context, delivery client.Delivery) Outcome
 	// Concurrency, from 1 to client.MaxRunningCount, bounds the attempts that run at once.
@@ -69,6 +69,8 @@ type Loop struct {
 	background sync.WaitGroup
 	// completions maps the subject of each background attempt to a channel that is closed after its acknowledgement.
 	completions sync.Map
+	// repeatedSubjects has the completion of each running attempt whose subject the peer has offered again.
+	repeatedSubjects map[string]chan struct{}
 }
 
 // Gate keeps an order from starting while work that is no running attempt has its subject.
@@ -86,7 +88,7 @@ type Gate interface {
 // Run handles orders until ctx ends, and then waits for the running attempts.
 func (l *Loop) Run(ctx context.Context) (err error) {
 	ctx, l.stop = context.WithCancelCause(ctx)
-	if l.Gate != nil {
+	if l.repeatedSubjects = map[string]chan struct{}{}; l.Gate != nil {
 		defer context.AfterFunc(ctx, l.Gate.HandleShutdown)()
 	}
 	for l.slots = make(chan struct{}, l.Concurrency); err == nil; {
@@ -113,10 +115,10 @@ func (l *Loop) handleNextOrder(ctx context.Context) error {
 	l.background.Go(func() { outcomes <- l.runPreemptibleAttempt(ctx, delivery) })
 	select {
 	case outcome := <-outcomes:
-		return l.finishAttempt(ctx, delivery, outcome, l.QueueResult)
+		return l.finishAttempt(ctx, delivery, outcome, false)
 	case <-time.After(l.OverlapDelay):
 	}
-	running := client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultRunning}
+	running := delivery.BuildAcknowledgement(client.ResultRunning)
 	if len(l.slots) < cap(l.slots) {
 		err = l.QueueResult(ctx, running)
 	} else {
@@ -125,7 +127,7 @@ func (l *Loop) handleNextOrder(ctx context.Context) error {
 	completion := make(chan struct{})
 	l.completions.Store(delivery.Subject, completion)
 	l.background.Go(func() {
-		if err := l.finishAttempt(ctx, delivery, l.waitForAttempt(ctx, running, outcomes), l.AcknowledgeOrder); err != nil {
+		if err := l.finishAttempt(ctx, delivery, l.waitForAttempt(ctx, running, outcomes), true); err != nil {
 			l.stop(err)
 		}
 		l.completions.Delete(delivery.Subject)
@@ -190,27 +192,41 @@ func (l *Loop) takeNextOrder(ctx context.Context) (client.Delivery, error) {
 		select {
 		case <-completion.(chan struct{}):
 			return delivery, nil
-		case <-time.After(MaxDeliveryAge):
+		case <-time.After(completionTimeout):
 		}
 		if err := l.ReturnOrder(ctx, delivery); err != nil {
 			return client.Delivery{}, err
 		}
-		<-completion.(chan struct{})
+		l.repeatedSubjects[delivery.Subject] = completion.(chan struct{})
 	}
 }
 
 // requestOrder waits for an order whose subject is not busy.
 func (l *Loop) requestOrder(ctx context.Context) (client.Delivery, error) {
-	for l.Gate != nil {
-		busySubjects := l.Gate.ListBusySubjects()
+	for {
+		busySubjects := l.listBusySubjects()
 		if len(busySubjects) == 0 {
-			break
+			return l.Consumer.Next(ctx)
 		}
 		if delivery, isFound, err := l.Consumer.PollNext(ctx, busyPollInterval, busySubjects...); isFound || err != nil {
 			return delivery, err
 		}
 	}
-	return l.Consumer.Next(ctx)
+}
+
+func (l *Loop) listBusySubjects() (subjects []string) {
+	for subject, completion := range l.repeatedSubjects {
+		select {
+		case <-completion:
+			delete(l.repeatedSubjects, subject)
+		default:
+			subjects = append(subjects, subject)
+		}
+	}
+	if l.Gate != nil {
+		subjects = append(subjects, l.Gate.ListBusySubjects()...)
+	}
+	return subjects
 }
 
 // releaseSlot keeps the slot of subject's attempt occupied for as long as that has work left.
@@ -224,26 +240,35 @@ func (l *Loop) releaseSlot(subject string) {
 	<-l.slots
 }
 
-// finishAttempt passes the result to report, and releases the attempt's slot.
-func (l *Loop) finishAttempt(ctx context.Context, delivery client.Delivery, outcome Outcome, report func(context.Context, client.Acknowledgement) error) error {
+// finishAttempt reports the result, and releases the attempt's slot. isRunning means that the attempt was acknowledged as running.
+func (l *Loop) finishAttempt(ctx context.Context, delivery client.Delivery, outcome Outcome, isRunning bool) error {
 	defer l.releaseSlot(delivery.Subject)
 	logger := l.Logger.With("order_id", delivery.ID, "subject", delivery.Subject, "attempt", delivery.Attempt)
 	if outcome.Value != "" {
 		logger = logger.With("value", outcome.Value)
 	}
-	acknowledgement := client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultApplied, Value: outcome.Value}
+	acknowledgement := delivery.BuildAcknowledgement(client.ResultApplied)
+	acknowledgement.Value = outcome.Value
+	isUnstarted := outcome.IsUndelivered && (errors.Is(outcome.Failure, ErrUnconfirmed) || errors.Is(outcome.Failure, ErrPreempted))
 	switch {
 	case outcome.IsFatal:
 		return outcome.Failure
 	case outcome.Failure == nil:
 		logger.Info("order applied")
+	case isUnstarted && (!isRunning || delivery.Handout != 0): // A peer that does not number its handouts takes back no running one.
+		logger.Info("order returned", "reason", outcome.Failure)
+		acknowledgement = delivery.BuildAcknowledgement(client.ResultUnstarted)
 	case errors.Is(outcome.Failure, ErrPreempted) && !delivery.OneShot: // A command that was stopped midway needs attention.
 		logger.Info("attempt preempted")
 		acknowledgement.Result = client.ResultInterrupted
 	default:
 		logger.Error("attempt failed", "reason", outcome.Failure)
 		acknowledgement.Result, acknowledgement.Reason, acknowledgement.Undelivered = client.ResultFailed, outcome.Failure.Error(), outcome.IsUndelivered
-		acknowledgement.Retry = !outcome.IsFinal && (l.MaxAttempts == 0 || uint64(delivery.Attempt) < uint64(l.MaxAttempts)+uint64(delivery.BlockedCount))
+		isLast := l.MaxAttempts != 0 && uint64(delivery.Attempt) >= uint64(l.MaxAttempts)+uint64(delivery.BlockedCount)
+		acknowledgement.Retry, acknowledgement.Blocked = isUnstarted || !outcome.IsFinal && !isLast, isUnstarted
 	}
-	return report(ctx, acknowledgement)
+	if isRunning {
+		return l.AcknowledgeOrder(ctx, acknowledgement)
+	}
+	return l.QueueResult(ctx, acknowledgement)
 }

@@ -20,7 +20,7 @@ func TestPythonConsumerExampleAppliesOnlyAReturningSetpointAgain(t *testing.T) {
 	ranks := map[string]string{"0": "1", "100": "2", "50": "3", "10": "4"}
 	addDelivery := func(percent string, isOneShot bool, attempt uint32, fence int64) {
 		order := client.Order{ID: percent, Subject: "intake/14", OneShot: isOneShot, Payload: []byte(percent), Rank: ranks[percent]}
-		deliveries <- client.Delivery{Order: order, Attempt: attempt, Fence: fence}
+		deliveries <- client.Delivery{Order: order, Attempt: attempt, Handout: attempt, Fence: fence}
 	}
 	addDelivery("0", false, 1, 0)
 	addDelivery("100", false, 1, 0)
@@ -41,7 +41,7 @@ func TestPythonConsumerExampleAppliesOnlyAReturningSetpointAgain(t *testing.T) {
 	requireSuccess(t, err)
 	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !strings.HasSuffix(request.URL.Path, "/next") {
-			_, _ = writer.Write([]byte(`{"epoch": 1}`))
+			_, _ = writer.Write([]byte(`{"epoch": 1, "state": "valid"}`))
 		} else if delivery, isOpen := <-deliveries; isOpen {
 			_ = json.NewEncoder(writer).Encode(delivery)
 		} else {

@@ -17,8 +17,8 @@ import (
 )
 
 // descendantScript starts, for "open", a child process with the launcher $1, and then runs the command $2.
-// For "close" it prints whether that process is alive. $0 is a file for its process ID.
-const descendantScript = `if [ "$(cat)" = close ]; then grep -qs 'State:.[RSD]' "/proc/$(cat "$0")/status" && echo "child: alive" || echo "child: ended"; exit; fi
+// For "close" it prints its own cgroup, and whether that process is alive. $0 is a file for its process ID.
+const descendantScript = `if [ "$(cat)" = close ]; then cat /proc/self/cgroup; grep -qs 'State:.[RSD]' "/proc/$(cat "$0")/status" && echo "child: alive" || echo "child: ended"; exit; fi
 $1 sh -c 'echo $$ >"$0"; while [ -e "$0" ]; do sleep 0.05; done' "$0" >/dev/null 2>&1 &
 until [ -s "$0" ]; do sleep 0.01; done; echo moving; eval "$2"`
 
@@ -61,8 +61,10 @@ func TestDescendantOfHandlerEndsBeforeNextOrderOfItsSubject(t *testing.T) {
 			if consumer.waitForOutput("child: "); strings.Contains(consumer.output.String(), "alive") {
 				violation = errors.New("the handler of close ran beside a child process of the handler of open")
 			}
-			if name == "no marks and both are killed" { // A delegated cgroup prevents it.
-				knownbug.AllowFailure(t, "K16", violation)
+			ownCgroup, _ := os.ReadFile("/proc/self/cgroup") // The kernel may lack cgroups.
+			hasDelegatedCgroup := !strings.Contains(consumer.output.String(), string(ownCgroup))
+			if name == "no marks and both are killed" && !hasDelegatedCgroup {
+				knownbug.ExpectFailure(t, "K16", violation)
 			} else if violation != nil {
 				t.Error(violation)
 			}

@@ -229,6 +229,8 @@ func TestMQTTBridgeWaitsForSlowHandout(t *testing.T) {
 		if strings.HasSuffix(request.URL.Path, "/next") {
 			time.Sleep(handoutDuration)
 			fmt.Fprint(writer, `{"id": "0c18258d", "subject": "siren", "one_shot": true, "attempt": 1}`)
+		} else if strings.HasSuffix(request.URL.Path, "/handout") {
+			fmt.Fprint(writer, `{"state": "valid"}`)
 		}
 	})}
 	go func() { _ = daemon.Serve(listener) }()

@@ -31,10 +31,14 @@ func (c *cluster) buildExampleCommand(databasePath string) *exec.Cmd {
 }
 
 func (c *cluster) startExampleSubscriber(b *broker, databasePath string, arguments ...string) exampleSubscriber {
+	return c.startExamplePipeline(b, c.buildExampleCommand(databasePath), arguments...)
+}
+
+func (c *cluster) startExamplePipeline(b *broker, script *exec.Cmd, arguments ...string) exampleSubscriber {
 	reader, writer, err := os.Pipe()
 	requireSuccess(c.t, err)
 	defer func() { _, _ = reader.Close(), writer.Close() }()
-	script, client := c.buildExampleCommand(databasePath), b.buildSubscriberCommand(append(arguments, "-c", "-i", "scada", "-F", `%t\t%P\t%x`)...)
+	client := b.buildSubscriberCommand(append(arguments, "-c", "-i", "scada", "-F", `%t\t%P\t%x`)...)
 	script.Stdin, client.Stdout = reader, writer
 	b.waitForSubscription(func() { requireSuccess(c.t, client.Start()) })
 	subscriber := exampleSubscriber{startProcess(c.t, script), client}
@@ -104,6 +108,7 @@ func TestExampleSubscriberIgnoresARankThatIsNotHigherUnlessTheFenceIsLater(t *te
 	bridge := c.startRawBridge(b)
 	c.publishCurrentSetpoint("gate", "40")
 	subscriber.waitForOutput("gate 40")
+	c.publishCurrentSetpoint("intake", "20")
 	c.publishCurrentCommand("gate", "0")
 	c.waitForForwarding()
 	orders, databasePath := readLog(t, c.Peers[0]), filepath.Join(t.TempDir(), "state.db")
@@ -123,13 +128,15 @@ func TestExampleSubscriberIgnoresARankThatIsNotHigherUnlessTheFenceIsLater(t *te
 	}
 	first := c.getSubjectFence("gate")
 	expectOutput("set 'gate' to 40%\nset 'gate' to 0%\n",
-		message{0, first}, message{1, first}, message{1, first}, message{0, first}, message{0, first - 1}, message{0, first + 1})
+		message{0, first}, message{2, first}, message{2, first}, message{0, first}, message{0, first - 1}, message{0, first + 1})
 	_ = bridge.endWithSignal(syscall.SIGTERM)
 	requireSuccess(t, c.Peers[0].Client.DeleteConsumer(t.Context(), "test"))
 	c.startRawBridge(b)
 	waitUntil(t, "the fence of the new consumer", func() bool { return c.getSubjectFence("gate") > first })
+	waitUntil(t, "the repetition", func() bool { return strings.Count(subscriber.output.String(), "intake 20") > 1 })
+	// The fenced command withholds the first setpoint. The second one has a lower rank than the command too, and is in force.
 	second := c.getSubjectFence("gate")
-	expectOutput("set 'gate' to 40%\n", message{0, second}, message{0, second}, message{1, first})
+	expectOutput("set 'gate' to 20%\n", message{0, second}, message{1, second}, message{1, second}, message{2, first}, message{2, second})
 }
 
 // getSubjectFence returns 0 unless the first peer's consumer has subject.
@@ -246,7 +253,7 @@ func TestLostSetpointIsRepeatedUntilASubscriberArrives(t *testing.T) {
 	b, c := startPersistentBroker(t), startCluster(t, 2)
 	bridge := c.startRawBridge(b)
 	c.publishCurrentSetpoint("intake", "10")
-	c.publishCurrentSetpoint("gate", "90")
+	followed := c.publishCurrentSetpoint("gate", "90")
 	c.waitForForwarding()
 	command := c.publishCurrentCommand("gate", "0")
 	c.waitForForwarding()
@@ -255,7 +262,7 @@ func TestLostSetpointIsRepeatedUntilASubscriberArrives(t *testing.T) {
 	bridge.waitForOutput("no MQTT subscriber")
 	subscriber := c.startExampleSubscriber(b, filepath.Join(t.TempDir(), "state.db"), "-V", "5")
 	subscriber.waitForOutput("intake")
-	c.waitForUnresolvedOrders(command)
+	c.waitForUnresolvedOrders(followed, command)
 	subscriber.expectActions("intake 10")
 }
 

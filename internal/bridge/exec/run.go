@@ -60,6 +60,9 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 		Reporter: r.Reporter, Gate: r, Concurrency: options.Concurrency, OverlapDelay: overlapDelay, MaxAttempts: options.MaxAttempts,
 		IsPreempting: options.IsPreempting,
 		RunAttempt: func(_, waitContext context.Context, delivery client.Delivery) bridge.Outcome {
+			if err := r.ConfirmOrder(waitContext, &delivery); err != nil {
+				return bridge.Outcome{Failure: err, IsUndelivered: true}
+			}
 			return runAttempt(waitContext, delivery, options, handlers, &r.unfinished)
 		},
 	}

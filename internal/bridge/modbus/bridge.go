@@ -13,8 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/simonvetter/modbus"
-
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/pointmap"
 	"marrowbasin.example/quorumcast/internal/bridge"
@@ -25,8 +23,6 @@ const (
 	overlapDelay = 20 * time.Millisecond
 	// readBackInterval separates the reads of an attempt.
 	readBackInterval = 200 * time.Millisecond
-	// recheckTimeout bounds the wait for the peer while a write holds its connection.
-	recheckTimeout = 2 * time.Second
 )
 
 // Options describes the equipment.
@@ -55,15 +51,13 @@ type writer struct {
 }
 
 // Run handles orders until ctx ends. Running attempts are allowed to finish. The consumer must not retry commands.
-func Run(ctx context.Context, consumer *client.Consumer, options Options) (err error) {
+func Run(ctx context.Context, consumer *client.Consumer, options Options) error {
 	w := &writer{Reporter: bridge.Reporter{Consumer: consumer, Logger: options.Logger}, bySubject: map[string]*equipment{}}
 	connections, byConnection := map[string]*connection{}, map[*connection][]*equipment{}
 	for _, point := range options.Points {
 		if url := point.Connection.URL; connections[url] == nil {
-			if connections[url], err = newConnection(point.Connection); err != nil {
-				return fmt.Errorf("line %d of the map: %w", point.Line, err)
-			}
-			defer connections[url].close()
+			connections[url] = newConnection(point.Connection)
+			defer connections[url].transport.close()
 		}
 		e := &equipment{Point: point, connection: connections[point.Connection.URL]}
 		w.bySubject[point.Subject], byConnection[e.connection] = e, append(byConnection[e.connection], e)
@@ -72,7 +66,8 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) (err e
 	defer monitors.Wait()
 	monitorContext, stopMonitors := context.WithCancel(ctx)
 	defer stopMonitors()
-	for _, monitored := range byConnection {
+	for line, monitored := range byConnection {
+		monitors.Go(func() { line.pollWhileIdle(monitorContext) })
 		monitors.Go(func() { w.monitorEquipment(monitorContext, monitored, options.RereadInterval) })
 	}
 	loop := bridge.Loop{Reporter: w.Reporter, RunAttempt: w.runAttempt, Concurrency: client.MaxRunningCount, OverlapDelay: overlapDelay, IsPreempting: true}
@@ -82,18 +77,17 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) (err e
 // attempt is one try of one order.
 type attempt struct {
 	*equipment
-	consumer   *client.Consumer
-	delivery   client.Delivery
-	setting    pointmap.Setting
-	receivedAt time.Time
-	// isSent means that the unit may have received the write.
-	isSent bool
+	reporter *bridge.Reporter
+	delivery client.Delivery
+	setting  pointmap.Setting
+	// mayHaveWritten is false while the unit has certainly executed no write.
+	mayHaveWritten bool
 	// value is the latest read-back, or "".
 	value string
 }
 
 func (w *writer) runAttempt(ctx, waitContext context.Context, delivery client.Delivery) bridge.Outcome {
-	a := &attempt{equipment: w.bySubject[delivery.Subject], consumer: w.Consumer, delivery: delivery, receivedAt: time.Now()}
+	a := &attempt{equipment: w.bySubject[delivery.Subject], reporter: &w.Reporter, delivery: delivery}
 	err := pointmap.ErrUnmapped
 	if a.equipment != nil {
 		a.setting, err = a.ParsePayload(delivery.Payload)
@@ -104,57 +98,51 @@ func (w *writer) runAttempt(ctx, waitContext context.Context, delivery client.De
 	a.attemptMutex.Lock()
 	defer a.attemptMutex.Unlock()
 	a.attemptCount++
-	if err = runLocked(ctx, a.connection.lock, func() error { return a.writeSetting(ctx) }); err == nil {
-		err = a.waitForReadBack(ctx, waitContext)
-	} else if !a.isSent {
-		err = fmt.Errorf("nothing was written: %w", err)
-	}
-	return bridge.Outcome{Failure: err, Value: a.value, IsUndelivered: err != nil && !a.isSent}
-}
-
-// writeSetting returns nil if a matching read-back will prove that the write has taken effect. It requires the connection's lock.
-func (a *attempt) writeSetting(ctx context.Context) error {
-	// A write into a dead connection would have an unknown effect. An exception shows that the unit answers,
-	// and a broken sensor must not keep a valve from closing. A busy unit would refuse the write too, which ends a command.
-	before, err := a.connection.readWords(a.Point, a.ReadBack, a.receivedAt)
-	if err != nil && (!isException(err) || errors.Is(err, modbus.ErrServerDeviceBusy)) {
-		return err
-	}
-	wasElsewhere := err == nil && !a.recordReadBack(a.DecodeValue(a.ReadBack, before))
-	if err := a.recheckOrder(ctx); err != nil {
-		return err
-	}
-	a.isSent = true
-	writeErr := a.connection.writeWords(a.Point, a.setting.Words)
+	wasElsewhere, err := a.writeSetting(ctx)
 	switch {
-	case writeErr == nil || isException(writeErr):
-		return writeErr
-	case a.delivery.OneShot && wasElsewhere: // The address of a command may clear itself, so only the change of the read-back tells.
-		return nil
-	case !a.delivery.OneShot:
-		if words, err := a.connection.readWords(a.Point, a.Write, time.Now()); err == nil && slices.Equal(words, a.setting.Words) {
-			return nil
-		}
+	case !a.mayHaveWritten:
+		isFinal := delivery.OneShot && isPermanentRefusal(err)
+		return bridge.Outcome{Failure: fmt.Errorf("nothing was written: %w", err), Value: a.value, IsUndelivered: true, IsFinal: isFinal}
+	case err == nil || errors.Is(err, exceptionAcknowledge): // That exception announces a slow execution.
+		err = a.waitForReadBack(ctx, waitContext)
+	case !isUnitException(err):
+		err = a.verifyUnansweredWrite(ctx, waitContext, wasElsewhere, err)
 	}
-	return fmt.Errorf("%w; its effect is unknown", writeErr)
+	return bridge.Outcome{Failure: err, Value: a.value}
 }
 
-// recheckOrder fails if the order has expired, or was superseded or passed to another process, while it waited for the unit.
-func (a *attempt) recheckOrder(ctx context.Context) error {
-	if time.Since(a.receivedAt) > bridge.MaxDeliveryAge {
-		ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
-		defer cancel()
-		state, err := a.consumer.PollSupersession(ctx, a.delivery.ID, 0, false)
-		if state.Superseded || errors.Is(context.Cause(ctx), bridge.ErrPreempted) {
-			return bridge.ErrPreempted
-		} else if err != nil {
-			return fmt.Errorf("ask the peer whether the order still holds: %w", err)
+// writeSetting reads first, since a write into a dead connection would have an unknown effect.
+// wasElsewhere means that this read-back did not match.
+func (a *attempt) writeSetting(ctx context.Context) (wasElsewhere bool, err error) {
+	err = a.connection.runAfterRead(ctx, a.Point, a.ReadBack, time.Now(), nil, func(before []uint16, err error) error {
+		// Any other exception shows that the unit answers, and a broken sensor must not keep a valve from closing.
+		if errors.Is(err, exceptionBusy) {
+			return err
 		}
+		wasElsewhere = err == nil && !a.recordReadBack(a.DecodeValue(a.ReadBack, before))
+		a.mayHaveWritten, err = a.connection.writeWords(a.Point, a.setting.Words, func() error { return a.reporter.ConfirmOrder(ctx, &a.delivery) })
+		return err
+	})
+	return wasElsewhere, err
+}
+
+// verifyUnansweredWrite returns nil if the equipment proves that the write has taken effect despite writeErr.
+func (a *attempt) verifyUnansweredWrite(ctx, waitContext context.Context, wasElsewhere bool, writeErr error) error {
+	unknownErr := fmt.Errorf("%w; its effect is unknown", writeErr)
+	if a.delivery.OneShot && !wasElsewhere {
+		return unknownErr
 	}
-	if lifetime := a.delivery.ExpiresInSeconds; lifetime != nil && time.Since(a.receivedAt).Seconds() >= *lifetime {
-		return errors.New("the order has expired")
+	words, err := a.connection.readWords(ctx, a.Point, a.Write, time.Now())
+	isStored := err == nil && slices.Equal(words, a.setting.Words)
+	if !isStored && !a.delivery.OneShot {
+		return cmp.Or(context.Cause(ctx), unknownErr)
 	}
-	return context.Cause(ctx)
+	// The address of a command may clear itself. Then only the change of a bit tells, since a measurement may be passing
+	// through the value under an earlier order.
+	if err := a.waitForReadBack(ctx, waitContext); err != nil || isStored || a.ReadBack.Table.HasBits() {
+		return err
+	}
+	return unknownErr
 }
 
 func (a *attempt) recordReadBack(value float64) (isMatch bool) {

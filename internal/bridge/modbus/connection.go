@@ -4,64 +4,91 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"log"
-	"os"
-	"runtime"
-	"slices"
-	"strings"
-	"syscall"
+	"sync"
 	"time"
 
-	"github.com/simonvetter/modbus"
-
 	"marrowbasin.example/quorumcast/internal/admin/pointmap"
-	"marrowbasin.example/quorumcast/internal/osutil/filelock"
+	"marrowbasin.example/quorumcast/internal/wait"
 )
 
-// exceptions are the replies of a unit that has received a request, and has refused it or failed at it.
-var exceptions = []error{
-	modbus.ErrIllegalFunction, modbus.ErrIllegalDataAddress, modbus.ErrIllegalDataValue, modbus.ErrServerDeviceFailure,
-	modbus.ErrServerDeviceBusy, modbus.ErrMemoryParityError,
+const (
+	// idlePollInterval is the time within which an idle serial line is closed after its adapter was unplugged.
+	idlePollInterval = 500 * time.Millisecond
+	// lateReplyPollInterval separates the tries of a read that has failed with errLateReplyAwaited.
+	lateReplyPollInterval = 50 * time.Millisecond
+)
+
+var (
+	errNoReply = errors.New("request timed out")
+	// errReadDeferred means that a read has to queue again, behind the units that answer.
+	errReadDeferred = errors.New("the read is deferred")
+)
+
+// transport carries one request at a time, and opens its connection as needed.
+type transport interface {
+	// exchange returns the protocol data unit of the reply to r. It sends a write at most once, and only after r.confirm.
+	exchange(r *request) ([]byte, error)
+	// prepareWrite follows the reply to read, and may repeat that.
+	prepareWrite(read *request) error
+	// pollIdle is called every idlePollInterval in which there is no request.
+	pollIdle()
+	close()
 }
 
-func isException(err error) bool {
-	return slices.ContainsFunc(exceptions, func(exception error) bool { return errors.Is(err, exception) })
-}
-
-// connection serializes the requests to one TCP server or serial line. The library sends each request once, and never reconnects.
+// connection serializes the requests to one TCP server or serial line.
 type connection struct {
-	settings pointmap.Connection
-	// lock has an element while a goroutine uses the fields below. Reads first queue for readLock, so a write waits for one at most.
-	lock, readLock chan struct{}
-	client         *modbus.ModbusClient
-	isOpen         bool
-	// lockedLine is nil unless this process has locked the serial line.
-	lockedLine *os.File
-	// idleUntil gives the missing reply to a failed request, or to that of an earlier process, time to arrive on a serial line.
-	idleUntil time.Time
-	// failures has the last read of each unit, if that got no reply. The reads that have waited behind it share its result.
+	// lock has an element while a goroutine uses transport or multipleWrites. Reads first queue for readLock, and all requests to
+	// a unit that has failed for failedUnitLock. So the write to a unit that answers waits for one of each at most.
+	lock, readLock, failedUnitLock chan struct{}
+	transport                      transport
+	// multipleWrites has the tables whose units lack the function that writes a single element.
+	multipleWrites map[unitTable]bool
+
+	failureMutex sync.Mutex
+	// failures has the last read of each unit, if that got no reply.
 	failures map[uint8]unitFailure
 }
 
+type unitTable struct {
+	unit  uint8
+	table pointmap.Table
+}
+
 type unitFailure struct {
-	err  error
-	time time.Time
+	err error
+	// confirmedAt is zero after a single failure, which may be that of a frame or of an old connection.
+	// The reads that were requested before it share err.
+	confirmedAt time.Time
 }
 
-func newConnection(settings pointmap.Connection) (*connection, error) {
-	client, err := modbus.NewClient(&modbus.ClientConfiguration{
-		URL: settings.URL, Timeout: settings.ResponseTimeout, Speed: settings.BaudRate, StopBits: settings.StopBitCount,
-		Parity: map[string]uint{"even": modbus.PARITY_EVEN, "odd": modbus.PARITY_ODD}[settings.Parity], Logger: log.New(io.Discard, "", 0),
-	})
-	return &connection{
-		settings: settings, client: client, lock: make(chan struct{}, 1), readLock: make(chan struct{}, 1), failures: map[uint8]unitFailure{},
-		idleUntil: time.Now().Add(settings.ResponseTimeout),
-	}, err
+func newConnection(settings pointmap.Connection) *connection {
+	c := &connection{
+		lock: make(chan struct{}, 1), readLock: make(chan struct{}, 1), failedUnitLock: make(chan struct{}, 1),
+		transport: newTCPTransport(settings), multipleWrites: map[unitTable]bool{}, failures: map[uint8]unitFailure{},
+	}
+	if settings.IsSerial() {
+		c.transport = newRTUTransport(settings)
+	}
+	return c
 }
 
-// runLocked calls use while lock has its element, unless ctx ends first.
+// pollWhileIdle returns when ctx ends.
+func (c *connection) pollWhileIdle(ctx context.Context) {
+	for wait.Sleep(ctx, idlePollInterval) {
+		select {
+		case c.lock <- struct{}{}:
+			c.transport.pollIdle()
+			<-c.lock
+		default:
+		}
+	}
+}
+
+// runLocked calls use while lock, unless it is nil, has its element. It fails if ctx ends first.
 func runLocked(ctx context.Context, lock chan struct{}, use func() error) error {
+	if lock == nil {
+		return use()
+	}
 	select {
 	case lock <- struct{}{}:
 		defer func() { <-lock }()
@@ -71,123 +98,115 @@ func runLocked(ctx context.Context, lock chan struct{}, use func() error) error 
 	}
 }
 
-// readValue returns the read-back of point. If its unit has failed to reply after requestedAt, it returns that failure without a request.
-func (c *connection) readValue(ctx context.Context, point *pointmap.Point, requestedAt time.Time) (value float64, err error) {
-	err = runLocked(ctx, c.readLock, func() error {
-		return runLocked(ctx, c.lock, func() error {
-			words, err := c.readWords(point, point.ReadBack, requestedAt)
-			if err == nil {
-				value = point.DecodeValue(point.ReadBack, words)
-			}
-			return err
-		})
-	})
-	return value, err
+// readValue returns the read-back of point.
+func (c *connection) readValue(ctx context.Context, point *pointmap.Point, requestedAt time.Time) (float64, error) {
+	words, err := c.readWords(ctx, point, point.ReadBack, requestedAt)
+	if err != nil {
+		return 0, err
+	}
+	return point.DecodeValue(point.ReadBack, words), nil
 }
 
-// readWords repeats the first failure of a unit, since a restart of the PLC may have ended the connection.
-// Like the methods below, it requires c.lock.
-func (c *connection) readWords(point *pointmap.Point, address pointmap.Address, requestedAt time.Time) (words []uint16, err error) {
-	failure, hasFailed := c.failures[point.Unit]
-	if failure.time.After(requestedAt) {
-		return nil, failure.err
-	}
-	request := func() (err error) {
-		var isSet bool
-		switch address.Table {
-		case pointmap.TableCoil:
-			isSet, err = c.client.ReadCoil(address.Index)
-		case pointmap.TableDiscrete:
-			isSet, err = c.client.ReadDiscreteInput(address.Index)
-		case pointmap.TableHolding:
-			words, err = c.client.ReadRegisters(address.Index, uint16(point.CountWords(address)), modbus.HOLDING_REGISTER)
-		default:
-			words, err = c.client.ReadRegisters(address.Index, uint16(point.CountWords(address)), modbus.INPUT_REGISTER)
-		}
-		if address.Table.HasBits() {
-			words = map[bool][]uint16{false: {0}, true: {1}}[isSet]
-		}
+func (c *connection) readWords(ctx context.Context, point *pointmap.Point, address pointmap.Address, requestedAt time.Time) (words []uint16, err error) {
+	err = c.runAfterRead(ctx, point, address, requestedAt, c.readLock, func(read []uint16, err error) error {
+		words = read
 		return err
-	}
-	if err = c.sendRequest(point.Unit, request); !hasFailed && !c.isOpen {
-		err = c.sendRequest(point.Unit, request)
-	}
-	if delete(c.failures, point.Unit); err != nil {
-		if err = fmt.Errorf("read %s of unit %d: %w", address, point.Unit, err); !isException(err) {
-			c.failures[point.Unit] = unitFailure{err, time.Now()}
+	})
+	return words, err
+}
+
+// runAfterRead reads address, and calls use with the words or the unit's exception while it still holds c.lock. It repeats the
+// first failure of a unit. If the unit has failed again after requestedAt, it returns that failure without a request.
+// queue, unless it is nil, is the lock for which it waits first.
+func (c *connection) runAfterRead(
+	ctx context.Context, point *pointmap.Point, address pointmap.Address, requestedAt time.Time, queue chan struct{}, use func([]uint16, error) error,
+) error {
+	for {
+		selectedQueue := queue
+		if c.getFailure(point.Unit).err != nil {
+			selectedQueue = c.failedUnitLock
 		}
+		isRead := false
+		err := runLocked(ctx, selectedQueue, func() error {
+			return runLocked(ctx, c.lock, func() error {
+				words, err := c.readOnce(point, address, requestedAt, selectedQueue == c.failedUnitLock)
+				if isRead = err == nil || isUnitException(err); !isRead {
+					return err
+				}
+				return use(words, err)
+			})
+		})
+		if isRead || !errors.Is(err, errReadDeferred) && !errors.Is(err, errLateReplyAwaited) {
+			return err
+		} else if errors.Is(err, errLateReplyAwaited) && !wait.Sleep(ctx, lateReplyPollInterval) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (c *connection) getFailure(unit uint8) unitFailure {
+	c.failureMutex.Lock()
+	defer c.failureMutex.Unlock()
+	return c.failures[unit]
+}
+
+// readOnce requires c.lock, like the methods below.
+func (c *connection) readOnce(point *pointmap.Point, address pointmap.Address, requestedAt time.Time, hasFailedUnitLock bool) ([]uint16, error) {
+	previous := c.getFailure(point.Unit)
+	if previous.confirmedAt.After(requestedAt) {
+		return nil, previous.err
+	} else if previous.err != nil && !hasFailedUnitLock {
+		return nil, errReadDeferred
+	}
+	words, err := c.sendRequest(buildRead(point, address))
+	if errors.Is(err, errLateReplyAwaited) {
+		return nil, err
+	} else if err != nil {
+		err = fmt.Errorf("read %s of unit %d: %w", address, point.Unit, err)
+	}
+	c.failureMutex.Lock()
+	defer c.failureMutex.Unlock()
+	switch {
+	case err == nil || isUnitException(err):
+		delete(c.failures, point.Unit)
+	case previous.err == nil:
+		c.failures[point.Unit], err = unitFailure{err: err}, errReadDeferred
+	default:
+		c.failures[point.Unit] = unitFailure{err, time.Now()}
 	}
 	return words, err
 }
 
-// writeWords sends one request at most.
-func (c *connection) writeWords(point *pointmap.Point, words []uint16) error {
-	err := c.sendRequest(point.Unit, func() error {
-		switch {
-		case point.Write.Table == pointmap.TableCoil:
-			return c.client.WriteCoil(point.Write.Index, words[0] == 1)
-		case len(words) == 1:
-			return c.client.WriteRegister(point.Write.Index, words[0])
+// writeWords must follow a read of point's read-back. It sends a second request only if the unit has refused the function of the
+// first, and none unless confirm succeeds directly before it. mayHaveWritten is false if the unit has certainly executed neither.
+func (c *connection) writeWords(point *pointmap.Point, words []uint16, confirm func() error) (mayHaveWritten bool, err error) {
+	key := unitTable{point.Unit, point.Write.Table}
+	for usesMultiple := c.multipleWrites[key]; ; usesMultiple = true {
+		isSent := false
+		if err = c.transport.prepareWrite(buildRead(point, point.ReadBack)); err == nil {
+			_, err = c.sendRequest(buildWrite(point, words, usesMultiple, func() error {
+				err := confirm()
+				isSent = err == nil
+				return err
+			}))
 		}
-		return c.client.WriteRegisters(point.Write.Index, words)
-	})
-	if err != nil {
-		return fmt.Errorf("write %s of unit %d: %w", point.Write, point.Unit, err)
-	}
-	return nil
-}
-
-// sendRequest opens the connection if needed, and closes it after any error but an exception.
-func (c *connection) sendRequest(unit uint8, request func() error) error {
-	// RTU has no transaction number, so a late or stray reply would pass for that of this request, and each later one for that of its successor.
-	if c.settings.IsSerial() {
-		time.Sleep(time.Until(c.idleUntil))
-		c.discardInput()
-	}
-	if err := c.open(); err != nil {
-		c.close()
-		return fmt.Errorf("open %s: %w", c.settings.URL, err)
-	}
-	_ = c.client.SetUnitId(unit) // It never fails.
-	err := request()
-	if isException(err) {
-		return fmt.Errorf("exception: %w", err)
-	} else if _, isProtocolError := errors.AsType[modbus.Error](err); isProtocolError {
-		c.closeClient()
-		c.idleUntil = time.Now().Add(c.settings.ResponseTimeout)
-	} else if err != nil { // The path may now name another device.
-		c.close()
-	}
-	return err
-}
-
-func (c *connection) open() (err error) {
-	// Two processes on one line would take each other's replies. Windows itself opens a port only once.
-	if c.settings.IsSerial() && c.lockedLine == nil && runtime.GOOS != "windows" {
-		c.lockedLine, err = os.OpenFile(strings.TrimPrefix(c.settings.URL, "rtu://"), os.O_RDONLY|syscall.O_NOCTTY|syscall.O_NONBLOCK, 0)
+		if errors.Is(err, exceptionIllegalFunction) && !usesMultiple && len(words) == 1 {
+			continue
+		} else if len(words) == 1 && isSent {
+			// A unit in some states refuses every write as an illegal function, which says nothing about the functions that it has.
+			c.multipleWrites[key] = usesMultiple && !errors.Is(err, exceptionIllegalFunction)
+		}
 		if err != nil {
-			return errors.Unwrap(err) // The caller names the path.
-		} else if errors.Is(filelock.TryLock(c.lockedLine), filelock.ErrHeld) {
-			return errors.New("another process uses the serial line")
+			err = fmt.Errorf("write %s of unit %d: %w", point.Write, point.Unit, err)
 		}
-	}
-	if !c.isOpen {
-		err = c.client.Open()
-		c.isOpen = err == nil
-	}
-	return err
-}
-
-func (c *connection) close() {
-	if c.closeClient(); c.lockedLine != nil {
-		_ = c.lockedLine.Close() // Nothing was written to it.
-		c.lockedLine = nil
+		return isSent && !isRefusal(err), err
 	}
 }
 
-func (c *connection) closeClient() {
-	if c.isOpen {
-		c.isOpen = false
-		_ = c.client.Close() // No request is in progress.
+func (c *connection) sendRequest(r *request) ([]uint16, error) {
+	reply, err := c.transport.exchange(r)
+	if err != nil {
+		return nil, err
 	}
+	return r.parseReply(reply)
 }

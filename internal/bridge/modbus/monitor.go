@@ -53,10 +53,7 @@ func (w *writer) monitorEquipment(ctx context.Context, monitored []*equipment, i
 		list, err := w.Consumer.ListSubjects(ctx, subjects.Revision)
 		if err == nil && list.Revision != subjects.Revision {
 			if err = w.reportUnmappedSetpoints(ctx, list, setpointIDs); err == nil {
-				subjects, setpointIDs = list, map[string]string{}
-				for _, status := range list.Subjects {
-					setpointIDs[status.Subject] = status.ID
-				}
+				subjects, setpointIDs = list, listSetpointIDs(list, setpointIDs)
 			}
 		}
 		startedAt, reports := time.Now(), new(errgroup.Group)
@@ -70,6 +67,17 @@ func (w *writer) monitorEquipment(ctx context.Context, monitored []*equipment, i
 			w.Logger.Warn("a reread was not reported", "error", err)
 		}
 	}
+}
+
+// listSetpointIDs returns the setpoint of each subject. One that the peer cannot judge at present stays that of previousIDs.
+func listSetpointIDs(list client.SubjectList, previousIDs map[string]string) map[string]string {
+	ids := map[string]string{}
+	for _, status := range list.Subjects {
+		if ids[status.Subject] = status.ID; status.State == client.SubjectPending {
+			ids[status.Subject] = previousIDs[status.Subject]
+		}
+	}
+	return ids
 }
 
 // reportUnmappedSetpoints withdraws the values that an earlier map has left, for the setpoints of list that knownIDs lacks.

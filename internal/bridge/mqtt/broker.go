@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -161,6 +162,11 @@ func (b *brokerConnection) sendPeriodicPings(interval time.Duration) {
 func (b *brokerConnection) exchangePacket(request []byte, responseType byte, packetID uint16) (*packets.ControlPacket, error) {
 	b.exchangeMutex.Lock()
 	defer b.exchangeMutex.Unlock()
+	return b.exchangeLockedPacket(request, responseType, packetID)
+}
+
+// exchangeLockedPacket is exchangePacket for a caller that holds b.exchangeMutex.
+func (b *brokerConnection) exchangeLockedPacket(request []byte, responseType byte, packetID uint16) (*packets.ControlPacket, error) {
 	timeout := responseTimeout + time.Duration(len(request)/minBytesPerSecond)*time.Second
 	defer time.AfterFunc(timeout, func() { b.endLifetime(fmt.Errorf("the broker did not answer within %s", timeout)) }).Stop()
 	_, _ = b.connection.Write(request) // After a failure, readResponses fails too, and may have the broker's reason.
@@ -185,6 +191,11 @@ func (b *brokerConnection) sendPing() error {
 
 // publishMessage sends message with QoS 1. After any error other than errUnanswered, no subscriber has got it.
 func (b *brokerConnection) publishMessage(message *packets.Publish) error {
+	return b.publishConfirmedMessage(message, func() error { return nil })
+}
+
+// publishConfirmedMessage is publishMessage, and calls confirm after its last wait. That may update message, or refuse it.
+func (b *brokerConnection) publishConfirmedMessage(message *packets.Publish, confirm func() error) error {
 	b.packetID = max(b.packetID+1, 1)
 	message.QoS, message.PacketID = 1, b.packetID
 	request, err := encodePacket(message)
@@ -196,12 +207,9 @@ func (b *brokerConnection) publishMessage(message *packets.Publish) error {
 	case len(request) > minBytesPerSecond: // The longer timeout must not apply to a connection that is dead already.
 		_ = b.sendPing()
 	}
-	if b.lifetime.Err() != nil {
-		return fmt.Errorf("%w: %w", errUnsent, context.Cause(b.lifetime))
-	}
-	response, err := b.exchangePacket(request, packets.PUBACK, message.PacketID)
+	response, err := b.exchangeMessage(message, confirm)
 	if err != nil {
-		return fmt.Errorf("%w: %w", errUnanswered, err)
+		return err
 	}
 	acknowledgement := response.Content.(*packets.Puback)
 	if acknowledgement.ReasonCode == packets.PubackNoMatchingSubscribers {
@@ -211,6 +219,24 @@ func (b *brokerConnection) publishMessage(message *packets.Publish) error {
 	}
 	_ = b.sendPing() // Some brokers close the connection after a refusal, and the next message must not enter it.
 	return fmt.Errorf("the broker refused the message: %w", reasonError{acknowledgement.ReasonCode, acknowledgement.Properties})
+}
+
+// exchangeMessage waits for a periodic ping before it calls confirm.
+func (b *brokerConnection) exchangeMessage(message *packets.Publish, confirm func() error) (*packets.ControlPacket, error) {
+	b.exchangeMutex.Lock()
+	defer b.exchangeMutex.Unlock()
+	if err := cmp.Or(confirm(), context.Cause(b.lifetime)); err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnsent, err)
+	}
+	request, err := encodePacket(message)
+	if err != nil {
+		return nil, err
+	}
+	response, err := b.exchangeLockedPacket(request, packets.PUBACK, message.PacketID)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnanswered, err)
+	}
+	return response, nil
 }
 
 // disconnect closes the connection before it returns, so that nothing of it can follow the next one.

@@ -79,6 +79,30 @@ func TestFailedMessageNamesItsCauseAndWhetherItMayHaveArrived(t *testing.T) {
 	}
 }
 
+func TestMessageIsConfirmedAfterItsLastWait(t *testing.T) {
+	const pingResponse = "\xd0\x00"
+	broker, err := connectBroker(t.Context(), startScriptedBroker(t, successfulConnack, pingResponse, pingResponse))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer broker.disconnect()
+	cancellation, message := errors.New("cancelled"), buildDeletion("topic")
+	message.Payload = make([]byte, 2*minBytesPerSecond) // A ping precedes it.
+	err = broker.publishConfirmedMessage(message, func() error {
+		if broker.exchangeMutex.TryLock() {
+			broker.exchangeMutex.Unlock()
+			t.Error("a ping can come between the confirmation and the message")
+		}
+		return cancellation
+	})
+	if !errors.Is(err, errUnsent) || !errors.Is(err, cancellation) {
+		t.Errorf("error %v, expected an unsent message", err)
+	}
+	if err := broker.sendPing(); err != nil {
+		t.Errorf("error %v of the next ping, expected that no message has taken its response", err)
+	}
+}
+
 func TestConnectionObeysTheBrokersKeepAlive(t *testing.T) {
 	const connack, pingResponse = "\x20\x06\x00\x00\x03\x13\x00\x01", "\xd0\x00"
 	broker, err := connectBroker(t.Context(), startScriptedBroker(t, connack, pingResponse, pingResponse, pingResponse))

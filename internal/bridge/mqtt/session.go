@@ -33,7 +33,7 @@ func (s *session) forwardOrders(parent context.Context) error {
 	for waitTime, updateTime := time.Duration(0), time.Now(); s.broker.lifetime.Err() == nil; {
 		delivery, isFound, err := s.Consumer.PollNext(ctx, waitTime)
 		if isFound {
-			err = s.QueueResult(parent, s.attemptDelivery(&delivery))
+			err = s.QueueResult(parent, s.attemptDelivery(parent, &delivery))
 		}
 		if waitTime = 0; err == nil && s.broker.lifetime.Err() == nil && (!isFound || time.Since(updateTime) > pollInterval) {
 			waitTime, err = s.updateNextTopic(ctx)
@@ -68,8 +68,8 @@ func (s *session) usesDeletions() bool {
 	return s.Consumer.HasRetained() && s.broker.isRetainAvailable
 }
 
-func (s *session) attemptDelivery(delivery *client.Delivery) client.Acknowledgement {
-	acknowledgement := client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt}
+func (s *session) attemptDelivery(ctx context.Context, delivery *client.Delivery) client.Acknowledgement {
+	acknowledgement := delivery.BuildAcknowledgement(client.ResultNone)
 	topic := s.getTopic(delivery.Subject)
 	if topic.retriedID = ""; topic.retainedID != delivery.ID {
 		topic.retainedID = "" // It is no longer at the cursor.
@@ -77,7 +77,7 @@ func (s *session) attemptDelivery(delivery *client.Delivery) client.Acknowledgem
 	delay := topic.getOrderBackoff(delivery.ID)
 	failure := delay.failure
 	if acknowledgement.Blocked = delay.hasEndedConnection && delay.isActive(); !acknowledgement.Blocked {
-		failure = s.forwardOrder(delivery)
+		failure = s.forwardOrder(ctx, delivery)
 	}
 	if errors.Is(failure, errUnsent) {
 		acknowledgement.Result = client.ResultUnstarted
@@ -90,9 +90,9 @@ func (s *session) attemptDelivery(delivery *client.Delivery) client.Acknowledgem
 }
 
 // forwardOrder returns nil if the broker has accepted the order, unless it says that nobody can get it.
-func (s *session) forwardOrder(delivery *client.Delivery) error {
+func (s *session) forwardOrder(ctx context.Context, delivery *client.Delivery) error {
 	topic := s.getTopic(delivery.Subject)
-	failure := s.publishOrder(delivery, topic)
+	failure := s.publishOrder(ctx, delivery, topic)
 	if errors.Is(failure, errUnsent) {
 		return failure
 	}
@@ -109,7 +109,7 @@ func (s *session) recordAttempt(delay *backoff, failure error) {
 	delay.recordAttempt(failure, s.hasMessageEndedConnection)
 }
 
-func (s *session) publishOrder(delivery *client.Delivery, topic *topicState) error {
+func (s *session) publishOrder(ctx context.Context, delivery *client.Delivery, topic *topicState) error {
 	receiveTime := time.Now()
 	message, err := buildMessage(delivery, receiveTime, s.options)
 	if err != nil {
@@ -119,14 +119,14 @@ func (s *session) publishOrder(delivery *client.Delivery, topic *topicState) err
 	if err := s.prepareTopic(delivery, message, topic); err != nil {
 		return err
 	}
-	if lifetime := delivery.ExpiresInSeconds; s.options.IsHistorian {
-		message.Properties.MessageExpiry = nil
-	} else if lifetime != nil && *lifetime > 0 && computeRemainingLifetime(delivery, receiveTime) <= 0 {
-		return fmt.Errorf("%w: the order has expired", errUnsent)
-	} else {
-		message.Properties.MessageExpiry = computeMessageExpiry(delivery, receiveTime)
-	}
-	switch err = s.broker.publishMessage(message); {
+	err = s.broker.publishConfirmedMessage(message, func() error {
+		err := s.ConfirmOrder(ctx, delivery)
+		if message.Properties.MessageExpiry = computeMessageExpiry(delivery, receiveTime); s.options.IsHistorian {
+			message.Properties.MessageExpiry = nil
+		}
+		return err
+	})
+	switch {
 	case err == nil || errors.Is(err, errNoSubscriber) && message.Retain:
 		if topic.sentID, topic.sentFence = delivery.ID, delivery.Fence; message.Retain {
 			topic.isEmpty, topic.retainedID = false, delivery.ID
@@ -187,7 +187,7 @@ func (s *session) updateNextTopic(ctx context.Context) (time.Duration, error) {
 	case err != nil:
 		return 0, err
 	case status.Delivery != nil && topic.needsRepetition(&status):
-		_ = s.forwardOrder(status.Delivery) // It logs a failure, and starts the backoff.
+		_ = s.forwardOrder(ctx, status.Delivery) // It logs a failure, and starts the backoff.
 	case s.usesDeletions() && topic.needsDeletion(&status):
 		if err := s.deleteRetainedMessage(subject, topic); err != nil {
 			s.options.Logger.Error("retained message was not deleted", "topic", buildTopic(s.options.TopicPrefix, subject), "reason", err)

@@ -118,6 +118,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers, sch
 	add("DELETE /v1/consumers/{name}/process", s.serveConsumerShutdown, "epoch")
 	addWaiting("POST /v1/consumers/{name}/next", s.serveConsumerNext, "epoch", "wait_s", "busy_subject")
 	newRequestClass(slotTimeout)("GET /v1/consumers/{name}/supersession", s.serveSupersession, "epoch", "id", "wait_s", "commands")
+	add("GET /v1/consumers/{name}/handout", s.serveHandoutCheck, "epoch", "id", "handout")
 	add("GET /v1/consumers/{name}/subjects", s.serveConsumerSubjects, "epoch", "revision", "subject")
 	add("POST /v1/consumers/{name}/ack", s.serveConsumerAcknowledge, "epoch")
 	mux.Handle("GET /metrics", NewMetricsHandler(peer, consumers))

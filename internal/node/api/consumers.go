@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"net/http"
 	"time"
 
@@ -75,6 +76,15 @@ func (s *server) serveSupersession(_ http.ResponseWriter, request *http.Request)
 	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(min(waitSeconds, maxWaitSeconds))*time.Second)
 	defer cancel()
 	return s.consumers.WaitForSupersession(ctx, request.PathValue("name"), epoch, request.URL.Query().Get("id"), includesCommands != 0)
+}
+
+func (s *server) serveHandoutCheck(_ http.ResponseWriter, request *http.Request) (any, error) {
+	epoch, epochErr := getIntegerParameter(request, "epoch", 0)
+	number, numberErr := getIntegerParameter(request, "handout", 0)
+	if err := errors.Join(epochErr, numberErr); err != nil {
+		return nil, err
+	}
+	return s.consumers.CheckHandout(request.PathValue("name"), epoch, request.URL.Query().Get("id"), uint32(min(number, math.MaxUint32)))
 }
 
 func (s *server) serveConsumerSubjects(_ http.ResponseWriter, request *http.Request) (any, error) {

@@ -94,3 +94,40 @@ func TestObserverRepeatsNoCommandAfterAWipeOrAsAnActuator(t *testing.T) {
 	station.waitForOrderCount(2)
 	station.requireNoOrder("logger")
 }
+
+func TestObserverReadsOnBehindAnyNumberOfFailingOrders(t *testing.T) {
+	t.Parallel()
+	const failingCount = 300
+	p := enrollPeer(t, 1).start()
+	for index := range failingCount {
+		p.storeOrders(newOrder(fmt.Sprint("intake/", index), 0, []byte("refused")))
+	}
+	p.storeOrders(newOrder("intake", 0, []byte("close")))
+	options := observerOptions
+	options.RetryDelaySeconds = 3600
+	observer := p.connectConsumer("logger", options)
+	for range failingCount {
+		failure := client.Acknowledgement{ID: p.requireNext(observer, "refused", 1).ID, Result: client.ResultFailed, Retry: true}
+		requireSuccess(t, observer.Acknowledge(t.Context(), failure))
+		if status := p.consumers.List()[0]; len(status.Unresolved) > 0 {
+			break
+		}
+	}
+	if status := p.consumers.List()[0]; len(status.Unresolved) != 1 || status.UnreadCount != failingCount+1 {
+		t.Fatalf("status %+v, expected one report and %d unread orders", status, failingCount+1)
+	}
+	p.stop()
+	p.start()
+	appliedIDs := map[string]bool{}
+	for range failingCount + 1 {
+		delivery, isFound, err := observer.PollNext(t.Context(), liveDeadline)
+		if err != nil || !isFound {
+			t.Fatalf("no order and error %v after %d orders, expected %d", err, len(appliedIDs), failingCount+1)
+		}
+		appliedIDs[delivery.ID] = true
+		requireSuccess(t, observer.Acknowledge(t.Context(), delivery.BuildAcknowledgement(client.ResultApplied)))
+	}
+	if status := p.consumers.List()[0]; len(appliedIDs) != failingCount+1 || status.UnreadCount != 0 || len(status.Unresolved) != 0 {
+		t.Errorf("%d distinct orders and status %+v, expected %d and nothing left", len(appliedIDs), status, failingCount+1)
+	}
+}

@@ -25,6 +25,8 @@ type Consumers struct {
 	ctx      context.Context
 	log      *Log
 	callCore func(use func(now time.Duration, core *peer.Peer))
+	// startSequence is the last entry of the log at the start.
+	startSequence uint64
 	// handouts counts the handouts that await the disk.
 	handouts sync.WaitGroup
 
@@ -41,7 +43,7 @@ var errClosed = errors.New("the daemon is shutting down")
 // NewConsumers returns the consumers of the core that callCore locks. journal is its peer.Config.Journal.
 func NewConsumers(ctx context.Context, log *Log, journal map[string][]byte, callCore func(func(time.Duration, *peer.Peer))) *Consumers {
 	c := &Consumers{
-		ctx: ctx, log: log, callCore: callCore, observers: loadObservers(log, journal),
+		ctx: ctx, log: log, callCore: callCore, startSequence: log.store.LastSequence(), observers: loadObservers(log, journal),
 		activities: map[string]*activity{}, deletedNames: map[string]bool{},
 	}
 	log.inspectCore(func(_ time.Duration, core Core) { core.Actuators().SetStopCheck(c.isStopped) })
@@ -312,7 +314,7 @@ func (c *Consumers) buildDelivery(name string, handout *actuator.Handout) (deliv
 	entry, _ := c.log.store.FindEntry(handout.Rank.ID)
 	entry.ID, entry.Subject = handout.Rank.ID, handout.Subject
 	delivery = client.Delivery{
-		Order: c.log.readOrder(entry, options), Attempt: handout.Attempt, BlockedCount: handout.BlockedCount, Fence: handout.FenceTime,
+		Order: c.log.readOrder(entry, options), Attempt: handout.Attempt, Handout: handout.Number, BlockedCount: handout.BlockedCount, Fence: handout.FenceTime,
 		Unsynced: handout.IsUnsynced,
 	}
 	delivery.Held = "" // The flags are those for a reader without a cursor, which may wait for orders that this consumer has passed.
@@ -325,7 +327,7 @@ func (c *Consumers) buildDelivery(name string, handout *actuator.Handout) (deliv
 
 // Withdraw undoes a handout of which the application has received nothing, unless another has followed it.
 func (c *Consumers) Withdraw(name string, delivery client.Delivery) error {
-	return c.Acknowledge(name, 0, client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultUnstarted})
+	return c.Acknowledge(name, 0, delivery.BuildAcknowledgement(client.ResultUnstarted))
 }
 
 // Acknowledge reports on an order that was handed out. An epoch of 0 is not checked.
@@ -350,7 +352,7 @@ func (c *Consumers) Acknowledge(name string, epoch uint64, body client.Acknowled
 
 func convertAcknowledgement(id record.OrderID, body *client.Acknowledgement) actuator.Acknowledgement {
 	return actuator.Acknowledgement{
-		ID: id, Attempt: body.Attempt, Response: actuator.Response(body.Result), Reason: body.Reason,
+		ID: id, Attempt: body.Attempt, Number: body.Handout, Response: actuator.Response(body.Result), Reason: body.Reason,
 		Reading:          actuator.Reading{Value: body.Value, IsDrifted: body.Drifted, IsUnreadable: body.Unreadable},
 		IsRetryRequested: body.Retry, IsUndelivered: body.Undelivered, IsBlocked: body.Blocked,
 	}

@@ -16,7 +16,7 @@ import (
 
 const (
 	observerKeyPrefix = "o/"
-	// maxPendingCount bounds ObserverState.Pending. At that length, an observer reads no further entry.
+	// maxPendingCount bounds ObserverState.Pending. At that length, an observer defers the entries that wait.
 	maxPendingCount = 256
 	// maxScanLength is the number of entries that an observer examines before it releases the core.
 	maxScanLength = 1024
@@ -27,8 +27,12 @@ type ObserverState struct {
 	// Cursor is that of the last entry that it has examined, or empty.
 	Cursor string `json:"cursor,omitempty"`
 	// Pending has the examined entries that are held, in progress or await a retry, by ascending sequence.
-	Pending  []PendingEntry    `json:"pending,omitempty"`
+	Pending []PendingEntry `json:"pending,omitempty"`
+	// Deferred has the other examined entries that are held or await a retry, in the sequence of their return to Pending.
+	Deferred []DeferredRange   `json:"deferred,omitempty"`
 	Counters actuator.Counters `json:"counters"`
+	// HandoutCount numbers the handouts.
+	HandoutCount uint32 `json:"handout_count,omitempty"`
 	// FenceTime is that of the latest fence that has ended the running attempts.
 	FenceTime int64 `json:"fence_time,omitempty"`
 }
@@ -38,6 +42,8 @@ type PendingEntry struct {
 	Sequence uint64 `json:"sequence"`
 	// Attempt is the number of handouts that may have taken effect.
 	Attempt uint32 `json:"attempt,omitempty"`
+	// HandoutNumber is that of the last handout.
+	HandoutNumber uint32 `json:"handout,omitempty"`
 	// IsOutstanding means that the last handout has no result, and IsRunning that it was acknowledged as running.
 	IsOutstanding bool `json:"outstanding,omitempty"`
 	IsRunning     bool `json:"running,omitempty"`
@@ -56,6 +62,8 @@ type observer struct {
 	position uint64
 	// retiringSequences has the unread entries that SkipRetiringEntry has counted.
 	retiringSequences map[uint64]bool
+	// readmissionAt is the time at which deferred entries next return to Pending.
+	readmissionAt time.Duration
 }
 
 // loadObservers returns an observer to the beginning if its cursor is from another log. A fence then flags that backlog.
@@ -72,7 +80,7 @@ func loadObservers(log *Log, journal map[string][]byte) map[string]*observer {
 			o.position, err = log.ResolveCursor(o.Cursor)
 		}
 		if err != nil {
-			o.Cursor, o.Pending = "", nil
+			o.Cursor, o.Pending, o.Deferred = "", nil, nil
 		}
 		observers[name] = o
 	}
@@ -156,6 +164,7 @@ func (r *observerRequest) takeNext(busySubjects []string, onDone func(*actuator.
 	evidence := r.core.GetEvidence(r.now)
 	r.applyFence(evidence.Fence)
 	if !evidence.IsStartAwaited {
+		var waitingSequences []uint64
 		for index := 0; index < len(r.Pending) || r.appendNextEntry(); index++ {
 			entry, _ := r.log.store.GetEntry(r.Pending[index].Sequence)
 			if r.Pending[index].IsRunning || slices.Contains(busySubjects, entry.Subject) {
@@ -167,13 +176,15 @@ func (r *observerRequest) takeNext(busySubjects []string, onDone func(*actuator.
 				r.finishEntry(index, &entry, actuator.ResponseNone)
 				index--
 			case r.isHeld(&order) || entry.State == store.StateDamaged || r.awaitsFenceDate(&order, &evidence):
+				waitingSequences = append(waitingSequences, entry.Sequence)
 			case r.now < r.Pending[index].retryAt:
-				r.reviewAt = min(r.reviewAt, r.Pending[index].retryAt)
+				r.reviewAt, waitingSequences = min(r.reviewAt, r.Pending[index].retryAt), append(waitingSequences, entry.Sequence)
 			default:
 				r.startHandout(&r.Pending[index], &entry, &order, &evidence, onDone)
 				return r.now
 			}
 		}
+		r.rotateWaitingEntries(waitingSequences)
 	}
 	if r.isChanged {
 		r.save(func(error) {})
@@ -266,19 +277,26 @@ func (r *observerRequest) startHandout(
 	if pending.Attempt, pending.IsOutstanding, pending.retryAt = pending.Attempt+1, true, 0; order.Recovered && !evidence.Fence.IsFirst {
 		pending.Attempt = max(pending.Attempt, 2)
 	}
-	handout := &actuator.Handout{Rank: entry.Rank(), Subject: entry.Subject, Attempt: pending.Attempt, IsCommand: entry.OneShot}
-	if evidence.Fence.Time != decision.Undated {
-		handout.FenceTime = evidence.Fence.Time
-	}
-	if entry.ExpiresAt != 0 && evidence.Time.IsKnown {
-		handout.ExpiresIn = time.UnixMilli(entry.ExpiresAt).Sub(time.UnixMilli(evidence.Time.Latest))
-	}
+	handout := buildObserverHandout(entry, evidence)
+	r.HandoutCount = max(r.HandoutCount+1, 1)
+	handout.Attempt, handout.Number, pending.HandoutNumber = pending.Attempt, r.HandoutCount, r.HandoutCount
 	r.save(func(err error) {
 		if index := r.findPending(entry.Sequence); err != nil && index >= 0 {
 			r.Pending[index] = previous
 		}
 		onDone(handout, err)
 	})
+}
+
+func buildObserverHandout(entry *store.Entry, evidence *decision.Evidence) *actuator.Handout {
+	handout := &actuator.Handout{Rank: entry.Rank(), Subject: entry.Subject, IsCommand: entry.OneShot}
+	if evidence.Fence.Time != decision.Undated {
+		handout.FenceTime = evidence.Fence.Time
+	}
+	if entry.ExpiresAt != 0 && evidence.Time.IsKnown {
+		handout.ExpiresIn = time.UnixMilli(entry.ExpiresAt).Sub(time.UnixMilli(evidence.Time.Latest))
+	}
+	return handout
 }
 
 func (r *observerRequest) findPending(sequence uint64) int {
@@ -296,7 +314,8 @@ func (r *observerRequest) acknowledge(k *actuator.Acknowledgement, onDone func(e
 		onDone(client.NewError(client.CodeInvalidRequest, "order %s has not been handed to this consumer yet", k.ID))
 		return
 	}
-	isRepetition := index < 0 || !r.Pending[index].IsOutstanding || k.Attempt != 0 && k.Attempt < r.Pending[index].Attempt
+	isRepetition := index < 0 || !r.Pending[index].IsOutstanding || k.Attempt != 0 && k.Attempt < r.Pending[index].Attempt ||
+		k.Number != 0 && k.Number != r.Pending[index].HandoutNumber
 	if index >= 0 && (!isRepetition || k.Response == actuator.ResponseDismissed) {
 		r.applyResponse(index, &entry, k)
 		r.log.Wake()
@@ -335,7 +354,9 @@ func (o *observer) addCounters(counters *actuator.Counters) {
 
 // addCounts completes the status of the observer's actuator, which has no orders.
 func (r *observerRequest) addCounts(status *actuator.Status, heldCounts map[string]uint64) {
-	status.UnreadCount = len(r.Pending) + int(r.log.store.LastSequence()-r.position)
+	deferredCount, retryingCount := r.countDeferredEntries()
+	status.UnreadCount = len(r.Pending) + deferredCount + int(r.log.store.LastSequence()-r.position)
+	status.WaitingCount, status.RetryingCount = status.WaitingCount+retryingCount, status.RetryingCount+retryingCount
 	for _, pending := range r.Pending {
 		entry, _ := r.log.store.GetEntry(pending.Sequence)
 		if order := r.describeEntry(&entry); r.isHeld(&order) && !pending.IsOutstanding {

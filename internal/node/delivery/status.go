@@ -90,8 +90,10 @@ func (c *Consumers) describeConsumer(now time.Duration, core *peer.Peer, name st
 	for status, count := range state.HeldCounts {
 		heldCounts[heldReasons[status]] = uint64(count)
 	}
+	var observerReports []client.UnresolvedOrder
 	if reader := c.findObserver(now, core, name); reader != nil {
 		reader.addCounts(&state, heldCounts)
+		observerReports = reader.listUnresolved()
 	}
 	if former := c.observers[name]; former != nil {
 		former.addCounters(&state.Counters)
@@ -109,7 +111,7 @@ func (c *Consumers) describeConsumer(now time.Duration, core *peer.Peer, name st
 		FailedCommandCount: state.FailedCommandCount, SkippedCommandCount: state.SkippedCommandCount,
 		OvertakenCount: state.OvertakenCount, FencedCount: state.FencedCount,
 		Connected:   current.waitingCallCount > 0 || state.AttemptCount > 0 && idleDuration < attemptTimeout,
-		IdleSeconds: uint64(idleDuration / time.Second),
+		IdleSeconds: uint64(idleDuration / time.Second), Unresolved: observerReports,
 	}
 	status.Dead = (state.WaitingCount > 0 || state.HasMissedOrder) && c.isStopped(now, name, state.AttemptCount)
 	for _, order := range state.Unresolved {

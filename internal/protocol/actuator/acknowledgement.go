@@ -44,7 +44,9 @@ const (
 type Acknowledgement struct {
 	ID record.OrderID
 	// Attempt, unless it is 0, keeps a repeated failure from ending a later attempt.
-	Attempt  uint32
+	Attempt uint32
+	// Number, unless it is 0, is that of the Handout. It also tells apart two handouts that have the same Attempt.
+	Number   uint32
 	Response Response
 	Reading  Reading
 	// The remaining fields describe a failure. IsUndelivered means that the attempt certainly had no effect,
@@ -111,9 +113,10 @@ func (s *Set) applyAcknowledgement(a *actuator, k *Acknowledgement, hasEpoch boo
 	case isFound && k.Response == ResponseDismissed:
 		err = s.dismissOrder(a, subject, k.ID)
 	case cursor.isLaterAttempt(k) && k.Response != ResponseApplied,
-		k.Response == ResponseUnstarted && (!isInProgress || cursor.IsRunning), k.Response == ResponseInterrupted && !isInProgress:
+		k.Response == ResponseUnstarted && (!isInProgress || cursor.IsRunning && k.Number == 0),
+		k.Response == ResponseInterrupted && !isInProgress:
 		return nil // The request is a repetition.
-	case !isInProgress && (!isFound || !s.getResult(a, k.ID).WasHandedOut):
+	case !isInProgress && (!isFound || !s.getResult(a, k.ID).WasHandedOut && !cursor.isReturnRefutedBy(k)):
 		return newError(ErrInvalidRequest, "order %s has not been handed to this consumer yet", k.ID)
 	case k.Response == ResponseUnstarted:
 		s.withdrawAttempt(a, subject)
@@ -132,7 +135,14 @@ func (s *Set) applyAcknowledgement(a *actuator, k *Acknowledgement, hasEpoch boo
 
 // isLaterAttempt reports whether c is at a later attempt of the order of k.
 func (c *Cursor) isLaterAttempt(k *Acknowledgement) bool {
-	return c.Rank.ID == k.ID && k.Attempt != 0 && k.Attempt < c.Attempt
+	return c.Rank.ID == k.ID && (k.Attempt != 0 && k.Attempt < c.Attempt || k.Number != 0 && k.Number < c.HandoutNumber)
+}
+
+// isReturnRefutedBy reports whether k is the result of a handout that c has as returned. A repeated ResponseUnstarted
+// without a Number can return the next handout.
+func (c *Cursor) isReturnRefutedBy(k *Acknowledgement) bool {
+	hasActed := k.Response == ResponseApplied || k.Response == ResponseFailed
+	return hasActed && c.Rank.ID == k.ID && c.Result == decision.ResultUnstarted
 }
 
 func (s *Set) withdrawAttempt(a *actuator, subject string) {
@@ -144,7 +154,7 @@ func (s *Set) withdrawAttempt(a *actuator, subject string) {
 
 func (s *Set) markRunning(a *actuator, subject string, id record.OrderID) error {
 	cursor := a.cursors[subject]
-	if cursor == nil || cursor.AttemptID != id || !cursor.IsRunning && a.attempts.count() > MaxRunningCount {
+	if cursor == nil || cursor.AttemptID != id || !cursor.IsRunning && a.countRunningAttempts() >= MaxRunningCount {
 		return newError(ErrInvalidRequest,
 			`result "running" requires that order %s is outstanding, and that fewer than %d orders are running`, id, MaxRunningCount)
 	}
@@ -152,6 +162,16 @@ func (s *Set) markRunning(a *actuator, subject string, id record.OrderID) error 
 		s.modifyCursor(a, subject).IsRunning = true
 	}
 	return nil
+}
+
+// countRunningAttempts omits the reservations that a crash has turned into attempts.
+func (a *actuator) countRunningAttempts() (count int) {
+	for _, subject := range a.attempts.list() {
+		if a.cursors[subject].IsRunning {
+			count++
+		}
+	}
+	return count
 }
 
 // recordResponse handles ResponseNone, ResponseApplied and ResponseFailed.
@@ -182,8 +202,12 @@ func (s *Set) recordResponse(a *actuator, subject string, k *Acknowledgement, is
 	}
 	w := s.materializeWatch(a, subject)
 	w.interruptionCount, s.modifyCursor(a, subject).Result = 0, decision.ResultFinal
+	a.cursors[subject].Attempt = max(cursor.Attempt, 1) // See isReturnRefutedBy.
 	if k.IsRetryRequested && !result.IsDismissed && (!cursor.IsCommand || k.IsUndelivered || a.Options.RetriesCommands) {
 		w.retryAt, a.cursors[subject].Result = s.now+ComputeRetryDelay(&a.Options, cursor.Attempt), decision.ResultRetry
+		w.firstFailedAt, w.lastFailedAt = cmp.Or(w.firstFailedAt, s.now), s.now
+	} else {
+		w.firstFailedAt = 0
 	}
 }
 

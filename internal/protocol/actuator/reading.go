@@ -1,6 +1,7 @@
 package actuator
 
 import (
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
@@ -55,6 +56,25 @@ func (s *Set) SetStopCheck(isStopped func(now time.Duration, name string, attemp
 
 func (s *Set) isUnmonitored(a *actuator) bool {
 	return s.isStopped != nil && s.isStopped(s.now, a.name, a.attempts.count())
+}
+
+// isMonitored reports whether order is the setpoint in force at a, and a has reported a reading for it.
+func (s *Set) isMonitored(a *actuator, order *Order) bool {
+	if result := a.results[order.Rank.ID]; result == nil || result.Reading == nil || order.Kind != decision.KindSetpoint {
+		return false
+	}
+	e := s.evaluateSubject(a, order.Subject, scope{})
+	return e.hasStatus(order.Rank.ID, decision.StatusAtCursor) && !s.isExpired(&order.Order)
+}
+
+// isMonitoringAbandoned reports whether a has monitored the applied order until its filter has lost the subject,
+// as by the deletion of a row of a Modbus map, and no other actuator has applied it since.
+func (s *Set) isMonitoringAbandoned(a *actuator, order *Order) bool {
+	hasTakenOver := func(other *actuator) bool {
+		isApplied := s.getResult(other, order.Rank.ID).Outcome == OutcomeApplied
+		return isApplied && other.View.matchesOrder(order) && !other.Options.IsDisplay
+	}
+	return !MatchesSubject(a.View.Subjects, order.Subject) && s.isMonitored(a, order) && !slices.ContainsFunc(s.actuators, hasTakenOver)
 }
 
 // findFault returns the survey fault of the applied order at index of e, or "". Only an unexpired setpoint in force has one.

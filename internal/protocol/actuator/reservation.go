@@ -77,7 +77,7 @@ func (s *Set) reserveHandouts(a *actuator) (added []*reservation) {
 }
 
 func (e *evaluation) buildHandoutCursor() Cursor {
-	return Cursor{Cursor: e.HandoutCursor, AttemptID: e.HandoutCursor.Rank.ID}
+	return Cursor{Cursor: e.HandoutCursor, AttemptID: e.HandoutCursor.Rank.ID, HandoutNumber: e.lastHandoutNumber + 1}
 }
 
 // isHandoutDue reports whether cursor, which an earlier evaluation has built, is that of the handout which is due in e.

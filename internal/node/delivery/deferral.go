@@ -1,0 +1,106 @@
+package delivery
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+)
+
+const (
+	// At most readmissionCount deferred entries return to ObserverState.Pending at once, which leaves room for new ones.
+	readmissionCount = maxPendingCount / 2
+	// readmissionInterval separates two readmissions, unless every entry of the first has ended.
+	readmissionInterval = 15 * time.Second
+)
+
+// DeferredRange is a run of consecutive entries that were held or awaited a retry when they left ObserverState.Pending.
+type DeferredRange struct {
+	First uint64 `json:"first"`
+	Count uint64 `json:"count"`
+	// Attempt is the highest PendingEntry.Attempt among them. It is 0 only if all of them had that.
+	Attempt uint32 `json:"attempt,omitempty"`
+}
+
+// rotateWaitingEntries follows a search that has found no handout. waitingSequences has, in ascending order, the pending entries
+// that are held or await a retry. They take turns with the deferred ones, so that no number of them keeps a new entry from being read.
+func (r *observerRequest) rotateWaitingEntries(waitingSequences []uint64) {
+	isFull := len(r.Pending) >= maxPendingCount
+	isReadmissionDue := len(r.Deferred) > 0 && (len(r.Pending) == 0 || r.now >= r.readmissionAt)
+	if len(waitingSequences) > 0 && (isFull || isReadmissionDue) {
+		if len(r.Deferred) == 0 {
+			r.readmissionAt = r.now + readmissionInterval
+		}
+		r.deferEntries(waitingSequences)
+		r.reviewAt = r.now
+	}
+	if isReadmissionDue && len(r.Pending) < maxPendingCount && r.readmitEntries() {
+		r.reviewAt = r.now
+	} else if len(r.Deferred) > 0 && r.now < r.readmissionAt {
+		r.reviewAt = min(r.reviewAt, r.readmissionAt)
+	}
+}
+
+func (r *observerRequest) deferEntries(sequences []uint64) {
+	r.Pending = slices.DeleteFunc(r.Pending, func(pending PendingEntry) bool {
+		_, isDeferred := slices.BinarySearch(sequences, pending.Sequence)
+		if isDeferred {
+			r.appendDeferred(&pending)
+		}
+		return isDeferred
+	})
+}
+
+func (o *observer) appendDeferred(pending *PendingEntry) {
+	if len(o.Deferred) > 0 {
+		if last := &o.Deferred[len(o.Deferred)-1]; last.First+last.Count == pending.Sequence && (last.Attempt == 0) == (pending.Attempt == 0) {
+			last.Count, last.Attempt = last.Count+1, max(last.Attempt, pending.Attempt)
+			return
+		}
+	}
+	o.Deferred = append(o.Deferred, DeferredRange{First: pending.Sequence, Count: 1, Attempt: pending.Attempt})
+}
+
+// readmitEntries makes the entries that were deferred first due now, and reports whether there was one.
+func (r *observerRequest) readmitEntries() bool {
+	count := 0
+	for ; len(r.Deferred) > 0 && count < readmissionCount && len(r.Pending) < maxPendingCount; count++ {
+		first := &r.Deferred[0]
+		pending := PendingEntry{Sequence: first.First, Attempt: first.Attempt}
+		if pending.Attempt > 0 {
+			pending.retryAt = r.now
+		}
+		r.Pending = append(r.Pending, pending)
+		if first.First, first.Count = first.First+1, first.Count-1; first.Count == 0 {
+			r.Deferred = r.Deferred[1:]
+		}
+	}
+	slices.SortFunc(r.Pending, func(a, b PendingEntry) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	r.readmissionAt = r.now + readmissionInterval
+	return count > 0
+}
+
+// countDeferredEntries returns their number, and that of those which await a retry.
+func (o *observer) countDeferredEntries() (count, retryingCount int) {
+	for _, deferred := range o.Deferred {
+		count += int(deferred.Count)
+		retryingCount += int(deferred.Count) * countIf(deferred.Attempt > 0)
+	}
+	return count, retryingCount
+}
+
+// listUnresolved names one failed entry, if so many await a retry that some are deferred.
+func (r *observerRequest) listUnresolved() []client.UnresolvedOrder {
+	index := slices.IndexFunc(r.Deferred, func(deferred DeferredRange) bool { return deferred.Attempt > 0 })
+	if index < 0 {
+		return nil
+	}
+	_, retryingCount := r.countDeferredEntries()
+	entry, _ := r.log.store.GetEntry(r.Deferred[index].First)
+	return []client.UnresolvedOrder{{
+		ID: entry.ID.String(), Subject: entry.Subject, OneShot: entry.OneShot, Outcome: client.OutcomeFailed,
+		Reason: fmt.Sprintf("at least %d orders await a retry; repair the receiver, or exclude the subjects that it does not take", retryingCount),
+	}}
+}

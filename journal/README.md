@@ -80,6 +80,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Consumers: holds, retries, outcomes and lost state](consumer-retries-and-outcomes.md)
 - [Consumers: position, retries and skipping](consumers.md)
 - [One decision function, and a fence that is data](decision-function.md)
+- [Changes of groups, filters, names and validity](group-changes.md)
 - [The evidence of a start](evidence-of-a-start.md)
 - [When a floor ends, and which orders raise one](floor-deletion.md)
 - [The last four wrong actions](floors-and-alternating-names.md)

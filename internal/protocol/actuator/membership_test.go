@@ -169,3 +169,16 @@ func TestRestoreWithANarrowerGroupUndoesNoCommand(t *testing.T) {
 	d.HandleEvidenceChanged()
 	d.requireActions("a")
 }
+
+func TestJoinThatAFastClockHasDatedIsLowered(t *testing.T) {
+	d := newOpenDevice(t, Options{IsObserver: true})
+	d.now += time.Hour
+	d.setGroups("south")
+	d.now -= time.Hour
+	d.evidence.MinLoweredDate = d.getWallTime()
+	d.restart()
+	command := d.publish("gate", "dose", asCommand, withTargets("south"))
+	if assessment, _ := d.AssessOrder(d.now, command.Rank.ID, Options{}); assessment.IsFenced {
+		t.Error("a command that was issued after the join is fenced")
+	}
+}

@@ -468,7 +468,7 @@ func (s *Server) send(j *job, answer *Answer, budget *wire.Budget) {
 	if j.link != nil {
 		body := answer.Encode()
 		budget.Charge(s.now, float64(j.link.ComputeWireSize(len(body))))
-		j.link.Send(link.Message{Kind: KindAnswer, Body: body, Unacknowledged: true})
+		j.link.Send(NewMessage(KindAnswer, body))
 		return
 	}
 	key := j.answerKey
@@ -487,4 +487,13 @@ func (s *Server) escalate(j *job) {
 	if signal := EncodeEscalation(j.GetTag()); s.escalationBudget.Take(s.now, float64(len(signal)+signalOverhead)) {
 		s.config.SendSignal(j.from, signal)
 	}
+}
+
+// maxUnacknowledgedSize bytes of a message fit in a packet of record.MinMTU.
+const maxUnacknowledgedSize = 448
+
+// NewMessage returns a request or an answer for a link. The asker repeats a lost one, so it needs no acknowledgement,
+// unless a token makes it too large for some paths: only acknowledgements reveal that an MTU is overstated.
+func NewMessage(kind wire.Kind, body []byte) link.Message {
+	return link.Message{Kind: kind, Body: body, Unacknowledged: len(body) <= maxUnacknowledgedSize}
 }

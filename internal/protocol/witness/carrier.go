@@ -147,7 +147,7 @@ func (s *Service) sendQuestion(now time.Duration, w *contact) {
 		}
 	}
 	if hasLink {
-		s.send(w.Link, link.Message{Kind: starts.KindRequest, Body: sent.Encode(), Unacknowledged: true})
+		s.send(w.Link, starts.NewMessage(starts.KindRequest, sent.Encode()))
 	} else {
 		s.sendDatagram(now, w, &sent)
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -68,6 +69,7 @@ func packBundle(command *cobra.Command, options *stateOptions, _ []string) error
 		if deviceTargets, err = findDeviceTargets(options, devices); err != nil {
 			return err
 		}
+		deviceTargets = append(deviceTargets, listFormerTargets(devices, options.deviceName)...)
 	}
 	isSelected := func(targets []string) bool {
 		return deviceTargets == nil || (&record.Header{TargetGroups: targets}).Targets(deviceTargets)
@@ -77,9 +79,13 @@ func packBundle(command *cobra.Command, options *stateOptions, _ []string) error
 			return fmt.Errorf("order %s for %q is still arriving at this peer; try again", order.Rank.ID, order.Subject)
 		}
 	}
-	bundle, err := options.log.PackBundle(isSelected, deviceTargets != nil)
+	bundle, omitted, err := options.log.PackBundle(isSelected)
 	if err != nil {
 		return err
+	}
+	for _, order := range omitted {
+		fmt.Fprintf(command.ErrOrStderr(), "warning: the bundle omits order %.12s for %q: it, or a higher order, is pruned here or in no seal; "+
+			"'quorumcast doctor' says what to do\n", order.Rank.ID, order.Subject)
 	}
 	bundle.Device, bundle.PackedAt = options.deviceName, client.NewTimestamp(time.Now().UnixMilli())
 	content, err := bundle.Encode()
@@ -92,6 +98,20 @@ func packBundle(command *cobra.Command, options *stateOptions, _ []string) error
 	return err
 }
 
+// listFormerTargets returns the targets of the earlier certificates of a station, which obeys one until it gets the newest.
+// devices may be nil.
+func listFormerTargets(devices *roster.Roster, name string) (targets []string) {
+	if devices == nil {
+		return nil
+	}
+	for _, index := range devices.ListTargeted([]string{record.FormatDeviceTarget(name)}) {
+		for _, certificate := range devices.Devices()[index].ListFormerCertificates() {
+			targets = append(targets, certificate.ListTargets()...)
+		}
+	}
+	return targets
+}
+
 // openedBundle is a bundle that is meant for peer. ownIDs has the orders for its targets, in ascending order.
 type openedBundle struct {
 	*courier.Bundle
@@ -99,6 +119,8 @@ type openedBundle struct {
 	files   []*record.File
 	ownIDs  []string
 	targets []string
+
+	hasOwnSystemOrder bool
 }
 
 func openBundle(ctx context.Context, dataPath, path string) (opened openedBundle, err error) {
@@ -124,6 +146,7 @@ func openBundle(ctx context.Context, dataPath, path string) (opened openedBundle
 	for _, file := range opened.files {
 		if file.Header().Targets(opened.targets) {
 			opened.ownIDs = append(opened.ownIDs, file.ID().String())
+			opened.hasOwnSystemOrder = opened.hasOwnSystemOrder || record.IsSystemSubject(file.Header().Subject)
 		}
 	}
 	slices.Sort(opened.ownIDs)
@@ -141,6 +164,7 @@ func applyBundle(command *cobra.Command, options *stateOptions, paths []string) 
 	if err := bundle.peer.Call(ctx, http.MethodPost, "/v1/courier/chain", bundle.Authority, &status); err != nil {
 		return fmt.Errorf("%s is not applied: %w", paths[0], err)
 	}
+	bundle.files = courier.SortOrders(bundle.files, getFenceTime(&status))
 	addedCount, failures, err := bundle.storeOrders(ctx)
 	if err != nil {
 		return fmt.Errorf("%s is applied only in part: %w; apply it again", paths[0], err)
@@ -153,16 +177,34 @@ func applyBundle(command *cobra.Command, options *stateOptions, paths []string) 
 	return errors.Join(append(failures, bundle.printResults(command))...)
 }
 
+// getFenceTime returns the issue time before which a station runs no command. It is the maximum while the fence awaits its date.
+func getFenceTime(status *client.Status) int64 {
+	switch {
+	case !status.Evidence.FenceTime.IsZero():
+		return status.Evidence.FenceTime.UnixMilli()
+	case status.Recovering || status.Evidence.LatestTime.IsZero():
+		return math.MaxInt64
+	}
+	return 0
+}
+
+// mayTarget reports whether an order addresses the station, or a group that a certificate of the bundle may give it.
+func (b *openedBundle) mayTarget(header *record.Header) bool {
+	isGroup := func(target string) bool { return !record.IsDeviceTarget(target) }
+	return header.Targets(b.targets) || b.hasOwnSystemOrder && slices.ContainsFunc(header.TargetGroups, isGroup)
+}
+
 // storeOrders stores an order of the station only once those before it of its subject are stored, since they may supersede it.
 func (b *openedBundle) storeOrders(ctx context.Context) (addedCount int, failures []error, err error) {
 	isRefused := map[string]bool{}
 	for remaining := b.files; len(remaining) > 0; {
 		var batch []*record.File
 		for isInBatch := map[string]bool{}; len(remaining) > 0; remaining = remaining[1:] {
-			subject, isOwn := remaining[0].Header().Subject, remaining[0].Header().Targets(b.targets)
-			if isOwn && isInBatch[subject] {
+			subject, isOwn := remaining[0].Header().Subject, b.mayTarget(remaining[0].Header())
+			followsSystemOrders := len(batch) > 0 && record.IsSystemSubject(batch[len(batch)-1].Header().Subject) && !record.IsSystemSubject(subject)
+			if isOwn && isInBatch[subject] || followsSystemOrders {
 				break
-			} else if isOwn && isRefused[subject] {
+			} else if remaining[0].Header().Targets(b.targets) && isRefused[subject] {
 				failures = append(failures, fmt.Errorf("an order for %q is omitted, because the refused one may supersede or precede it", subject))
 				continue
 			}

@@ -36,7 +36,7 @@ func TestCoverageRecallsThatAWipedStationHadAppliedACommand(t *testing.T) {
 	c.wipePeer(station)
 	requireSuccess(t, station.Start(newContext(t, liveDeadline)))
 	for range 2 { // The first survey replaces the saved result.
-		c.requireCoverage(1, `fenced; it had reported applied at 20.* NOTE fenced`, "--wait", "--targeted", id)
+		c.requireCoverage(1, `fenced, but may have run: record lost; it had reported applied at 20.* NOTE fenced`, "--wait", "--targeted", id)
 	}
 	requireSuccess(t, station.Stop())
 	c.restartFirstPeer()

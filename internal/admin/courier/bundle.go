@@ -47,8 +47,7 @@ func (b *Bundle) Encode() ([]byte, error) {
 	return content.Bytes(), err
 }
 
-// ParseBundle also returns the orders, in a sequence in which a station runs none that a later one supersedes or follows:
-// the setpoints and tombstones by descending rank, and then the commands by ascending rank.
+// ParseBundle also returns the orders, which must be stored in the sequence of SortOrders.
 func ParseBundle(input io.Reader) (*Bundle, []*record.File, error) {
 	var bundle Bundle
 	var text []byte
@@ -74,12 +73,28 @@ func ParseBundle(input io.Reader) (*Bundle, []*record.File, error) {
 	}); err != nil {
 		return nil, nil, fmt.Errorf("the bundle is damaged: %w", err)
 	}
+	return &bundle, files, nil
+}
+
+// SortOrders returns files in a sequence in which a station runs none that a later one supersedes, withholds or follows.
+// System orders go first, since a certificate changes the targets. The setpoints, the tombstones and the commands that
+// were issued before fenceTime, which never run, then descend by rank. The other commands follow by ascending rank.
+func SortOrders(files []*record.File, fenceTime int64) []*record.File {
 	ranks := map[*record.File]record.Rank{}
 	for _, file := range files {
 		ranks[file] = file.Header().GetRank(record.OrderID(file.ID()))
 	}
-	slices.SortFunc(files, func(a, b *record.File) int { return ranks[b].Compare(ranks[a]) })
-	commands := slices.DeleteFunc(slices.Clone(files), func(file *record.File) bool { return !file.Header().OneShot })
-	slices.Reverse(commands)
-	return &bundle, append(slices.DeleteFunc(files, func(file *record.File) bool { return file.Header().OneShot }), commands...), nil
+	var system, descending, ascending []*record.File
+	for _, file := range slices.SortedFunc(slices.Values(files), func(a, b *record.File) int { return ranks[b].Compare(ranks[a]) }) {
+		switch header := file.Header(); {
+		case record.IsSystemSubject(header.Subject):
+			system = append(system, file)
+		case header.OneShot && header.IssuedAt >= fenceTime:
+			ascending = append(ascending, file)
+		default:
+			descending = append(descending, file)
+		}
+	}
+	slices.Reverse(ascending)
+	return slices.Concat(system, descending, ascending)
 }

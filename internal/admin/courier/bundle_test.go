@@ -25,14 +25,16 @@ func encodeSample(t testing.TB) []byte {
 	return content
 }
 
-func TestSetpointsDescendAndThenCommandsAscend(t *testing.T) {
+func TestSetpointsAndFencedCommandsDescendAndThenOtherCommandsAscend(t *testing.T) {
 	_, files, err := ParseBundle(bytes.NewReader(encodeSample(t)))
-	subjects := ""
-	for _, file := range files {
-		subjects += file.Header().Subject
-	}
-	if subjects != "1234" {
-		t.Errorf("the sequence is %q with error %v, expected 1234", subjects, err)
+	for fenceTime, expected := range map[int64]string{0: "1234", credentials.Epoch + 1: "1234", credentials.Epoch + 3: "1423"} {
+		subjects := ""
+		for _, file := range SortOrders(files, fenceTime) {
+			subjects += file.Header().Subject
+		}
+		if subjects != expected {
+			t.Errorf("fence at %d: the sequence is %q with error %v, expected %s", fenceTime, subjects, err, expected)
+		}
 	}
 }
 
@@ -79,4 +81,13 @@ func FuzzParseBundle(f *testing.F) {
 			t.Errorf("%d orders yield %d files", len(bundle.Orders), len(files))
 		}
 	})
+}
+
+func TestSystemOrdersPrecedeHigherOrders(t *testing.T) {
+	network := credentials.New(1)
+	certificate := network.SignOrder(record.Header{Subject: record.CertificateSubject, System: true, IssuedAt: credentials.Epoch}, nil).File
+	files := []*record.File{network.NewOrder("gate", credentials.Epoch+1, nil).File, certificate}
+	if sorted := SortOrders(files, 0); sorted[0] != certificate {
+		t.Errorf("the first order has the subject %q, expected the certificate", sorted[0].Header().Subject)
+	}
 }

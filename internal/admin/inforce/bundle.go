@@ -10,35 +10,44 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/courier"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/parallel"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// PackBundle returns the chain, the heads, and the commands of the retention window that nothing supersedes.
-// It takes only the orders whose targets isSelected accepts, which must be all of them unless isForOneDevice is set.
-func (l *Log) PackBundle(isSelected func(targets []string) bool, isForOneDevice bool) (*courier.Bundle, error) {
+// PackBundle returns the chain, the heads of each target, and the commands of the retention window that nothing supersedes.
+// It takes only the orders whose targets isSelected accepts.
+//
+// An earlier release may have pruned an old head everywhere, or left it out of a seal. omitted has those heads, and the
+// orders below them, which they may supersede or withhold.
+func (l *Log) PackBundle(isSelected func(targets []string) bool) (bundle *courier.Bundle, omitted []*Order, err error) {
 	if l.snapshot.IsRecovering() {
-		return nil, errors.New("this peer is recovering, so its log may lack orders; pack the bundle at another peer")
+		return nil, nil, errors.New("this peer is recovering, so its log may lack orders; pack the bundle at another peer")
 	}
 	var orders []*Order
 	isHead, windowStart := map[*Order]bool{}, l.snapshot.GetWindowStart()
 	for _, group := range GroupBySubject(slices.Collect(l.iterateOrders(func(entry *store.Entry) bool { return isSelected(entry.TargetGroups) }))) {
-		if index := slices.IndexFunc(group, func(order *Order) bool { return !order.IsOneShot }); index >= 0 && isForOneDevice {
-			group = group[:index+1]
-		}
 		for _, head := range SelectHeads(group, nil) {
 			isHead[head.Order] = true
 		}
+		var lostHeads []*Audience
 		setpoints := slices.DeleteFunc(slices.Clone(group), func(order *Order) bool { return order.IsOneShot || !isHead[order] })
 		for _, order := range group {
-			if isHead[order] || order.IsOneShot && order.IssuedAt >= windowStart && FindSuccessor(order, setpoints, nil) == nil {
+			switch {
+			case !isHead[order] && (!order.IsOneShot || order.IssuedAt < windowStart || FindSuccessor(order, setpoints, nil) != nil):
+			case isHead[order] && order.IssuedAt < windowStart && l.isLostToTheFleet(order):
+				omitted, lostHeads = append(omitted, order), append(lostHeads, NewAudience(order.Targets, nil))
+			case slices.ContainsFunc(lostHeads, func(lost *Audience) bool { return lost.MayOverlap(order.Targets) }):
+				omitted = append(omitted, order)
+			default:
 				orders = append(orders, order)
 			}
 		}
 	}
-	bundle, authority := &courier.Bundle{PackedAt: client.NewTimestamp(l.now), Orders: make([][]byte, len(orders))}, l.snapshot.Authority
+	bundle = &courier.Bundle{PackedAt: client.NewTimestamp(l.now), Orders: make([][]byte, len(orders))}
+	authority := l.snapshot.Authority
 	var authorityMutex sync.Mutex
-	err := parallel.ForEach(len(orders), func(index int) error {
+	err = parallel.ForEach(len(orders), func(index int) error {
 		envelope, file, err := l.snapshot.ReadOrder(orders[index].Rank.ID)
 		if errors.Is(err, store.ErrPruned) && !isHead[orders[index]] {
 			return nil
@@ -59,5 +68,15 @@ func (l *Log) PackBundle(isSelected func(targets []string) bool, isForOneDevice 
 		bundle.Authority.Pages = append(bundle.Authority.Pages, page)
 	}
 	bundle.Authority.Amendments = slicesx.Map(authority.ListAmendments(), (*record.SignedAmendment).Encode)
-	return bundle, err
+	return bundle, omitted, err
+}
+
+// isLostToTheFleet reports whether no station can get a head from this peer, although it is one that keeps all heads.
+func (l *Log) isLostToTheFleet(head *Order) bool {
+	if !l.snapshot.Certificate.Operator && !l.snapshot.IsUsedAsWitness() {
+		return false
+	}
+	stored, _ := l.snapshot.Store.FindEntry(head.Rank.ID)
+	entry := &orderset.Entry{ID: head.Rank.ID, IssuedAt: head.IssuedAt, Generation: head.Rank.Generation}
+	return stored.State == store.StatePruned || l.snapshot.Authority.IsUnlisted(entry)
 }

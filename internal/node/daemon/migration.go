@@ -40,10 +40,12 @@ type DoubtfulHeads struct {
 	Unlisted []*orderset.Entry
 	// Pruned ones have no body on this disk.
 	Pruned []*orderset.Entry
+	// Unprovable ones are pruned commands, tombstones or expired setpoints above a setpoint. They need no body,
+	// but without their envelopes nothing keeps that setpoint from running after a lost disk.
+	Unprovable []*orderset.Entry
 }
 
-// ListDoubtfulHeads examines the heads of all targets. It omits tombstones, and the orders that have expired at the
-// wall time now, which need no body. A command counts only if it is discounted.
+// ListDoubtfulHeads examines the heads of all targets. It judges expiry at the wall time now.
 func (s *Snapshot) ListDoubtfulHeads(now int64) (heads DoubtfulHeads) {
 	assumeValid := func(*orderset.Entry) orderset.Validity { return orderset.Valid }
 	for _, entry := range s.index.ListHeads(orderset.AllTargets, orderset.AnyTime, assumeValid) {
@@ -51,6 +53,9 @@ func (s *Snapshot) ListDoubtfulHeads(now int64) (heads DoubtfulHeads) {
 			heads.Discounted = append(heads.Discounted, entry)
 		}
 		if entry.OneShot || entry.Tombstone || entry.ExpiresAt != 0 && entry.ExpiresAt <= now {
+			if entry.Pruned && s.index.HasLowerSetpoint(entry, orderset.AllTargets) {
+				heads.Unprovable = append(heads.Unprovable, entry)
+			}
 			continue
 		}
 		if s.Authority.IsUnlisted(entry) {
@@ -61,4 +66,9 @@ func (s *Snapshot) ListDoubtfulHeads(now int64) (heads DoubtfulHeads) {
 		}
 	}
 	return heads
+}
+
+// ListLaterOrders returns by descending rank the orders of any targets that outrank head and have its subject.
+func (s *Snapshot) ListLaterOrders(head *orderset.Entry) []*orderset.Entry {
+	return s.index.ListHigher(head)
 }

@@ -20,12 +20,15 @@ type consumer struct {
 	// reservedSequence is the entry that Reservation covers, or 0.
 	reservedSequence uint64
 	isDiscounted     map[record.OrderID]bool
+	// unrecordedBefore is that of actuator.History.
+	unrecordedBefore int64
 }
 
 func (c *consumer) convert(name string) []wire.JournalWrite {
 	entries := c.listMatchingEntries()
 	if !c.Options.IncludeSuperseded {
-		return c.buildSnapshot(name, entries).Encode()
+		history := actuator.History{FormerTargets: c.findFormerTargets(), UnrecordedBefore: c.unrecordedBefore}
+		return c.buildSnapshot(name, entries).EncodeWithHistory(history)
 	}
 	snapshot := actuator.Snapshot{Name: name, Options: delivery.ConvertOptions(c.Options), Epoch: c.Epoch}
 	return append(snapshot.Encode(), delivery.EncodeObserver(name, c.convertObserver(entries)))
@@ -57,11 +60,28 @@ func (c *consumer) buildSnapshot(name string, entries []store.Entry) *actuator.S
 	return snapshot
 }
 
-// listMatchingEntries applies the consumer's last filters and the device's present groups. It sets reservedSequence.
-func (c *consumer) listMatchingEntries() (entries []store.Entry) {
-	targets := slices.DeleteFunc(slices.Clone(c.Targets), func(target string) bool {
+// listPresentTargets returns those of the device's present targets that the consumer obeys.
+func (c *consumer) listPresentTargets() []string {
+	return slices.DeleteFunc(slices.Clone(c.Targets), func(target string) bool {
 		return len(c.Options.Groups) > 0 && !record.IsDeviceTarget(target) && !slices.Contains(c.Options.Groups, target)
 	})
+}
+
+// findFormerTargets returns the targets under which the consumer has reached its position, if the state records them
+// and they are not the present ones.
+func (c *consumer) findFormerTargets() []string {
+	if c.View == nil || c.View.IsInferred || slices.Equal(slices.Sorted(slices.Values(c.View.Targets)), slices.Sorted(slices.Values(c.listPresentTargets()))) {
+		return nil
+	}
+	return c.View.Targets
+}
+
+// listMatchingEntries applies the consumer's last filters and targets. It sets reservedSequence.
+func (c *consumer) listMatchingEntries() (entries []store.Entry) {
+	targets := c.findFormerTargets()
+	if targets == nil {
+		targets = c.listPresentTargets()
+	}
 	for entry := range c.Log.Entries(0) {
 		header := record.Header{TargetGroups: entry.TargetGroups}
 		if entry.State != store.StateLost && header.Targets(targets) && actuator.MatchesSubject(c.Options.Subjects, entry.Subject) {

@@ -1,6 +1,6 @@
 // Package migration converts the states of the releases that predate the journal into cursors and a fence.
 //
-// It copies what those states record, and infers nothing about earlier groups, filters or names.
+// It copies what those states record, and infers nothing about earlier groups, filters or names beyond that.
 //
 //   - An order that a consumer was handed or has passed does not run again, nor does a lower one.
 //   - An outstanding setpoint continues with the next attempt, and an unresolved order keeps its report.
@@ -22,6 +22,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/fence"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -124,12 +125,17 @@ func (s *Source) convertStates() (writes []wire.JournalWrite) {
 	}
 	encoded, hasDeleted := s.States[deletedStateName]
 	_ = json.Unmarshal(encoded, &deleted) // Any deleted name makes a new one start with a fence.
+	unrecordedBefore, hasConsumer := int64(0), false
+	if restoreEpoch != 0 || logEpoch != 0 && !s.Log.IsNeverRun() {
+		unrecordedBefore = s.findWindowStart()
+	}
 	for _, stateName := range s.listObsoleteStates() {
 		name, isConsumer := strings.CutPrefix(stateName, consumerStatePrefix)
 		if !isConsumer {
 			continue
 		}
-		c := consumer{Source: s}
+		hasConsumer = true
+		c := consumer{Source: s, unrecordedBefore: unrecordedBefore}
 		if json.Unmarshal(s.States[stateName], &c.consumerState) != nil {
 			hasDeleted = true
 			continue
@@ -141,7 +147,8 @@ func (s *Source) convertStates() (writes []wire.JournalWrite) {
 		}
 		writes = append(writes, c.convert(name)...)
 	}
-	if hasDeleted {
+	// The states lack the attempts at superseded orders, as if their consumers had been deleted.
+	if hasDeleted || hasConsumer {
 		writes = append(writes, actuator.EncodeDeletedEpoch(deleted.LastEpoch))
 	}
 	state := fence.State{
@@ -149,6 +156,18 @@ func (s *Source) convertStates() (writes []wire.JournalWrite) {
 		IsRecovering: isRecovering || hasLostState, NeedsCopy: isRecovering,
 	}
 	return append(writes, wire.JournalWrite{Key: fence.JournalKey, Value: state.Encode()})
+}
+
+// findWindowStart returns a bound for the issue times of the orders that a recovery of an earlier release has not brought back.
+func (s *Source) findWindowStart() int64 {
+	latest := int64(0)
+	for entry := range s.Log.Entries(0) {
+		latest = max(latest, entry.IssuedAt)
+	}
+	if latest <= orderset.Retention.Milliseconds() {
+		return decision.Undated
+	}
+	return latest - orderset.Retention.Milliseconds()
 }
 
 // findRecovery returns the epoch of the latest restore that only the witnesses have detected, or 0, and whether the

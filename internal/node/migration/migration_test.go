@@ -9,10 +9,13 @@ import (
 	"strings"
 	"testing"
 
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/fence"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -185,4 +188,33 @@ func FuzzStates(f *testing.F) {
 			t.Errorf("the actuators refuse the migrated journal: %v", err)
 		}
 	})
+}
+
+func TestPositionCountsForTheGroupsUnderWhichItWasReached(t *testing.T) {
+	const state = `{"position":2,"applied":[[1,1]],"view":{"targets":["south"]%s}}`
+	for inferred, expected := range map[string]string{"": "1 final 1", `,"inferred":true`: "2 final 1, 2 unverified"} {
+		if actual := describeSubject(t, buildSource("1f 2", fmt.Sprintf(state, inferred))); actual != expected {
+			t.Errorf("view with %q: %q, expected %q", inferred, actual, expected)
+		}
+	}
+	journal := buildSource("1f 2", fmt.Sprintf(state, "")).ReadJournal()
+	set, err := actuator.New(0, actuator.Config{Targets: []string{"north"}, Journal: journal})
+	if err != nil || !set.HasJoinedGroup() {
+		t.Errorf("error %v, or the actuators do not see the change of groups", err)
+	}
+}
+
+func TestOrdersFromBeforeTheWindowMayHaveRunOnAnEarlierLostDisk(t *testing.T) {
+	const issuedAt = 1_800_000_000_000
+	for epoch, expected := range map[uint64]int64{0: 0, 7: issuedAt - orderset.Retention.Milliseconds()} {
+		source := buildSource("1", fmt.Sprintf(`{"log_epoch":%d}`, epoch))
+		entries := source.Log.(memoryLog).entries
+		entries[0].IssuedAt = issuedAt
+		source.Log, source.States[snapshotStateName] = memoryLog{entries, epoch}, encodeSnapshot(epoch, 3)
+		converted := actuator.Snapshot{Name: "gate", Options: delivery.ConvertOptions(client.ConsumerOptions{})}
+		definition := converted.EncodeWithHistory(actuator.History{UnrecordedBefore: expected})[0]
+		if string(source.ReadJournal()[definition.Key]) != string(definition.Value) {
+			t.Errorf("epoch %d: the definition is %s, expected %s", epoch, source.ReadJournal()[definition.Key], definition.Value)
+		}
+	}
 }

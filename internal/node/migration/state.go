@@ -21,7 +21,11 @@ type consumerState struct {
 	// Anchors has pairs of a sequence number and a fingerprint of its entry.
 	Anchors [][2]uint64 `json:"anchors"`
 	// View is nil in a state of the first two releases, which lacks Unresolved.
-	View *struct{} `json:"view"`
+	View *struct {
+		Targets []string `json:"targets"`
+		// IsInferred means that Targets may lack one that the consumer has had.
+		IsInferred bool `json:"inferred"`
+	} `json:"view"`
 
 	Outstanding      uint64            `json:"outstanding"`
 	Attempt          uint32            `json:"attempt"`

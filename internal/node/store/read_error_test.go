@@ -94,7 +94,7 @@ func TestScrubCountsDamagedRetiredRecords(t *testing.T) {
 	}
 }
 
-// fullFileSystem creates no directory while *isFull is set.
+// fullFileSystem has and creates no directory while *isFull is set.
 type fullFileSystem struct {
 	*memoryFileSystem
 	isFull *bool
@@ -105,6 +105,13 @@ func (f fullFileSystem) MakeDirectory(path string) error {
 		return &fs.PathError{Op: "mkdir", Path: path, Err: syscall.ENOSPC}
 	}
 	return f.memoryFileSystem.MakeDirectory(path)
+}
+
+func (f fullFileSystem) ListDirectory(path string) ([]string, error) {
+	if *f.isFull {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: syscall.ENOENT}
+	}
+	return f.memoryFileSystem.ListDirectory(path)
 }
 
 func TestStoreWithoutADirectoryOpensOnAFullDisk(t *testing.T) {

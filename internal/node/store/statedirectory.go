@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -77,7 +78,9 @@ func (s *Store) finishStateDirectoryReplacement() error {
 		return nil
 	}
 	names, err := s.config.FileSystem.ListDirectory(s.config.Directory)
-	if slices.Contains(names, StateDirectoryName) || !slices.Contains(names, StateDirectoryName+temporarySuffix) {
+	if errors.Is(err, fs.ErrNotExist) { // Its creation is deferred.
+		return nil
+	} else if slices.Contains(names, StateDirectoryName) || !slices.Contains(names, StateDirectoryName+temporarySuffix) {
 		return err
 	}
 	return s.config.FileSystem.Rename(s.stateDirectory+temporarySuffix, s.stateDirectory)

@@ -273,3 +273,19 @@ func SortSubjects(subjects []Subject) []Subject {
 	slices.SortFunc(subjects, func(a, b Subject) int { return strings.Compare(a.String(), b.String()) })
 	return slices.Compact(subjects)
 }
+
+// HasLowerSetpoint reports whether a setpoint in scope has the subject of higher and a lower rank, valid or not.
+func (x *Index) HasLowerSetpoint(higher *Entry, scope Scope) bool {
+	targets, view := []string{anyTarget}, x.newSubjectView()
+	if !scope.IsAll {
+		targets = append([]string{universalTarget}, scope.Targets...)
+	}
+	for _, target := range targets {
+		for entry := range view.iterateSeries(target, seriesKey{subject: higher.Subject}, higher.Rank()) {
+			if !entry.Tombstone {
+				return true
+			}
+		}
+	}
+	return false
+}

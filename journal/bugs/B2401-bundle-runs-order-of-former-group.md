@@ -1,0 +1,9 @@
+# A bundle ran an order of a group that it removed the station from
+
+**Found** by an independent tester (a model), on real processes of 29166018. B2405 is the converse: it changed the groups before the order of the new group was stored, and a superseded setpoint ran.
+
+**Cause.** The certificate order was sorted among the setpoints.
+
+**Fix.** System orders are stored first, in requests of their own. A pending certificate holds the orders of the groups that it removes, and a join holds older orders until the heads are known or the courier closes the recovery.
+
+**Test.** `TestSystemOrdersPrecedeHigherOrders`.

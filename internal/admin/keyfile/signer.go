@@ -10,6 +10,8 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -35,8 +37,10 @@ type Key struct {
 	path           string
 	privateContent []byte // nil if path is a public key file
 	publicKey      ssh.PublicKey
-	signer         ssh.Signer
-	agent          *agentConnection // nil unless signer is in ssh-agent
+	signer         ssh.Signer // nil if the key is in ssh-agent
+	// agentMutex guards agent, which is nil unless the key is in ssh-agent.
+	agentMutex sync.Mutex
+	agent      *agentConnection
 }
 
 // Open reads a private key file, or a public key file whose private key is in
@@ -113,6 +117,25 @@ var (
 type agentConnection struct {
 	socket net.Conn
 	client agent.Agent // the only reader of socket
+	// isBroken means that socket is closed or has failed. isTimedOut means that callWithTimeout has closed it.
+	isBroken, isTimedOut atomic.Bool
+}
+
+// Read implements io.Reader for client, whose errors do not tell a failed socket from a refusal.
+func (c *agentConnection) Read(buffer []byte) (int, error) {
+	return c.recordResult(c.socket.Read(buffer))
+}
+
+// Write implements io.Writer for client.
+func (c *agentConnection) Write(buffer []byte) (int, error) {
+	return c.recordResult(c.socket.Write(buffer))
+}
+
+func (c *agentConnection) recordResult(size int, err error) (int, error) {
+	if err != nil {
+		c.isBroken.Store(true)
+	}
+	return size, err
 }
 
 func connectToAgent() (*agentConnection, error) {
@@ -127,14 +150,22 @@ func connectToAgent() (*agentConnection, error) {
 	if err != nil {
 		return nil, fmt.Errorf("ssh-agent is unreachable: %w", err)
 	}
-	return &agentConnection{socket, agent.NewClient(socket)}, nil
+	connection := &agentConnection{socket: socket}
+	connection.client = agent.NewClient(connection)
+	return connection, nil
 }
 
-func (c *agentConnection) close() { _ = c.socket.Close() } // No request is buffered, so nothing is lost.
+func (c *agentConnection) close() {
+	c.isBroken.Store(true)
+	_ = c.socket.Close() // No request is buffered, so nothing is lost.
+}
 
 // callWithTimeout closes the connection unless request returns within timeout.
 func (c *agentConnection) callWithTimeout(timeout time.Duration, request func() error) error {
-	timer := time.AfterFunc(timeout, c.close)
+	timer := time.AfterFunc(timeout, func() {
+		c.isTimedOut.Store(true)
+		c.close()
+	})
 	if err := request(); timer.Stop() {
 		return err
 	}
@@ -156,7 +187,7 @@ func (k *Key) findInAgent() error {
 	}
 	for _, signer := range signers {
 		if bytes.Equal(signer.PublicKey().Marshal(), k.publicKey.Marshal()) {
-			k.signer, k.agent = signer, connection
+			k.agent = connection
 			return nil
 		}
 	}
@@ -164,19 +195,49 @@ func (k *Key) findInAgent() error {
 	return fmt.Errorf("ssh-agent does not hold %s", ssh.FingerprintSHA256(k.publicKey))
 }
 
-// Sign implements ssh.Signer. It requires a successful Unlock.
-func (k *Key) Sign(random io.Reader, data []byte) (signature *ssh.Signature, err error) {
-	if k.agent == nil {
+// Sign implements ssh.Signer. It requires a successful Unlock. It connects to ssh-agent again after a timeout or a restart.
+func (k *Key) Sign(random io.Reader, data []byte) (*ssh.Signature, error) {
+	if k.signer != nil {
 		return k.signer.Sign(random, data)
 	}
-	err = k.awaitSignature(k.agent, func() (err error) {
-		signature, err = k.signer.Sign(random, data)
-		return err
-	})
+	signature, isDisconnected, err := k.signInAgent(data)
+	if isDisconnected {
+		signature, _, err = k.signInAgent(data)
+	}
 	if errors.Is(err, errAgentTimeout) {
 		return nil, fmt.Errorf("%w; answer its prompt, or unset SSH_AUTH_SOCK and give the private key file", err)
 	}
 	return signature, err
+}
+
+// signInAgent sets isDisconnected if the agent has ended the connection, as at its restart.
+func (k *Key) signInAgent(data []byte) (signature *ssh.Signature, isDisconnected bool, err error) {
+	connection, err := k.getAgentConnection()
+	if err != nil {
+		return nil, false, err
+	}
+	err = k.awaitSignature(connection, func() (err error) {
+		signature, err = connection.client.Sign(k.publicKey, data)
+		return err
+	})
+	return signature, err != nil && connection.isBroken.Load() && !connection.isTimedOut.Load(), err
+}
+
+// getAgentConnection replaces a broken connection.
+func (k *Key) getAgentConnection() (*agentConnection, error) {
+	k.agentMutex.Lock()
+	defer k.agentMutex.Unlock()
+	if k.agent == nil {
+		return nil, fmt.Errorf("%s is closed or not unlocked", k.path)
+	} else if k.agent.isBroken.Load() {
+		connection, err := connectToAgent()
+		if err != nil {
+			return nil, err
+		}
+		k.agent.close()
+		k.agent = connection
+	}
+	return k.agent, nil
 }
 
 func (k *Key) awaitSignature(connection *agentConnection, request func() error) error {
@@ -243,7 +304,10 @@ func (k *Key) matchesIdentity(identity *agent.Key) bool {
 
 // Close releases the connection to ssh-agent, if any.
 func (k *Key) Close() {
+	k.agentMutex.Lock()
+	defer k.agentMutex.Unlock()
 	if k.agent != nil {
 		k.agent.close()
+		k.agent = nil
 	}
 }

@@ -90,6 +90,13 @@ func findEffect(now time.Duration, core *peer.Peer, id record.OrderID) (effect c
 	case higher != record.OrderID{}:
 		effect.Status, effect.SupersededBy = client.StatusPossiblySuperseded, higher.String()
 	}
+	// A publisher disregards a higher order of its own batch, so that one must not hide another's.
+	if effect.Status == client.StatusOutranked || effect.Status == client.StatusPossiblySuperseded {
+		isNamed := func(other record.OrderID) bool { return other.String() == effect.SupersededBy }
+		if unexpected := core.ListUnexpectedOrders(id); len(unexpected) > 0 && !slices.ContainsFunc(unexpected, isNamed) {
+			effect.Status, effect.SupersededBy = client.StatusPossiblySuperseded, unexpected[0].String()
+		}
+	}
 	if effect.SupersededBy != "" {
 		effect.VersionToExceed = core.ListHigherOrders(&order.Entry)[0].Rank().Version
 	}

@@ -175,6 +175,25 @@ func (p *Peer) FindHigherCommand(id record.OrderID) (command record.OrderID, isC
 	return p.findHigherOrder(id, true)
 }
 
+// ListUnexpectedOrders returns the higher orders that may share a target with a known order, by descending rank,
+// except those that were published at this peer after it.
+func (p *Peer) ListUnexpectedOrders(id record.OrderID) (ids []record.OrderID) {
+	entry, isKnown := p.orderSet.Index().Find(id)
+	if !isKnown {
+		return nil
+	}
+	overlapping, _ := entry.SelectOverlapping(slices.DeleteFunc(p.ListHigherOrders(&entry), func(other *orderset.Entry) bool { return isPublishedAfter(other, &entry) }))
+	for _, other := range overlapping {
+		ids = append(ids, other.ID)
+	}
+	return ids
+}
+
+// isPublishedAfter reports whether other may have followed entry in one batch, whose publisher knows of both.
+func isPublishedAfter(other, entry *orderset.Entry) bool {
+	return other.HasOrigin(orderset.OriginPublish) && !other.IsAcceptedBefore(entry)
+}
+
 func (p *Peer) findHigherOrder(id record.OrderID, isCommand bool) (higher record.OrderID, isCovered bool) {
 	entry, isKnown := p.orderSet.Index().Find(id)
 	if !isKnown {
@@ -182,10 +201,7 @@ func (p *Peer) findHigherOrder(id record.OrderID, isCommand bool) (higher record
 	}
 	candidates := slices.DeleteFunc(p.ListHigherOrders(&entry), func(other *orderset.Entry) bool { return other.OneShot != isCommand })
 	overlapping, isCovered := entry.SelectOverlapping(candidates)
-	// The publisher knows of the orders that followed in its own batch.
-	isUnexpected := func(other *orderset.Entry) bool {
-		return !other.HasOrigin(orderset.OriginPublish) || other.IsAcceptedBefore(&entry)
-	}
+	isUnexpected := func(other *orderset.Entry) bool { return !isPublishedAfter(other, &entry) }
 	if len(overlapping) == 0 {
 		return higher, false
 	} else if index := slices.IndexFunc(overlapping, isUnexpected); !isCovered && index > 0 {

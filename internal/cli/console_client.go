@@ -167,14 +167,14 @@ func verifyOrderRecords(chain *record.Chain, records []string, now int64) (order
 	return slices.DeleteFunc(orders, func(order *inforce.Order) bool { return order == nil }), suggestNextStep(cmp.Or(failures...))
 }
 
-// fetchKnownOrders returns the verified orders that drafts must outrank.
-func (o *consoleOptions) fetchKnownOrders(command *cobra.Command, chain *record.Chain, drafts []drafting.Draft) ([]*inforce.Order, error) {
+// fetchKnownOrders returns the verified orders that drafts must outrank, and the unverified console.KnownOrders.Versions.
+func (o *consoleOptions) fetchKnownOrders(command *cobra.Command, chain *record.Chain, drafts []drafting.Draft) ([]*inforce.Order, map[string]int64, error) {
 	if len(o.consoleURLs) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	clients, err := o.newOperatorClients()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var request console.KnownOrdersRequest
 	for _, draft := range drafts {
@@ -182,14 +182,14 @@ func (o *consoleOptions) fetchKnownOrders(command *cobra.Command, chain *record.
 	}
 	known, err := callFirstConsole[console.KnownOrders](command.Context(), clients, "/v1/known-orders", request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	printConsoleWarnings(command.ErrOrStderr(), known.Warnings)
 	orders, err := verifyOrderRecords(chain, known.Records, time.Now().UnixMilli())
 	if err != nil {
-		return nil, fmt.Errorf("an order from the console: %w", err)
+		return nil, nil, fmt.Errorf("an order from the console: %w", err)
 	}
-	return orders, nil
+	return orders, known.Versions, nil
 }
 
 // rowPattern matches up to 60 characters, and ends at a space if it can.

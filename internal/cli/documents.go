@@ -50,7 +50,7 @@ func readDocument(path string) (documentFile, error) {
 func writeDocuments(documents []documentFile) error {
 	return safefile.ReplaceAll(len(documents), outputFileMode, func(index int) (string, []byte, error) {
 		document := documents[index]
-		return document.path, document.Armor(), checkReplaceable(recordItem{document.path, document.Files()[0]})
+		return document.path, document.Armor(), cmp.Or(checkReplaceable(recordItem{document.path, document.Files()[0]}), checkSignaturesKept(document))
 	})
 }
 
@@ -73,6 +73,25 @@ func checkReplaceable(item recordItem) error {
 		}
 	}
 	return checkNotKeyOrRoster(item.path)
+}
+
+// checkSignaturesKept refuses to replace a signed record that document lacks, since that may be its only copy.
+func checkSignaturesKept(document documentFile) error {
+	existing, err := readDocument(document.path)
+	if err != nil {
+		return nil // The file holds no record that could be published.
+	}
+	isKept := map[record.Hash]bool{}
+	for _, file := range document.Files() {
+		isKept[file.ID()] = true
+	}
+	for _, file := range existing.Files() {
+		if len(file.Signatures()) > 0 && !isKept[file.ID()] {
+			return fmt.Errorf("%s holds the signed %s %s and is not overwritten; choose another --out, or delete that file if it is published or abandoned",
+				document.path, file.Type(), file.ID())
+		}
+	}
+	return nil
 }
 
 // listItems returns every record of documents, in sequence.

@@ -142,15 +142,23 @@ func (d *orderDrafter) learnVersions(drafts []drafting.Draft) error {
 	for index := range drafts {
 		drafts[index].ClockOffset = d.clockOffset
 	}
-	fetched, err := d.fetchKnownOrders(d.command, d.chain, drafts)
+	fetched, claimedVersions, err := d.fetchKnownOrders(d.command, d.chain, drafts)
 	if err != nil {
 		return err
 	}
 	known, err := d.readKnownOrders(d.chain, drafting.ListSubjects(drafts), fetched...)
-	if err == nil {
-		d.replacements = learnVersions(d.command.ErrOrStderr(), d.chain, drafts, known, d.fleet)
+	if err != nil {
+		return err
 	}
-	return err
+	d.replacements = learnVersions(d.command.ErrOrStderr(), d.chain, drafts, known, d.fleet)
+	for index := range drafts {
+		subject := drafting.NormalizeSubject(drafts[index].Subject)
+		if version := claimedVersions[subject]; !drafts[index].OutrankUnsignedVersion(version, d.getTime()) {
+			return fmt.Errorf("the console states version %d for subject %q, which is over %s ahead of this clock and of the orders that it has proved; "+
+				"correct the clock, or draft again once its peer has all orders", version, subject, record.MaxClockSkew)
+		}
+	}
+	return nil
 }
 
 func (o *orderOptions) hasTargetFlags() bool { return len(o.groups)+len(o.devices) > 0 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -15,11 +16,16 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/drafting"
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
+	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/record"
 )
 
 // shortIDLength is the number of hexadecimal digits by which a table identifies an order.
 const shortIDLength = 12
+
+// manualRosterName is the roster's name in the manual's procedures.
+const manualRosterName = "roster.csv"
 
 var orderIDPattern = regexp.MustCompile(`^[0-9a-fA-F]{8,64}$`)
 
@@ -42,8 +48,9 @@ ORDER is the file of an order or a batch, or at least 8 digits of a published or
 The draft has the same subject and targets. It is dated and ranked directly after ORDER,
 so a later order stays in force, even one that this peer lacks. It repeats the previous
 setpoint if the peer has the orders of all its witnesses, and that is unexpired and the
-highest order below ORDER at every target. Otherwise it is a tombstone: stations that
-have not acted on ORDER never will, and the others stay as they are.`,
+highest order below ORDER at every target, whichever of its certificates and groups a
+device obeys. Otherwise it is a tombstone: stations that have not acted on ORDER never
+will, and the others stay as they are. An order that is already superseded is omitted.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return runOrderCancel(command, arguments, &options)
@@ -54,7 +61,7 @@ have not acted on ORDER never will, and the others stay as they are.`,
 	addRequiredFlag(command, &options.chainPath, "chain", "current `CHAIN` file")
 	addRequiredFlag(command, &options.outputPath, "out", "`RECORD` file to write")
 	flags.StringVar(&options.rosterPath, "roster", "",
-		"roster `FILE` that tells which orders share a station (default: enrollment's roster, if it is beside the chain file)")
+		"roster `FILE` that tells which orders share a station (default: enrollment's roster or "+manualRosterName+", if it is beside the chain file)")
 	flags.BoolVar(&options.forcesTombstone, "tombstone", false, "draft a tombstone in any case, also if it cannot rank below a higher order")
 	return command
 }
@@ -78,6 +85,8 @@ func runOrderCancel(command *cobra.Command, arguments []string, options *cancelO
 	fleet, err := options.loadRoster(output, chain, options.chainPath, hasTargets)
 	if err != nil {
 		return err
+	} else if fleet == nil && hasTargets {
+		fleet = loadManualRoster(output, chain, options.chainPath)
 	}
 	now := options.getTime()
 	canceller := drafting.Canceller{Chain: chain, Fleet: fleet, Known: known, ForcesTombstone: options.forcesTombstone, Now: now.UnixMilli()}
@@ -94,7 +103,23 @@ func runOrderCancel(command *cobra.Command, arguments []string, options *cancelO
 	}
 	return saveDocumentDraft(output, chain, options.chainPath, documentFile{options.outputPath, document}, fleet, now, func() {
 		printCancellations(output, document, cancellations, now)
+		for _, omission := range canceller.Omissions {
+			printField(output, "Note", "%v; to withdraw both, give that order too", omission)
+		}
 	})
+}
+
+// loadManualRoster returns the file manualRosterName beside chainPath, or nil unless that is a roster with a certificate of chain's network.
+func loadManualRoster(output io.Writer, chain *record.Chain, chainPath string) *roster.Roster {
+	path := filepath.Join(filepath.Dir(chainPath), manualRosterName)
+	fleet, err := roster.Load(path)
+	if err != nil || !slices.ContainsFunc(fleet.Devices(), func(device *roster.Device) bool {
+		return device.Issued != nil && chain.VerifyCertificateSignature(device.Issued, nil) == nil
+	}) {
+		return nil // A tombstone's reason says if it needed a roster.
+	}
+	fmt.Fprintf(output, "Roster: %s\n", display.Escape(path))
+	return fleet
 }
 
 // readOrders returns the distinct orders that arguments name, and the peer's orders of their subjects.

@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -96,8 +98,7 @@ func runPropose(command *cobra.Command, paths []string, options *proposeOptions)
 		return err
 	}
 	if command.Flags().Changed("withdraw") {
-		_, err := options.sendRequest(command, clients, "/v1/proposals/"+options.withdrawnID+"/withdrawal", console.ReasonRequest{Reason: options.reason})
-		return err
+		return options.withdrawProposal(command, clients)
 	}
 	document, err := options.getDocument(command, clients, paths)
 	if err != nil {
@@ -152,32 +153,71 @@ func (o *proposeOptions) getDocument(command *cobra.Command, clients []*console.
 	return console.ParseOrders(draft.Record)
 }
 
+// withdrawProposal succeeds once every console has recorded the withdrawal. That includes a console that lacks the
+// proposal, since an administrator's signature would create it there.
+func (o *proposeOptions) withdrawProposal(command *cobra.Command, clients []*console.Client) error {
+	var failures, absences []error
+	var lackingClients []*console.Client
+	id, request := "", console.WithdrawalRequest{Reason: o.reason}
+	for result := range callConsoles[console.Proposal](command.Context(), clients, "/v1/proposals/"+o.withdrawnID+"/withdrawal", request) {
+		switch {
+		case client.HasCode(result.err, client.CodeNotFound):
+			index := slices.IndexFunc(clients, func(other *console.Client) bool { return other.URL == result.url })
+			lackingClients, absences = append(lackingClients, clients[index]), append(absences, result.err)
+		case result.err != nil:
+			failures = append(failures, result.err)
+		default:
+			o.printProposal(command.OutOrStdout(), result.url, result.response)
+			if orderIDPattern.MatchString(result.response.ID) && strings.HasPrefix(result.response.ID, strings.ToLower(o.withdrawnID)) {
+				id = result.response.ID
+			}
+		}
+	}
+	if id == "" {
+		return errors.Join(append(failures, absences...)...)
+	}
+	request.IsKnownElsewhere = true
+	for result := range callConsoles[console.Proposal](command.Context(), lackingClients, "/v1/proposals/"+id+"/withdrawal", request) {
+		if result.err != nil {
+			failures = append(failures, fmt.Errorf("the withdrawal is not recorded at a console that lacked the proposal, "+
+				"so signers can still publish it there; propose its cancellation: %w", result.err))
+		} else if o.isJSON {
+			o.printProposal(command.OutOrStdout(), result.url, result.response)
+		} else {
+			fmt.Fprintf(command.OutOrStdout(), "%s: proposal %.12s is withdrawn; this console had lacked it\n", result.url, id)
+		}
+	}
+	return errors.Join(failures...)
+}
+
 // sendRequest reports each console's proposal, and returns the number of consoles that have accepted request.
 func (o *proposeOptions) sendRequest(command *cobra.Command, clients []*console.Client, path string, request any) (acceptedCount int, err error) {
-	output := command.OutOrStdout()
 	var failures []error
 	for result := range callConsoles[console.Proposal](command.Context(), clients, path, request) {
 		if result.err != nil {
 			failures = append(failures, result.err)
 			continue
 		}
-		proposal := result.response
-		proposal.Warnings = summarizeLines(append(proposal.Warnings, o.draftWarnings...), 0)
-		if acceptedCount++; o.isJSON {
-			_ = json.NewEncoder(output).Encode(proposal) // Execute reports lost output.
-			continue
-		}
-		for _, order := range proposal.Orders {
-			for _, replaced := range order.Replaces {
-				printConsoleText(output, "Replaces", fmt.Sprintf("%s: %.60s", order.Subject, replaced.Text))
-			}
-		}
-		printConsoleWarnings(output, proposal.Warnings)
-		fmt.Fprintf(output, "%s: %s\n", result.url, display.Escape(fmt.Sprintf("proposal %.12s is %s with %d of %d signatures; deadline %s",
-			proposal.ID, proposal.State, len(proposal.Signed), proposal.Threshold, proposal.Deadline)))
-	}
-	if acceptedCount > 0 { // A console that lacks a proposal needs no withdrawal.
-		failures = slices.DeleteFunc(failures, func(err error) bool { return client.HasCode(err, client.CodeNotFound) })
+		acceptedCount++
+		o.printProposal(command.OutOrStdout(), result.url, result.response)
 	}
 	return acceptedCount, errors.Join(failures...)
+}
+
+func (o *proposeOptions) printProposal(output io.Writer, consoleURL string, proposal console.Proposal) {
+	if proposal.Warnings = summarizeLines(append(proposal.Warnings, o.draftWarnings...), 0); o.isJSON {
+		_ = json.NewEncoder(output).Encode(proposal) // Execute reports lost output.
+		return
+	}
+	for _, order := range proposal.Orders {
+		for _, replaced := range order.Replaces {
+			printConsoleText(output, "Replaces", fmt.Sprintf("%s: %.60s", order.Subject, replaced.Text))
+		}
+		if order.UnlistedReplacedCount > 0 {
+			printConsoleText(output, "Replaces", fmt.Sprintf("%s: %s", order.Subject, formatCount(order.UnlistedReplacedCount, "other order")))
+		}
+	}
+	printConsoleWarnings(output, proposal.Warnings)
+	fmt.Fprintf(output, "%s: %s\n", consoleURL, display.Escape(fmt.Sprintf("proposal %.12s is %s with %d of %d signatures; deadline %s",
+		proposal.ID, proposal.State, len(proposal.Signed), proposal.Threshold, proposal.Deadline)))
 }

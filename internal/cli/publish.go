@@ -47,7 +47,8 @@ func newPublishCommand() *cobra.Command {
 		Short: "Hand signed records to a running peer",
 		Long: "Hand signed records and batches to a running peer, in the given order. Signed copies of one record are merged.\n" +
 			"The command succeeds once two other peers, one of them a witness, have each record on disk. One suffices\n" +
-			"if neither it nor this peer knows a third. A refused record does not stop the others.\n" +
+			"if neither it nor this peer knows a third. A refused order stops the later commands and the lower orders\n" +
+			"of its subject at its targets. Any other record is still published.\n" +
 			"Publishing a record again is harmless, and never gives exit status 5 to 7.\n\n" +
 			"Exit status: 1 refused or failed. With 3 to 7 the record is stored and spreads, but is: 3 confirmed by\n" +
 			"no other peer (local), 4 not confirmed by a witness and a second peer (unwitnessed), 5 superseded, or outranked\n" +
@@ -105,7 +106,7 @@ func reportSlowTargets(command *cobra.Command, publications []*publication, flee
 func storeRecords(command *cobra.Command, peer *client.Client, paths []string, abandonsOrders, isLocal bool) (publications []*publication, err error) {
 	items, err := loadRecords(paths)
 	files := slicesx.Map(items, func(item recordItem) *record.File { return item.file })
-	for index, publish := range bundleOrders(command.Context(), peer, files, bundleRotations(command.Context(), peer, files, abandonsOrders)) {
+	for index, publish := range sequenceOrders(command.Context(), peer, files, bundleRotations(command.Context(), peer, files, abandonsOrders)) {
 		if !isLocal && files[index].Header() == nil {
 			err = errors.Join(err, confirmPublications(command, peer, selectEndingAmendments(publications, files[index])))
 		}

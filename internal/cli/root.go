@@ -74,7 +74,7 @@ func newRootCommand() *cobra.Command {
 		newStateCommand(), newLogCommand(), newCurrentCommand(), newConsumerCommand())
 
 	addUsageToArgumentErrors(root)
-	refuseSecondRoster(root)
+	refuseSecondValues(root)
 	return root
 }
 

@@ -35,7 +35,10 @@ const (
 	maxInboxSize = 128 << 20
 )
 
-var statePattern = regexp.MustCompile(`^[a-z]{1,20}$`)
+var (
+	statePattern  = regexp.MustCompile(`^[a-z]{1,20}$`)
+	numberPattern = regexp.MustCompile(`\d+`)
+)
 
 // inbox is the state of 'sign --console'. It signs only a document that it has shown, and only after a command with that
 // document's number. A number is never used again, so an answer cannot apply to a proposal that arrives while it is typed.
@@ -206,7 +209,7 @@ func (b *inbox) followSource(ctx context.Context, source *proposalSource) {
 		}
 		isEnded = !b.options.isFollowing || client.HasCode(err, console.CodeForbidden)
 		b.update(func() {
-			if isEnded || source.err == nil {
+			if isEnded || source.err == nil || formatCause(source.err) != formatCause(err) {
 				fmt.Fprintf(b.output, "Warning: %v\n", err)
 			}
 			source.err, source.hasResult, source.isEnded = err, true, isEnded
@@ -215,17 +218,22 @@ func (b *inbox) followSource(ctx context.Context, source *proposalSource) {
 	}
 }
 
+// formatCause omits the numbers of err, such as local ports, which differ between repetitions of one failure.
+func formatCause(err error) string { return numberPattern.ReplaceAllString(err.Error(), "") }
+
 func (b *inbox) readSource(ctx context.Context, source *proposalSource) error {
 	var list console.ProposalList
 	if err := source.Call(ctx, http.MethodGet, "/v1/proposals", nil, &list); err != nil {
 		return err
 	}
-	b.update(func() { // Only the shown proposals stay, until the list says otherwise.
+	b.update(func() { // Only the shown and the publishing proposals stay, until the list says otherwise.
 		isListed := map[string]bool{}
 		for _, proposal := range list.Proposals {
 			isListed[proposal.ID] = true
 		}
-		maps.DeleteFunc(source.states, func(id string, _ console.State) bool { return !isListed[id] || b.findItem(id) == nil })
+		maps.DeleteFunc(source.states, func(id string, state console.State) bool {
+			return !isListed[id] || b.findItem(id) == nil && state != console.StatePublishing
+		})
 	})
 	for _, proposal := range slices.Backward(list.Proposals) {
 		if err := b.applyProposal(ctx, source, proposal); err != nil {
@@ -293,9 +301,22 @@ func (b *inbox) reviewItems() {
 		isOpenNow := slices.ContainsFunc(b.sources, func(source *proposalSource) bool { return isOpen(source) && source.err == nil })
 		if closing := b.findClosingSource(item.id); closing != nil && (!isOpenNow || closing.states[item.id] == console.StateWithdrawn) {
 			b.closeItem(item, closing)
+		} else if item.isClosed && isOpenNow && b.isAwaitingPublication(item.id) {
+			if item.isClosed = false; item.isWaiting() && item.number != 0 {
+				fmt.Fprintf(b.output, "Proposal %d is not published yet, and is open at another console. %s\n", item.number, b.formatPrompt())
+			}
 		}
 		return !slices.ContainsFunc(b.sources, isOpen)
 	})
+}
+
+// isAwaitingPublication reports whether a console has all signatures of a proposal, and none has published or withdrawn it.
+// That console's peer may be down, so the others still need the signatures.
+func (b *inbox) isAwaitingPublication(id string) bool {
+	hasState := func(state console.State) bool {
+		return slices.ContainsFunc(b.sources, func(source *proposalSource) bool { return source.states[id] == state })
+	}
+	return hasState(console.StatePublishing) && !hasState(console.StatePublished) && !hasState(console.StateWithdrawn)
 }
 
 // findClosingSource returns a console that says that a proposal needs no more signatures, or nil. It prefers a withdrawal,

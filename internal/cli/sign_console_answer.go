@@ -144,13 +144,14 @@ func (b *inbox) sendAnswer(ctx context.Context, item *inboxItem, outcome, path s
 }
 
 // sendQueuedAnswers posts one answer at a time, so that the orders of 'sign 1-9' are published in that sequence.
-// With --follow, it repeats those that a console cannot take now, for as long as the proposal is open at the others.
+// With --follow, it repeats those that a console cannot take now, for as long as the proposal is open or publishing at the others.
 func (b *inbox) sendQueuedAnswers(ctx context.Context, source *proposalSource) {
 	for {
 		var answers []*answer
 		b.update(func() {
 			source.answers = slices.DeleteFunc(source.answers, func(a *answer) bool {
-				return a.isAttempted && (ctx.Err() != nil || a.item.answerCount != a.answerCount || a.item.isClosed || b.findItem(a.item.id) != a.item)
+				isNeeded := !a.item.isClosed && b.findItem(a.item.id) == a.item || a.item.isSigned && b.isAwaitingPublication(a.item.id)
+				return a.isAttempted && (ctx.Err() != nil || a.item.answerCount != a.answerCount || !isNeeded)
 			})
 			answers = slices.Clone(source.answers)
 			source.isSending = len(answers) > 0

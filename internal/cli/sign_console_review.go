@@ -61,8 +61,9 @@ func printChanges(output io.Writer, document *record.Document, claims []console.
 	for index, order := range inforce.NewOrders(document, now.UnixMilli()) {
 		prefix := formatRowPrefix(document, index)
 		var claimed []console.OrderSummary
+		unlistedCount := 0
 		if index < len(claims) {
-			claimed = claims[index].Replaces
+			claimed, unlistedCount = claims[index].Replaces, claims[index].UnlistedReplacedCount
 		}
 		var previousStates []string
 		for _, claim := range claimed[:min(len(claimed), maxListedItemCount)] {
@@ -76,7 +77,9 @@ func printChanges(output io.Writer, document *record.Document, claims []console.
 			previousStates = append(previousStates, formatOrderState(other))
 			printField(output, "Before", "%s%s (validly signed; the console chose it)", prefix, summarizeOrder(other, now))
 		}
-		if previousStates == nil {
+		if unlistedCount > 0 {
+			previousStates = append(previousStates, formatCount(unlistedCount, "other order")+" NOT SHOWN")
+		} else if previousStates == nil {
 			previousStates = []string{"unknown"}
 		}
 		printField(output, "CHANGE", "%s%s for %s: %s → %s", prefix, quoteText(order.Subject), formatTargets(order.Targets),

@@ -2,8 +2,10 @@ package console
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +17,10 @@ const (
 	orderJob = "follow the peer's log"
 	// orderCursorKey has the peer's cursor of the last order.delivered event. It is empty, but not nil, at the start of the log.
 	orderCursorKey = "order_cursor"
+	// logReplacedAtKey has the time at which the console last found that the peer had a new log.
+	logReplacedAtKey = "log_replaced_at"
+	// knownVersionsPrefix and a proposal's ID have the highest published version of each of its subjects at its creation, as JSON.
+	knownVersionsPrefix = "known_versions/"
 	// maxDeliveryBatchCount is the number of orders that can share a transaction.
 	maxDeliveryBatchCount = 128
 )
@@ -64,7 +70,7 @@ func (s *Server) followOrders(ctx context.Context) error {
 	if err := group.Wait(); !client.HasCode(err, client.CodeCursorMismatch) {
 		return err
 	}
-	return s.EmitWithState(orderCursorKey, []byte{})
+	return s.EmitWithStates("", map[string][]byte{orderCursorKey: {}, logReplacedAtKey: []byte(time.Now().Format(time.RFC3339Nano))})
 }
 
 func (s *Server) emitDeliveries(ctx context.Context, orders []client.Order) (err error) {
@@ -100,7 +106,7 @@ func (s *Server) warnOfDelivery(delivery Delivery) error {
 	var changes []*change
 	for id, versions := range s.proposals.versions {
 		if proposal := s.proposals.byID[id]; versions[order.Subject] != 0 && id != delivery.Proposal && proposal.State == StateOpen &&
-			order.DeliveredAt.After(proposal.CreatedAt.Time) && !slices.Contains(proposal.Warnings, warning) {
+			s.isPublishedSince(&order, &proposal) && !slices.Contains(proposal.Warnings, warning) {
 			proposal.Warnings = append(slices.Clip(proposal.Warnings), warning)
 			changes = append(changes, &change{Proposal: proposal, kind: "updated", summary: warning})
 		}
@@ -111,12 +117,29 @@ func (s *Server) warnOfDelivery(delivery Delivery) error {
 	return s.saveChanges(changes...)
 }
 
+// isPublishedSince reports whether the peer lacked order when proposal was created. A new log has new delivery times,
+// so the versions decide for a proposal that precedes it.
+func (s *Server) isPublishedSince(order *client.Order, proposal *Proposal) bool {
+	var logReplacedAt time.Time
+	if !order.DeliveredAt.After(proposal.CreatedAt.Time) {
+		return false
+	} else if logReplacedAt.UnmarshalText(s.LoadState(logReplacedAtKey)) != nil || logReplacedAt.Before(proposal.CreatedAt.Time) {
+		return true
+	}
+	var knownVersions map[string]int64
+	_ = json.Unmarshal(s.LoadState(knownVersionsPrefix+proposal.ID), &knownVersions) // Without them, every order gets a warning.
+	return order.Generation >= proposal.Generation && order.Version > knownVersions[order.Subject]
+}
+
 // ReadSigners returns the names of an order's signers, or an empty list if peer no longer has a valid record of it.
 func ReadSigners(ctx context.Context, peer *client.Client, chain *record.Chain, id string) ([]string, error) {
 	text, err := peer.GetOrderRecord(ctx, id)
 	if client.HasCode(err, client.CodeNotFound) {
 		return []string{}, nil
 	} else if err != nil {
+		if order, orderErr := peer.GetOrder(ctx, id); orderErr == nil && order.Abandoned {
+			return []string{}, nil
+		}
 		return nil, err
 	}
 	file, err := record.ParseFile(text)

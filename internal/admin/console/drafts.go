@@ -137,12 +137,11 @@ func (d *drafter) outrankProposals(drafts []drafting.Draft) {
 	d.proposals.mutex.Lock()
 	defer d.proposals.mutex.Unlock()
 	for index := range drafts {
-		draft := &drafts[index]
-		limit := max(draft.HighestVersion, d.getTime().UnixMilli()) + record.MaxClockSkew.Milliseconds()
+		draft, learned := &drafts[index], drafts[index]
 		for subject := range drafting.ListSubjects(drafts[index : index+1]) {
 			for _, versions := range d.proposals.versions {
-				if versions[subject] <= limit {
-					draft.HighestVersion = max(draft.HighestVersion, versions[subject])
+				if raised := learned; raised.OutrankUnsignedVersion(versions[subject], d.getTime()) {
+					draft.HighestVersion = max(draft.HighestVersion, raised.HighestVersion)
 				}
 			}
 		}
@@ -160,6 +159,9 @@ func (d *drafter) draftCancellation(idPrefix string, forcesTombstone bool) (*rec
 		return nil, client.NewError(client.CodeUnavailable, "read the peer's log: %v", err)
 	}
 	defer log.Close()
+	if err := log.CheckChain(chain); err != nil {
+		return nil, client.NewError(client.CodeUnavailable, "the peer's chain has changed during the draft; draft again: %v", err)
+	}
 	orders, err := d.findOrdersToCancel(log, idPrefix)
 	if err != nil {
 		return nil, err
@@ -175,6 +177,9 @@ func (d *drafter) draftCancellation(idPrefix string, forcesTombstone bool) (*rec
 	cancellations, err := canceller.CancelOrders(orders)
 	if err != nil {
 		return nil, err
+	}
+	for _, omission := range canceller.Omissions[:min(len(canceller.Omissions), MaxWarningCount)] {
+		d.warnings = append(d.warnings, omission.Error())
 	}
 	for _, cancellation := range cancellations[:min(len(cancellations), MaxWarningCount)] {
 		if cancellation.Repeated == nil {

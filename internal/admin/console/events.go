@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"os"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
@@ -55,7 +56,9 @@ var (
 // eventLog is the database and its stream of events.
 type eventLog struct {
 	database *bbolt.DB
-	maxSize  int
+	// file describes the file that database has open.
+	file    os.FileInfo
+	maxSize int
 	// mutex serializes commits, and guards the fields below, which describe the last synced one.
 	mutex        sync.Mutex
 	lastSequence uint64
@@ -77,7 +80,8 @@ func openEventLog(directory string) (*eventLog, error) {
 	ownership.InheritFromParent(directory)
 	ownership.InheritFromParent(path)
 	l := &eventLog{database: database, maxSize: maxEventLogSize, lastCursor: startCursor, changed: make(chan struct{})}
-	if err := cmp.Or(database.Update(func(transaction *bbolt.Tx) error {
+	l.file, err = os.Stat(path)
+	if err := cmp.Or(err, database.Update(func(transaction *bbolt.Tx) error {
 		for _, name := range [][]byte{eventBucket, stateBucket, proposalBucket, recordBucket, orderBucket} {
 			if _, err := transaction.CreateBucketIfNotExists(name); err != nil {
 				return err
@@ -171,6 +175,18 @@ func (l *eventLog) loadValue(bucket []byte, key string) (value []byte) {
 	return value
 }
 
+// checkDatabaseFile fails if the database's path leads to another file, since the next start would lack every further change.
+func (l *eventLog) checkDatabaseFile() error {
+	file, err := os.Stat(l.database.Path())
+	if err == nil && !os.SameFile(file, l.file) {
+		err = errors.New("it is another file")
+	}
+	if err != nil {
+		return fmt.Errorf("the database was deleted or replaced while the console ran, as by a restore (%w); restart the console", err)
+	}
+	return nil
+}
+
 // commit applies change and appends events in one synced transaction.
 func (l *eventLog) commit(change func(*bbolt.Tx) error, events ...Event) error {
 	l.mutex.Lock()
@@ -198,7 +214,7 @@ func (l *eventLog) commit(change func(*bbolt.Tx) error, events ...Event) error {
 				return err
 			}
 		}
-		return cmp.Or(states.Put(eventSizeKey, []byte(strconv.Itoa(size))), change(transaction))
+		return cmp.Or(states.Put(eventSizeKey, []byte(strconv.Itoa(size))), change(transaction), l.checkDatabaseFile())
 	}); err != nil {
 		return fmt.Errorf("write %s: %w", l.database.Path(), err)
 	}

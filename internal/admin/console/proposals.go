@@ -38,10 +38,13 @@ type proposalTable struct {
 	byID map[string]Proposal
 	// versions has the highest version of each subject of each active proposal.
 	versions map[string]map[string]int64
+	// commandSubjects has the subjects in which each active proposal has a command.
+	commandSubjects map[string]map[string]bool
 }
 
 func (s *Server) loadProposals() error {
 	s.proposals.byID, s.proposals.versions = map[string]Proposal{}, map[string]map[string]int64{}
+	s.proposals.commandSubjects = map[string]map[string]bool{}
 	return s.database.View(func(transaction *bbolt.Tx) error {
 		return transaction.Bucket(proposalBucket).ForEach(func(id, encoded []byte) error {
 			var proposal Proposal
@@ -63,12 +66,16 @@ func (s *Server) loadProposals() error {
 func (t *proposalTable) setProposal(proposal Proposal, document *record.Document) {
 	if t.byID[proposal.ID] = proposal; !proposal.State.isActive() {
 		delete(t.versions, proposal.ID)
+		delete(t.commandSubjects, proposal.ID)
 	} else if document != nil {
-		versions := map[string]int64{}
+		versions, commandSubjects := map[string]int64{}, map[string]bool{}
 		for _, file := range document.Files() {
 			versions[file.Header().Subject] = max(versions[file.Header().Subject], file.Header().GetVersion())
+			if file.Header().OneShot {
+				commandSubjects[file.Header().Subject] = true
+			}
 		}
-		t.versions[proposal.ID] = versions
+		t.versions[proposal.ID], t.commandSubjects[proposal.ID] = versions, commandSubjects
 	}
 }
 
@@ -124,6 +131,8 @@ type change struct {
 	document *record.Document
 	// kind completes the event's type. If it is empty, only a change of the state has an event.
 	kind, summary string
+	// knownVersions is nil unless the proposal is new; see knownVersionsPrefix.
+	knownVersions map[string]int64
 }
 
 // saveChanges durably applies changes, with their events. It requires the table's mutex.
@@ -178,6 +187,10 @@ func (c *change) write(transaction *bbolt.Tx) error {
 	if err = cmp.Or(err, transaction.Bucket(proposalBucket).Put(id, encoded)); c.document == nil {
 		return err
 	}
+	if c.knownVersions != nil {
+		encoded, _ := json.Marshal(c.knownVersions) // Strings and integers always encode.
+		err = cmp.Or(err, transaction.Bucket(stateBucket).Put([]byte(knownVersionsPrefix+c.ID), encoded))
+	}
 	if transaction.Bucket(recordBucket).Get(id) == nil {
 		for _, file := range c.document.Files() {
 			err = cmp.Or(err, transaction.Bucket(orderBucket).Put([]byte(file.ID().String()), id))
@@ -192,6 +205,7 @@ func deleteProposal(transaction *bbolt.Tx, id []byte) (err error) {
 			err = cmp.Or(err, transaction.Bucket(orderBucket).Delete([]byte(file.ID().String())))
 		}
 	}
+	err = cmp.Or(err, transaction.Bucket(stateBucket).Delete([]byte(knownVersionsPrefix+string(id))))
 	return cmp.Or(err, transaction.Bucket(recordBucket).Delete(id), transaction.Bucket(proposalBucket).Delete(id))
 }
 
@@ -220,7 +234,7 @@ func (s *Server) selectProposals(state State) []Proposal {
 func (p *Proposal) closeIfOverdue(chain *record.Chain) {
 	switch {
 	case p.State != StateOpen:
-	case p.Generation != chain.Generation():
+	case p.Generation < chain.Generation():
 		p.State, p.Detail = StateObsolete, fmt.Sprintf("it is of generation %d, and the current one is %d; draft it again", p.Generation, chain.Generation())
 	case time.Now().After(p.Deadline.Time):
 		p.State, p.Detail = StateExpired, fmt.Sprintf("it had %d of %d signatures at its deadline", len(p.Signed), p.Threshold)
@@ -250,20 +264,6 @@ func checkReason(reason string) error {
 		return newInvalidError("the reason has %d bytes, limit %d", len(reason), MaxReasonSize)
 	}
 	return nil
-}
-
-func (s *Server) withdrawProposal(request *http.Request, body ReasonRequest) (Proposal, error) {
-	return s.updateProposal(request.PathValue("id"), func(c *change) error {
-		switch c.State {
-		case StateWithdrawn:
-			return nil
-		case StatePublishing, StatePublished:
-			return client.NewError(CodeConflict, "proposal %.12s is %s; propose its cancellation instead", c.ID, c.State)
-		}
-		err := cmp.Or(checkReason(body.Reason), c.checkOpen(s.chain.Load()))
-		c.State, c.Detail = StateWithdrawn, strings.TrimSuffix("by "+GetCaller(request).Name+": "+body.Reason, ": ")
-		return err
-	})
 }
 
 // rejectProposal is no veto: the proposal stays open while the others can reach the threshold.
@@ -331,7 +331,11 @@ func (s *Server) describeProposal(ctx context.Context, proposal Proposal, docume
 		}
 	}
 	if proposal.Record, proposal.Orders = string(document.Armor()), s.describeOrders(document, replaced); proposal.State != StateOpen {
-		copy(proposal.Orders, listedOrders)
+		for index := range min(len(listedOrders), len(proposal.Orders)) {
+			listed := listedOrders[index]
+			listed.Text = proposal.Orders[index].Text
+			proposal.Orders[index] = listed
+		}
 	}
 	return proposal
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/admin/drafting"
 	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/internal/wait"
@@ -21,24 +22,35 @@ import (
 // Later, the control room must be able to assume that it will not, and act otherwise.
 const publicationGracePeriod = time.Minute
 
-// runPublications keeps one goroutine for each proposal that is publishing, until ctx ends.
+// runPublications keeps one goroutine for each proposal that is due or stored, until ctx ends.
 func (s *Server) runPublications(ctx context.Context) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	var running, stored sync.Map
+	var running, stored sync.Map // running has the context.CancelFunc of each goroutine.
+	isStored := func(id string) bool { _, isStored := stored.Load(id); return isStored }
 	progress := make(chan struct{}, 1)
 	for ctx.Err() == nil {
 		s.mutex.Lock()
 		changed := s.changed
 		s.mutex.Unlock()
-		for _, id := range s.listDuePublications(func(id string) bool { _, isStored := stored.Load(id); return isStored }) {
-			if _, isRunning := running.LoadOrStore(id, true); isRunning {
+		dueIDs := s.listDuePublications(isStored)
+		for id, cancel := range running.Range {
+			if !isStored(id.(string)) && !slices.Contains(dueIDs, id.(string)) { // It now follows another proposal, such as its cancellation.
+				cancel.(context.CancelFunc)()
+			}
+		}
+		for _, id := range dueIDs {
+			publicationCtx, cancel := context.WithCancel(ctx)
+			if _, isRunning := running.LoadOrStore(id, cancel); isRunning {
+				cancel()
 				continue
 			}
 			goroutines.Go(func() {
+				defer wait.Notify(progress)
 				defer running.Delete(id)
 				defer stored.Delete(id)
-				s.completePublication(ctx, id, func() {
+				defer cancel()
+				s.completePublication(publicationCtx, id, func() {
 					stored.Store(id, true)
 					wait.Notify(progress)
 				})
@@ -54,25 +66,47 @@ func (s *Server) runPublications(ctx context.Context) {
 }
 
 // listDuePublications returns the publishing proposals that the peer has not stored, except those that follow another
-// one with a common subject. A station skips an order that a later command has overtaken.
+// one in a common subject.
 func (s *Server) listDuePublications(isStored func(id string) bool) (ids []string) {
 	s.proposals.mutex.Lock()
 	defer s.proposals.mutex.Unlock()
 	proposals := s.proposals.listProposals(func(proposal Proposal) bool { return proposal.State == StatePublishing && !isStored(proposal.ID) })
-	slices.SortFunc(proposals, func(a, b Proposal) int {
-		return cmp.Or(a.Orders[0].IssuedAt.Compare(b.Orders[0].IssuedAt.Time), cmp.Compare(a.Orders[0].Version, b.Orders[0].Version))
-	})
-	hasEarlierProposal := map[string]bool{}
+	slices.Reverse(proposals)
+	firstIDs := map[string]string{}
+	for _, proposal := range proposals {
+		for subject := range s.proposals.versions[proposal.ID] {
+			if firstID, isFound := firstIDs[subject]; !isFound || s.proposals.precedes(proposal.ID, firstID, subject) {
+				firstIDs[subject] = proposal.ID
+			}
+		}
+	}
 	for _, proposal := range proposals {
 		isDue := true
 		for subject := range s.proposals.versions[proposal.ID] {
-			isDue, hasEarlierProposal[subject] = isDue && !hasEarlierProposal[subject], true
+			isDue = isDue && firstIDs[subject] == proposal.ID
 		}
 		if isDue {
 			ids = append(ids, proposal.ID)
 		}
 	}
+	if len(ids) == 0 && len(proposals) > 0 { // Batches can precede each other in different subjects.
+		return []string{proposals[0].ID}
+	}
 	return ids
+}
+
+// precedes reports whether the orders of subject in proposal id are published before those in otherID. The highest
+// setpoint or tombstone goes first, so that no station acts on what it supersedes. Commands follow by ascending
+// version, since a station skips one that a later command has overtaken.
+func (t *proposalTable) precedes(id, otherID, subject string) bool {
+	hasCommand, version, otherVersion := t.commandSubjects[id][subject], t.versions[id][subject], t.versions[otherID][subject]
+	switch {
+	case hasCommand != t.commandSubjects[otherID][subject]:
+		return !hasCommand
+	case hasCommand:
+		return version < otherVersion
+	}
+	return version > otherVersion
 }
 
 // completePublication repeats until the proposal is published or has failed. The orders have IDs that exclude
@@ -136,7 +170,9 @@ func (s *Server) storeOrders(ctx context.Context, files []*record.File, deadline
 	if err != nil {
 		return err
 	} else if !slices.Contains(isDelivered, true) && time.Now().After(deadline) {
-		return client.NewError(client.CodeRefused, "the peer or the console was down until after the deadline, so nothing was published")
+		// A peer relays an order that it cannot store, and another console can have published the same signatures.
+		return client.NewError(client.CodeRefused, "the console's peer had not stored it by the deadline, so this console no longer tries; "+
+			"stations may have got it all the same, so check 'quorumcast coverage' or the equipment before you draft it again")
 	}
 	indexesBySubject, refusals := map[string][]int{}, make([]error, len(files))
 	for index, file := range files {
@@ -146,9 +182,16 @@ func (s *Server) storeOrders(ctx context.Context, files []*record.File, deadline
 	}
 	sequences := slices.SortedFunc(maps.Values(indexesBySubject), slices.Compare)
 	if err := parallel.ForEachWith(peerRequestCount, len(sequences), func(sequenceIndex int) error {
-		for _, index := range sequences[sequenceIndex] { // As in 'publish', a refused order does not stop the others.
-			if _, refusals[index] = s.peer.Publish(ctx, files[index].Armor()); errors.Is(refusals[index], client.ErrUnavailable) || ctx.Err() != nil {
-				return cmp.Or(refusals[index], ctx.Err())
+		var unpublished []*record.File
+		for _, index := range sequences[sequenceIndex] {
+			if refusals[index] = drafting.CheckDependencies(files[index], unpublished); refusals[index] == nil {
+				var err error
+				if refusals[index], err = s.storeOrder(ctx, files[index]); err != nil {
+					return err
+				}
+			}
+			if refusals[index] != nil {
+				unpublished = append(unpublished, files[index])
 			}
 		}
 		return nil
@@ -159,6 +202,28 @@ func (s *Server) storeOrders(ctx context.Context, files []*record.File, deadline
 		return client.NewError(client.CodeRefused, "the peer has published %d of %d orders: %v", len(files)-len(refusals), len(files), refusals[0])
 	}
 	return nil
+}
+
+// storeOrder returns either the peer's final refusal, or an error after which a repetition can succeed.
+func (s *Server) storeOrder(ctx context.Context, order *record.File) (refusal, err error) {
+	_, refusal = s.peer.Publish(ctx, order.Armor())
+	if refusal == nil || errors.Is(refusal, client.ErrUnavailable) || ctx.Err() != nil {
+		return nil, cmp.Or(refusal, ctx.Err())
+	}
+	status, err := s.peer.GetStatus(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read the peer's status after a refusal: %v", err) //nolint:errorlint // Its code must not pass for the refusal's.
+	}
+	now := time.Now()
+	if !status.Evidence.LatestTime.IsZero() {
+		now = status.Evidence.LatestTime.Time
+	}
+	if order.IssuedAt() > now.UnixMilli() {
+		return nil, fmt.Errorf("order %.12s is dated %s, and is published once that time is near", order.ID(), client.NewTimestamp(order.IssuedAt()))
+	} else if status.Generation < order.Generation() {
+		return nil, fmt.Errorf("the peer has generation %d, and order %.12s needs %d", status.Generation, order.ID(), order.Generation())
+	}
+	return refusal, nil
 }
 
 // confirmOrders returns an error as storeOrders does. The warnings say why stations will not act on some of the orders.

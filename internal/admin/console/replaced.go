@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// maxTextSize is the length to which OrderSummary.Text is cut.
+	// maxTextSize is the length to which OrderSummary.Text is cut in lists.
 	maxTextSize = 256
 	// maxReplacedRecordSize bounds the signed records of one answer, in bytes.
 	maxReplacedRecordSize = 16 << 20
@@ -80,18 +80,30 @@ func listScopes(document *record.Document) []OrderScope {
 
 // replacedOrders describes the orders in force for a list of scopes. The zero value has none.
 type replacedOrders struct {
+	// drafts has the learned version of each scope.
+	drafts       []drafting.Draft
 	heads        map[string][]*inforce.Order
 	replacements []drafting.Replacement
 }
 
 func (s *Server) findReplacedOrders(ctx context.Context, scopes []OrderScope) (replaced replacedOrders, err error) {
-	drafts := slicesx.Map(scopes, func(scope OrderScope) drafting.Draft {
+	replaced.drafts = slicesx.Map(scopes, func(scope OrderScope) drafting.Draft {
 		return drafting.Draft{Subject: scope.Subject, Targets: scope.TargetGroups}
 	})
-	if replaced.heads, err = s.readHeads(ctx, drafts); err == nil {
-		replaced.replacements, _ = drafting.LearnVersions(s.chain.Load(), drafts, replaced.heads, s.options.GetRoster()) // The peer has verified them.
+	if replaced.heads, err = s.readHeads(ctx, replaced.drafts); err == nil {
+		replaced.replacements, _ = drafting.LearnVersions(s.chain.Load(), replaced.drafts, replaced.heads, s.options.GetRoster()) // The peer has verified them.
 	}
 	return replaced, err
+}
+
+// getHighestVersions returns the highest version that the drafts of each subject have learned.
+func (r replacedOrders) getHighestVersions() map[string]int64 {
+	versions := map[string]int64{}
+	for _, draft := range r.drafts {
+		subject := drafting.NormalizeSubject(draft.Subject)
+		versions[subject] = max(versions[subject], draft.HighestVersion)
+	}
+	return versions
 }
 
 func (r replacedOrders) getOrders(scopeIndex int) []*inforce.Order {
@@ -143,18 +155,26 @@ func (s *Server) getKnownOrders(request *http.Request, body KnownOrdersRequest) 
 	for _, heads := range replaced.heads {
 		highest = append(highest, heads[0])
 	}
-	_, warnings := drafting.QueryPeer(request.Context(), s.peer)
+	clockOffset, warnings := drafting.QueryPeer(request.Context(), s.peer)
+	(&drafter{Server: s, clockOffset: clockOffset}).outrankProposals(replaced.drafts)
+	known.Versions = replaced.getHighestVersions()
 	if known.Records, err = s.readRecords(request.Context(), append(highest, replaced.listOrders()...)); err != nil {
-		warnings = append(warnings, "an order in force is missing, and may outrank the draft: "+err.Error())
+		warnings = append(warnings, "the record of an order in force is missing, so the draft replaces more than is shown: "+err.Error())
 	}
 	known.Warnings = append([]string{}, warnings...)
 	return known, nil
 }
 
+// cutText returns the whole characters among the first maxTextSize bytes of text.
+func cutText(text string) string {
+	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), maxTextSize)], ""))
+}
+
+// summarizeOrder has the whole text.
 func summarizeOrder(order *inforce.Order) OrderSummary {
 	summary := OrderSummary{ID: order.Rank.ID.String(), PayloadSize: len(order.Payload), Targets: []string{}, OneShot: order.IsOneShot, Tombstone: order.IsTombstone}
 	if text := system.SummarizePayload(order.Subject, order.Payload); utf8.Valid(text) {
-		summary.Text = strings.ToValidUTF8(string(text[:min(len(text), maxTextSize)]), "")
+		summary.Text = string(text)
 	}
 	for _, target := range order.Targets {
 		kind, name := record.DescribeTarget(target)
@@ -172,8 +192,13 @@ func (s *Server) describeOrders(document *record.Document, replaced replacedOrde
 		}
 		for _, other := range replaced.getOrders(index) {
 			if other.Rank != order.Rank {
-				orders[index].Replaces = append(orders[index].Replaces, summarizeOrder(other))
+				summary := summarizeOrder(other)
+				summary.Text = cutText(summary.Text)
+				orders[index].Replaces = append(orders[index].Replaces, summary)
 			}
+		}
+		if replaced.replacements != nil {
+			orders[index].UnlistedReplacedCount = replaced.replacements[index].Count - len(replaced.getOrders(index))
 		}
 	}
 	return orders

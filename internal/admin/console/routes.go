@@ -19,6 +19,8 @@ import (
 const contentPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src 'self' data:; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
+const eventStreamType = "text/event-stream"
+
 // Role is what a caller may do. Each includes the ones before it.
 type Role string
 
@@ -75,7 +77,7 @@ func (s *Server) addRoutes() {
 	HandleJSON(s, Route{Pattern: "POST /v1/proposals/{id}/withdrawal", Role: RoleOperator, Summary: "Close an open proposal"}, s.withdrawProposal)
 	HandleJSON(s, Route{Pattern: "POST /v1/proposals/{id}/rejection", Role: RoleAdministrator, Summary: "Refuse to sign"}, s.rejectProposal)
 	s.Handle(Route{
-		Pattern: "GET /v1/events", Role: RoleViewer, Response: Event{}, MediaType: "text/event-stream",
+		Pattern: "GET /v1/events", Role: RoleViewer, Response: Event{}, MediaType: eventStreamType,
 		Summary: "Follow the events; the schema is that of each data line",
 		Query: map[string]string{
 			"after": "the cursor of the last event received, or now; by default the stream starts with the oldest event",
@@ -123,14 +125,18 @@ func (s *Server) Handle(route Route, handler http.HandlerFunc) {
 		if err == nil && !caller.Role.includes(route.Role) {
 			err = client.NewError(CodeForbidden, "%s has the role %s, and this request needs %s", caller.Name, caller.Role, route.Role)
 		}
+		limited := caller
+		if route.MediaType == eventStreamType { // Streams stay open, so they have a limit of their own.
+			limited.Name += " (event streams)"
+		}
 		if err = cmp.Or(err, httpjson.CheckQuery(request.URL.RawQuery, parameters)); err == nil {
-			err = s.limiter.admitRequest(caller)
+			err = s.limiter.admitRequest(limited)
 		}
 		if err != nil {
 			WriteError(writer, err)
 			return
 		}
-		defer s.limiter.finishRequest(caller)
+		defer s.limiter.finishRequest(limited)
 		request.Body = http.MaxBytesReader(writer, request.Body, cmp.Or(route.MaxBodySize, maxSmallBodySize))
 		handler(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
 	})

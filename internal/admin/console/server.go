@@ -39,6 +39,8 @@ const (
 	peerTimeout = 10 * time.Second
 	// peerRequestCount bounds the concurrent requests to the peer for one batch. Concurrent orders share a sync.
 	peerRequestCount = 16
+	// chainKey has the armored chain that the console last used.
+	chainKey = "chain"
 )
 
 // Options configures Open.
@@ -94,7 +96,7 @@ func Open(ctx context.Context, options Options) (_ *Server, err error) {
 	if s.eventLog, err = openEventLog(options.StateDirectory); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(s.loadProposals(), s.prepareOrderCursor(ctx), s.prepareWebhook(), s.listen()); err != nil {
+	if err := cmp.Or(s.loadChain(), s.loadProposals(), s.prepareOrderCursor(ctx), s.prepareWebhook(), s.listen()); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.addRoutes()
@@ -158,6 +160,10 @@ func (s *Server) Serve(ctx context.Context) (err error) {
 		err = errors.Join(err, s.Close())
 	}()
 	jobs.Go(func() { s.repeatJob(ctx, "read the peer's chain", s.refreshChain) })
+	jobs.Go(func() { s.repeatJob(ctx, "save the chain", s.saveChain) })
+	jobs.Go(func() {
+		s.repeatJob(ctx, "check the database", func(context.Context) error { return s.checkDatabaseFile() })
+	})
 	jobs.Go(func() { s.repeatJob(ctx, "close overdue proposals", s.closeOverdueProposals) })
 	jobs.Go(func() { s.repeatJob(ctx, orderJob, s.followOrders) })
 	jobs.Go(func() { s.runPublications(ctx) })
@@ -206,6 +212,7 @@ func (s *Server) SetProblem(job string, err error) {
 }
 
 // refreshChain keeps the previous chain after a failure, so that signing goes on while the peer restarts.
+// It also keeps it if the peer has only a prefix of it, as after the loss of its store. A pin never shortens a chain.
 func (s *Server) refreshChain(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
@@ -215,10 +222,32 @@ func (s *Server) refreshChain(ctx context.Context) error {
 		return err
 	}
 	chain, err := record.ParseChain(text)
-	if err == nil {
+	if err == nil && (previous == nil || !previous.Contains(chain.Generation(), chain.HeadHash())) {
 		s.chain.CompareAndSwap(previous, chain) // A concurrent call may have stored a later one.
 	}
 	return err
+}
+
+// loadChain takes the saved chain if it extends the peer's. It requires refreshChain.
+func (s *Server) loadChain() error {
+	text := s.LoadState(chainKey)
+	if text == nil {
+		return nil
+	}
+	saved, err := record.ParseChain(text)
+	if err != nil {
+		return fmt.Errorf("%s: the saved chain: %w; %s", s.database.Path(), err, damageAdvice)
+	} else if held := s.chain.Load(); saved.Contains(held.Generation(), held.HeadHash()) {
+		s.chain.Store(saved)
+	}
+	return nil
+}
+
+func (s *Server) saveChain(context.Context) error {
+	if text := s.chain.Load().Armor(); !slices.Equal(text, s.LoadState(chainKey)) {
+		return s.EmitWithState(chainKey, text)
+	}
+	return nil
 }
 
 func (s *Server) getInformation(request *http.Request, _ struct{}) (Information, error) {

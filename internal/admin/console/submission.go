@@ -131,6 +131,10 @@ func (s *Server) createProposal(ctx context.Context, document *record.Document, 
 	}
 	c.Warnings = append([]string{}, append(warnings, s.listWarnings(document, replaced)...)...)
 	c.Orders = slices.Clone(s.describeOrders(document, replaced)[:min(c.OrderCount, maxListedOrderCount)])
+	for index := range c.Orders {
+		c.Orders[index].Text = cutText(c.Orders[index].Text)
+	}
+	c.knownVersions = replaced.getHighestVersions()
 	return s.insertProposal(c)
 }
 
@@ -147,13 +151,30 @@ func (s *Server) insertProposal(c *change) error {
 			return client.NewError(CodeConflict, "order %.12s is already in proposal %.12s", file.ID(), otherID)
 		}
 	}
+	if err := s.applyEarlyWithdrawal(c); err != nil {
+		return err
+	} else if c.State == StateWithdrawn {
+		return s.saveChanges(c)
+	}
 	changes := []*change{c}
 	for _, conflict := range s.proposals.listConflicts(c.document) {
 		other := &change{Proposal: s.proposals.byID[conflict.proposalID], kind: "updated", summary: formatConflict(c.ID, conflict.subject)}
 		c.Warnings, other.Warnings = append(c.Warnings, formatConflict(other.ID, conflict.subject)), append(slices.Clip(other.Warnings), other.summary)
+		if s.proposals.versions[other.ID][conflict.subject] >= getHighestVersion(c.document, conflict.subject) {
+			c.Warnings = append(c.Warnings, fmt.Sprintf("it does not rank above the earlier proposal %.12s; withdraw that one, or draft this one again", other.ID))
+		}
 		changes = append(changes, other)
 	}
 	return s.saveChanges(changes...)
+}
+
+func getHighestVersion(document *record.Document, subject string) (version int64) {
+	for _, file := range document.Files() {
+		if file.Header().Subject == subject {
+			version = max(version, file.Header().GetVersion())
+		}
+	}
+	return version
 }
 
 // conflict is an active proposal with a subject that another document has too.

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
@@ -24,6 +25,8 @@ import (
 const (
 	tokenDirectoryName = "tokens"
 	tokenFileSuffix    = ".json"
+	// revokedFileSuffix follows the name of a revoked token's file. That file stays, and outweighs a restored copy of the token.
+	revokedFileSuffix  = ".revoked"
 	maxTokenFileSize   = 1024
 	stateDirectoryMode = 0o700
 	stateFileMode      = 0o600
@@ -40,7 +43,11 @@ func getTokenPath(stateDirectory, secret string) string {
 	return filepath.Join(stateDirectory, tokenDirectoryName, fmt.Sprintf("%x%s", sha256.Sum256([]byte(secret)), tokenFileSuffix))
 }
 
+// readToken returns fs.ErrNotExist for a revoked token.
 func readToken(path string) (Token, error) {
+	if _, err := os.Lstat(path + revokedFileSuffix); !errors.Is(err, fs.ErrNotExist) {
+		return Token{}, cmp.Or(err, fs.ErrNotExist)
+	}
 	return safefile.Parse(path, maxTokenFileSize, func(content []byte) (token Token, err error) {
 		err, token.path = json.Unmarshal(content, &token), path
 		return token, err
@@ -80,15 +87,16 @@ func ListTokens(stateDirectory string) (tokens []Token, err error) {
 	}
 	for _, entry := range entries {
 		if strings.HasSuffix(entry.Name(), tokenFileSuffix) {
-			token, readErr := readToken(filepath.Join(directory, entry.Name()))
-			tokens, err = append(tokens, token), errors.Join(err, readErr)
+			if token, readErr := readToken(filepath.Join(directory, entry.Name())); !errors.Is(readErr, fs.ErrNotExist) {
+				tokens, err = append(tokens, token), errors.Join(err, readErr)
+			}
 		}
 	}
 	slices.SortFunc(tokens, func(a, b Token) int { return strings.Compare(a.Name, b.Name) })
 	return tokens, err
 }
 
-// RevokeToken durably deletes the token of name, also if other tokens are unreadable.
+// RevokeToken durably revokes the token of name, also if other tokens are unreadable.
 func RevokeToken(stateDirectory, name string) error {
 	tokens, err := ListTokens(stateDirectory)
 	tokens = slices.DeleteFunc(tokens, func(token Token) bool { return token.Name != name || token.path == "" })
@@ -96,7 +104,7 @@ func RevokeToken(stateDirectory, name string) error {
 		return errors.Join(fmt.Errorf("no token has the name %q; see 'quorumcast console token list'", name), err)
 	}
 	for _, token := range tokens {
-		if err := os.Remove(token.path); err != nil {
+		if err := os.Rename(token.path, token.path+revokedFileSuffix); err != nil {
 			return err
 		}
 	}

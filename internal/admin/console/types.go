@@ -59,7 +59,7 @@ type Draft struct {
 // OrderSummary has the fields that identify an order for a person.
 type OrderSummary struct {
 	ID          string   `json:"id"`
-	Text        string   `json:"text" jsonschema:"up to 256 bytes of the payload; empty unless it is UTF-8"`
+	Text        string   `json:"text" jsonschema:"the payload, if it is UTF-8; lists, events and replaced orders have its first 256 bytes"`
 	PayloadSize int      `json:"payload_size"`
 	Targets     []string `json:"targets" jsonschema:"such as 'group north'; empty for every device"`
 	OneShot     bool     `json:"one_shot"`
@@ -75,6 +75,8 @@ type Order struct {
 	Version      int64            `json:"version"`
 	StationCount int              `json:"station_count" jsonschema:"by the console's roster"`
 	Replaces     []OrderSummary   `json:"replaces,omitempty" jsonschema:"up to 3 orders in force that may share a station with it"`
+	// UnlistedReplacedCount is the number of further orders that Replaces omits.
+	UnlistedReplacedCount int `json:"unlisted_replaced_count,omitempty" jsonschema:"the further orders that replaces omits"`
 }
 
 // ProposalRequest creates a proposal, or adds the signatures in Record to the existing one.
@@ -84,7 +86,13 @@ type ProposalRequest struct {
 	Deadline client.Timestamp `json:"deadline,omitzero" jsonschema:"for the signatures; by default in an hour, and at the latest when an order expires"`
 }
 
-// ReasonRequest is the body of a rejection or a withdrawal.
+// WithdrawalRequest is the body of a withdrawal.
+type WithdrawalRequest struct {
+	Reason           string `json:"reason,omitempty"`
+	IsKnownElsewhere bool   `json:"known_elsewhere,omitempty" jsonschema:"record the withdrawal although only other consoles have the proposal; needs the whole ID"`
+}
+
+// ReasonRequest is the body of a rejection.
 type ReasonRequest struct {
 	Reason string `json:"reason,omitempty"`
 }
@@ -159,6 +167,8 @@ type OrderScope struct {
 type KnownOrders struct {
 	Records  []string `json:"records" jsonschema:"the signed orders that the drafts replace, and the highest of each subject"`
 	Warnings []string `json:"warnings"`
+	// Versions also covers the active proposals, and orders whose records the peer lacks. No signature proves it.
+	Versions map[string]int64 `json:"versions" jsonschema:"the version of each subject that a draft must exceed, with open proposals"`
 }
 
 // Delivery is the data of the event order.delivered.

@@ -48,11 +48,14 @@ type Canceller struct {
 	MayLackOrders bool
 	// Now is a Unix time in milliseconds.
 	Now int64
+	// Omissions is set by CancelOrders. It has an ErrSuperseded for each order that needs no cancellation.
+	Omissions []error
 }
 
 // CancelOrders returns the drafts that cancel orders, which need not be among the known ones. None repeats one of orders.
-// Those of one subject are adjacent, by ascending rank.
+// Those of one subject are adjacent, by ascending rank. It returns ErrSuperseded only if that holds for all of orders.
 func (c *Canceller) CancelOrders(orders []*inforce.Order) (cancellations []Cancellation, err error) {
+	c.Omissions = nil
 	var subjects []string
 	bySubject := map[string][]*inforce.Order{}
 	for _, order := range orders {
@@ -67,6 +70,9 @@ func (c *Canceller) CancelOrders(orders []*inforce.Order) (cancellations []Cance
 			return nil, err
 		}
 		cancellations = append(cancellations, drafted...)
+	}
+	if len(cancellations) == 0 && len(c.Omissions) > 0 {
+		return nil, c.Omissions[0]
 	}
 	return cancellations, nil
 }
@@ -83,10 +89,12 @@ func (c *Canceller) cancelSubjectOrders(orders []*inforce.Order) ([]Cancellation
 		}
 	}
 	others := slices.DeleteFunc(slices.Clone(c.Known[orders[0].Subject]), func(other *inforce.Order) bool { return isCancelled[other.Rank.ID] })
-	cancellations := make([]Cancellation, len(orders))
-	for index, order := range orders {
-		if successor := inforce.FindSuccessor(order, others, c.Fleet); successor != nil && !c.ForcesTombstone {
-			return nil, fmt.Errorf("order %s is not cancelled: %w by order %s", order.Rank.ID, ErrSuperseded, successor.Rank.ID)
+	var cancellations []Cancellation
+	var cancelled []*inforce.Order
+	for _, order := range orders {
+		if successor := c.findCertainSuccessor(order, others); successor != nil && !c.ForcesTombstone {
+			c.Omissions = append(c.Omissions, fmt.Errorf("order %s is not cancelled: %w by order %s", order.Rank.ID, ErrSuperseded, successor.Rank.ID))
+			continue
 		}
 		_, previous := c.findAdjacentOrders(order, others)
 		cancellation := Cancellation{
@@ -98,10 +106,53 @@ func (c *Canceller) cancelSubjectOrders(orders []*inforce.Order) ([]Cancellation
 			cancellation.draft.Payload, cancellation.draft.Expiry = previous.Payload, Expiry{Deadline: previous.ExpiresAt}
 			cancellation.draft.Compresses = order.IsCompressed // Every station that can read the order can read its cancellation.
 		}
-		cancellations[index] = cancellation
+		cancellations, cancelled = append(cancellations, cancellation), append(cancelled, order)
 	}
 	cancellations = mergeCancellations(cancellations)
-	return cancellations, c.assignRanks(cancellations, orders, others)
+	return cancellations, c.assignRanks(cancellations, cancelled, others)
+}
+
+// findCertainSuccessor is inforce.FindSuccessor, but returns nil unless every consumer that obeys order obeys a higher one too.
+func (c *Canceller) findCertainSuccessor(order *inforce.Order, others []*inforce.Order) *inforce.Order {
+	successor := inforce.FindSuccessor(order, others, c.Fleet)
+	if successor == nil {
+		return nil
+	}
+	higher := slices.DeleteFunc(slices.Clone(others), func(other *inforce.Order) bool { return other.IsOneShot || !other.Rank.IsAbove(order.Rank) })
+	if c.findUncertainDevice(order.Targets, higher...) != nil {
+		return nil
+	}
+	return successor
+}
+
+// findUncertainDevice returns a certificate of a device in targets under which a consumer may obey none of orders, or nil.
+// The device may still use any former certificate, and a consumer may obey any one of its groups. It requires that
+// inforce.Audience.Includes accepts targets for orders.
+func (c *Canceller) findUncertainDevice(targets []string, orders ...*inforce.Order) *record.Certificate {
+	isNamed := map[string]bool{}
+	for _, order := range orders {
+		if len(order.Targets) == 0 {
+			return nil
+		}
+		for _, target := range order.Targets {
+			isNamed[target] = true
+		}
+	}
+	for _, target := range targets {
+		if isNamed[target] {
+			continue
+		}
+		certificates := c.Fleet.ListFormerTargeted([]string{target})
+		for _, index := range c.Fleet.ListTargeted([]string{target}) {
+			certificates = append(certificates, c.Fleet.Devices()[index].GetEffectiveCertificate())
+		}
+		for _, certificate := range certificates {
+			if len(certificate.Groups) == 0 || slices.ContainsFunc(certificate.Groups, func(group string) bool { return !isNamed[group] }) {
+				return certificate
+			}
+		}
+	}
+	return nil
 }
 
 // findAdjacentOrders returns the nearest higher and lower elements of others that may share a station with order, or nil.
@@ -204,7 +255,8 @@ func (c *Canceller) findObstacle(cancelled, previous *inforce.Order, firstIssued
 	case cancelled.Predecessor != 0 && !slices.ContainsFunc(c.Known[cancelled.Subject], isPredecessor):
 		return fmt.Sprintf("the peer lacks order %016x, which the cancelled order replaced", cancelled.Predecessor)
 	case c.MayLackOrders:
-		return "the peer is not synchronized with every witness, so it may lack a correction of the previous order"
+		return "the peer is not synchronized with every witness, so it may lack a correction of the previous order; " +
+			"'quorumcast status' shows the witnesses"
 	case previous.IsOneShot:
 		return describe("is a one-shot command")
 	case previous.IsTombstone:
@@ -212,12 +264,18 @@ func (c *Canceller) findObstacle(cancelled, previous *inforce.Order, firstIssued
 	case previous.IsExpired:
 		return describe("has expired")
 	case !inforce.NewAudience(previous.Targets, c.Fleet).Includes(cancelled.Targets):
+		if c.Fleet == nil {
+			return describe("is not known to address every target without a roster; add --roster FILE")
+		}
 		return describe("is not known to address every target")
 	// Before the retention window a new peer gets only heads, so it lacks what the cancelled order had already replaced.
 	case previous.IssuedAt < c.Now-orderset.Retention.Milliseconds() && previous.DeliveredAt > firstIssuedAt:
 		return describe("is old and reached the peer late, so the peer may lack one in between")
 	}
-	if err := previous.Verify(c.Chain); err != nil {
+	if certificate := c.findUncertainDevice(cancelled.Targets, previous); certificate != nil {
+		return describe(fmt.Sprintf("may never have applied to device %q, which can have the groups %q, and a consumer that obeys only one; draft the intended setpoint",
+			certificate.Name, certificate.Groups))
+	} else if err := previous.Verify(c.Chain); err != nil {
 		return describe("cannot be verified: " + err.Error())
 	} else if previous.Unavailable != "" {
 		return describe("has a payload that is " + previous.Unavailable)

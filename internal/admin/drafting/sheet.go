@@ -179,6 +179,9 @@ func (p *SheetParser) parsePayload(text, path string) ([]byte, error) {
 	case text == "":
 		return nil, errors.New("payload is empty")
 	}
+	if err := sheet.CheckNumberSeparator(text); err != nil {
+		return nil, fmt.Errorf("payload %q: %w", text, err)
+	}
 	return []byte(text), nil
 }
 

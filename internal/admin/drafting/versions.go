@@ -2,6 +2,7 @@ package drafting
 
 import (
 	"slices"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
@@ -60,6 +61,16 @@ func LearnVersions(chain *record.Chain, drafts []Draft, known map[string][]*info
 		}
 	}
 	return replacements, warnings
+}
+
+// OutrankUnsignedVersion raises HighestVersion to version, for which no signature vouches. It returns false instead
+// if that is far ahead of both now and HighestVersion, since a false version could exhaust the subject's versions.
+func (d *Draft) OutrankUnsignedVersion(version int64, now time.Time) bool {
+	if version > max(d.HighestVersion, now.UnixMilli())+record.MaxClockSkew.Milliseconds() {
+		return false
+	}
+	d.HighestVersion = max(d.HighestVersion, version)
+	return true
 }
 
 // findReplacement takes the heads of one subject by descending rank.

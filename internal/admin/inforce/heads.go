@@ -149,14 +149,18 @@ func NewAudience(targets []string, fleet *roster.Roster) *Audience {
 	return audience
 }
 
-// MayOverlap reports whether an order for targets may address a station of the audience.
+// MayOverlap reports whether an order for targets may address a station of the audience, also by a former certificate that it still uses.
 func (a *Audience) MayOverlap(targets []string) bool {
 	// One subject can have an order for each of 60,000 devices, and their names decide without the roster.
 	if len(targets) > 0 && len(a.targets) > 0 && !a.union.hasGroup && !hasGroup(targets) {
 		return slices.ContainsFunc(targets, func(target string) bool { return slices.Contains(a.targets, target) })
 	}
-	_, mayHaveAny, _ := a.union.compareTargets(targets)
-	return mayHaveAny
+	if _, mayHaveAny, _ := a.union.compareTargets(targets); mayHaveAny || a.union.fleet == nil {
+		return mayHaveAny
+	}
+	return slices.ContainsFunc(a.union.fleet.ListFormerTargeted(targets), func(certificate *record.Certificate) bool {
+		return slices.ContainsFunc(certificate.ListTargets(), func(target string) bool { return a.union.targets[target] })
+	})
 }
 
 // Includes reports whether the audience has every station of an order for targets.

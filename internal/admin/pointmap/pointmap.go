@@ -168,6 +168,8 @@ func (m *Map) checkRecord(file *record.File, fleet *roster.Roster) error {
 	for _, p := range points {
 		if _, err := p.ParsePayload(file.Payload()); err != nil {
 			return fmt.Errorf("subject %q: %w (line %d of the map)", p.Subject, err, p.Line)
+		} else if err := sheet.CheckNumberSeparator(string(file.Payload())); err != nil { // A bridge still obeys such an order, once it is signed.
+			return fmt.Errorf("subject %q: the payload is %.40q: %w", p.Subject, file.Payload(), err)
 		}
 	}
 	return nil

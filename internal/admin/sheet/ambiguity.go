@@ -10,6 +10,17 @@ import (
 	"unicode"
 )
 
+// groupedPattern matches a number whose separator marks decimals in some countries, and thousands in others.
+var groupedPattern = regexp.MustCompile(`^[+-]?[1-9]\d{0,2}[.,]\d{3}$`)
+
+// CheckNumberSeparator refuses a number such as 1.200, with surrounding white space. It accepts any other text.
+func CheckNumberSeparator(text string) error {
+	if text = strings.TrimSpace(strings.TrimPrefix(text, "\ufeff")); !groupedPattern.MatchString(text) {
+		return nil
+	}
+	return fmt.Errorf("the separator is ambiguous; write %s, or %s0 for a fraction", strings.NewReplacer(",", "", ".", "").Replace(text), text)
+}
+
 // checkTitleLines refuses a data row above the header, as in a sheet that was sorted together with its header.
 func (s *Sheet) checkTitleLines() error {
 	for index, line := range s.table.titleLines {

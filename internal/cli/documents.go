@@ -79,7 +79,7 @@ func checkReplaceable(item recordItem) error {
 func checkSignaturesKept(document documentFile) error {
 	existing, err := readDocument(document.path)
 	if err != nil {
-		return nil // The file holds no record that could be published.
+		return nil //nolint:nilerr // The file holds no record that could be published.
 	}
 	isKept := map[record.Hash]bool{}
 	for _, file := range document.Files() {

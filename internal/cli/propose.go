@@ -178,12 +178,13 @@ func (o *proposeOptions) withdrawProposal(command *cobra.Command, clients []*con
 	}
 	request.IsKnownElsewhere = true
 	for result := range callConsoles[console.Proposal](command.Context(), lackingClients, "/v1/proposals/"+id+"/withdrawal", request) {
-		if result.err != nil {
+		switch {
+		case result.err != nil:
 			failures = append(failures, fmt.Errorf("the withdrawal is not recorded at a console that lacked the proposal, "+
 				"so signers can still publish it there; propose its cancellation: %w", result.err))
-		} else if o.isJSON {
+		case o.isJSON:
 			o.printProposal(command.OutOrStdout(), result.url, result.response)
-		} else {
+		default:
 			fmt.Fprintf(command.OutOrStdout(), "%s: proposal %.12s is withdrawn; this console had lacked it\n", result.url, id)
 		}
 	}

@@ -19,8 +19,18 @@ const examplesDirectory = "../../examples"
 
 // startConsumer runs "quorumcast consumer MODE" at the first peer.
 func (c *cluster) startConsumer(mode string, arguments ...string) *process {
-	common := []string{"consumer", mode, "--data", c.Peers[0].Directory, "--name", "test"}
-	return startProcess(c.t, exec.Command(executable, slices.Concat(common, arguments)...))
+	arguments = addDefaultFlags(arguments, "--data", c.Peers[0].Directory, "--name", "test")
+	return startProcess(c.t, exec.Command(executable, slices.Concat([]string{"consumer", mode}, arguments)...))
+}
+
+// addDefaultFlags prepends each pair of a flag and its value in defaults, unless arguments has that flag.
+func addDefaultFlags(arguments []string, defaults ...string) []string {
+	for pair := range slices.Chunk(defaults, 2) {
+		if !slices.ContainsFunc(arguments, func(argument string) bool { return argument == pair[0] || strings.HasPrefix(argument, pair[0]+"=") }) {
+			arguments = slices.Concat(pair, arguments)
+		}
+	}
+	return arguments
 }
 
 // waitForResults waits until the first peer's only consumer has read everything.

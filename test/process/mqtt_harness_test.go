@@ -177,7 +177,7 @@ func (b *broker) waitForRetainedMessages(expected ...string) {
 }
 
 func (c *cluster) startBridge(b *broker, arguments ...string) *process {
-	return c.startConsumer("mqtt", append([]string{"--broker", "mqtt://127.0.0.1:" + b.port, "--retry-delay", "50ms"}, arguments...)...)
+	return c.startConsumer("mqtt", addDefaultFlags(arguments, "--broker", "mqtt://127.0.0.1:"+b.port, "--retry-delay", "50ms")...)
 }
 
 func (c *cluster) startRawBridge(b *broker, arguments ...string) *process {

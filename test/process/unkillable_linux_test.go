@@ -37,8 +37,8 @@ func (f unkillableFixture) startBridge(arguments ...string) *process {
 case $payload in hang | leave) setpriv --reuid=65534 cat <"$0" >/dev/null 2>&1 & ;; fail) exit 1 ;; esac
 [ "$payload" = leave ] || wait`
 	return startProcess(f.t, exec.Command("setpriv", slices.Concat(
-		[]string{"--bounding-set=-kill", "--inh-caps=-kill", executable, "consumer", "exec", "--data", f.Peers[0].Directory, "--name", "test", "--timeout", "5s"},
-		arguments, []string{"sh", "-c", script, f.lifetime.Name()})...))
+		[]string{"--bounding-set=-kill", "--inh-caps=-kill", executable, "consumer", "exec", "--data", f.Peers[0].Directory},
+		addDefaultFlags(arguments, "--name", "test", "--timeout", "5s"), []string{"sh", "-c", script, f.lifetime.Name()})...))
 }
 
 // requireOnlyValveBlocked requires bridge to serve another subject at once, and "valve" only once its unkillable process has ended.

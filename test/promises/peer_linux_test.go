@@ -99,8 +99,10 @@ func newSocketClient(directory string) *http.Client {
 func (p *peer) startProcess() {
 	logFile, err := os.OpenFile(p.getArtifactPath(".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	p.run.requireSuccess(err)
-	command := exec.Command(p.executable, "run", "--data", p.directory, "--listen", p.port.listenAddress.String())
-	command.Args = append(command.Args, p.cellFlags...)
+	command := exec.Command(p.executable, "run", "--data", p.directory)
+	if command.Args = append(command.Args, p.cellFlags...); p.cellFlags == nil { // Those have a --listen of their own.
+		command.Args = append(command.Args, "--listen", p.port.listenAddress.String())
+	}
 	if p.run.deployment != nil && slices.Contains(p.run.listWitnessCandidates(), p) {
 		command.Args = append(command.Args, "--tunnel-listen", p.port.listenAddress.String())
 	}

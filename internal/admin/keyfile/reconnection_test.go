@@ -22,11 +22,12 @@ func TestKeyConnectsToTheAgentAgainAfterATimeout(t *testing.T) {
 }
 
 func TestKeyConnectsToARestartedAgent(t *testing.T) {
-	path := generateKey(t, "")
-	addKeyToAgent(t, startAgent(t), path, "")
+	const passphrase = "correct"
+	path := generateKey(t, passphrase)
+	addKeyToAgent(t, startAgent(t), path, passphrase)
 	key := openKey(t, path+PublicSuffix)
 	requireNoError(t, key.Unlock(nil))
 	requireNoError(t, key.agent.socket.Close())
-	addKeyToAgent(t, startAgent(t), path, "")
+	addKeyToAgent(t, startAgent(t), path, passphrase)
 	checkSignatures(t, key, path)
 }

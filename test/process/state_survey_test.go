@@ -24,7 +24,7 @@ import (
 // requireState runs "state" at the first peer, and matches its output with each run of spaces as one.
 func (c *cluster) requireState(rosterPath, expectedPattern string, flags ...string) string {
 	c.t.Helper()
-	output := runProgram(c.t, executable, append([]string{"state", "--data", c.Peers[0].Directory, "--roster", rosterPath}, flags...)...)
+	output := runProgram(c.t, executable, append([]string{"state"}, addDefaultFlags(flags, "--data", c.Peers[0].Directory, "--roster", rosterPath)...)...)
 	if !regexp.MustCompile(expectedPattern).MatchString(regexp.MustCompile(` +`).ReplaceAllString(output, " ")) {
 		c.t.Errorf("state %q does not match %q:\n%s", flags, expectedPattern, output)
 	}

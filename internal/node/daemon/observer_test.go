@@ -95,6 +95,19 @@ func TestObserverRepeatsNoCommandAfterAWipeOrAsAnActuator(t *testing.T) {
 	station.requireNoOrder("logger")
 }
 
+func TestObserverReadsOnWhileARetryIsAlwaysDue(t *testing.T) {
+	t.Parallel()
+	p := enrollPeer(t, 1).start()
+	p.storeOrders(newOrder("intake/1", 0, []byte("refused")), newOrder("intake/2", 0, []byte("close")))
+	options := observerOptions
+	options.RetryDelaySeconds = 1e-6
+	observer := p.connectConsumer("logger", options)
+	failure := client.Acknowledgement{ID: p.requireNext(observer, "refused", 1).ID, Result: client.ResultFailed, Retry: true}
+	requireSuccess(t, observer.Acknowledge(t.Context(), failure))
+	p.applyNext(observer, "close", 1)
+	p.applyNext(observer, "refused", 2)
+}
+
 func TestObserverReadsOnBehindAnyNumberOfFailingOrders(t *testing.T) {
 	t.Parallel()
 	const failingCount = 300

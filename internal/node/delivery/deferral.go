@@ -24,7 +24,7 @@ type DeferredRange struct {
 	Attempt uint32 `json:"attempt,omitempty"`
 }
 
-// rotateWaitingEntries follows a search that has found no handout. waitingSequences has, in ascending order, the pending entries
+// rotateWaitingEntries follows a search that has found at most retries. waitingSequences has, in ascending order, the pending entries
 // that are held or await a retry. They take turns with the deferred ones, so that no number of them keeps a new entry from being read.
 func (r *observerRequest) rotateWaitingEntries(waitingSequences []uint64) {
 	isFull := len(r.Pending) >= maxPendingCount
@@ -68,7 +68,7 @@ func (r *observerRequest) readmitEntries() bool {
 	count := 0
 	for ; len(r.Deferred) > 0 && count < readmissionCount && len(r.Pending) < maxPendingCount; count++ {
 		first := &r.Deferred[0]
-		pending := PendingEntry{Sequence: first.First, Attempt: first.Attempt}
+		pending := PendingEntry{Sequence: first.First, Attempt: first.Attempt, isReadmitted: true}
 		if pending.Attempt > 0 {
 			pending.retryAt = r.now
 		}

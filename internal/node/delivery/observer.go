@@ -48,6 +48,8 @@ type PendingEntry struct {
 	IsOutstanding bool `json:"outstanding,omitempty"`
 	IsRunning     bool `json:"running,omitempty"`
 	retryAt       time.Duration
+	// isReadmitted means that the entry has had no attempt since its return from ObserverState.Deferred.
+	isReadmitted bool
 }
 
 // EncodeObserver returns the journal write of an observer.
@@ -164,33 +166,47 @@ func (r *observerRequest) takeNext(busySubjects []string, onDone func(*actuator.
 	evidence := r.core.GetEvidence(r.now)
 	r.applyFence(evidence.Fence)
 	if !evidence.IsStartAwaited {
-		var waitingSequences []uint64
-		for index := 0; index < len(r.Pending) || r.appendNextEntry(); index++ {
+		if index := r.selectEntry(busySubjects, &evidence); index >= 0 {
 			entry, _ := r.log.store.GetEntry(r.Pending[index].Sequence)
-			if r.Pending[index].IsRunning || slices.Contains(busySubjects, entry.Subject) {
-				busySubjects = append(busySubjects, entry.Subject)
-				continue
-			}
-			switch order := r.describeEntry(&entry); {
-			case r.isFinished(&r.Pending[index], &order, &evidence):
-				r.finishEntry(index, &entry, actuator.ResponseNone)
-				index--
-			case r.isHeld(&order) || entry.State == store.StateDamaged || r.awaitsFenceDate(&order, &evidence):
-				waitingSequences = append(waitingSequences, entry.Sequence)
-			case r.now < r.Pending[index].retryAt:
-				r.reviewAt, waitingSequences = min(r.reviewAt, r.Pending[index].retryAt), append(waitingSequences, entry.Sequence)
-			default:
-				r.startHandout(&r.Pending[index], &entry, &order, &evidence, onDone)
-				return r.now
-			}
+			r.startHandout(&r.Pending[index], &entry, new(r.describeEntry(&entry)), &evidence, onDone)
+			return r.now
 		}
-		r.rotateWaitingEntries(waitingSequences)
 	}
 	if r.isChanged {
 		r.save(func(error) {})
 	}
 	onDone(nil, nil)
 	return r.reviewAt
+}
+
+// selectEntry returns the index in Pending of the entry that is due, or -1. Retries go last, since they may always be due.
+func (r *observerRequest) selectEntry(busySubjects []string, evidence *decision.Evidence) int {
+	var waitingSequences []uint64
+	var retrySequence uint64
+	for index := 0; index < len(r.Pending) || r.appendNextEntry(); index++ {
+		pending := &r.Pending[index]
+		entry, _ := r.log.store.GetEntry(pending.Sequence)
+		if pending.IsRunning || slices.Contains(busySubjects, entry.Subject) {
+			busySubjects = append(busySubjects, entry.Subject)
+			continue
+		}
+		switch order := r.describeEntry(&entry); {
+		case r.isFinished(pending, &order, evidence):
+			r.finishEntry(index, &entry, actuator.ResponseNone)
+			index--
+			continue
+		case r.isHeld(&order) || entry.State == store.StateDamaged || r.awaitsFenceDate(&order, evidence):
+		case r.now < pending.retryAt:
+			r.reviewAt = min(r.reviewAt, pending.retryAt)
+		case pending.retryAt == 0 || pending.isReadmitted:
+			return index
+		case retrySequence == 0:
+			retrySequence = pending.Sequence
+		}
+		waitingSequences = append(waitingSequences, pending.Sequence)
+	}
+	r.rotateWaitingEntries(waitingSequences)
+	return r.findPending(retrySequence)
 }
 
 // applyFence ends the running attempts of a restored journal, whose results may have been lost with the disk.
@@ -274,6 +290,7 @@ func (r *observerRequest) startHandout(
 	pending *PendingEntry, entry *store.Entry, order *client.Order, evidence *decision.Evidence, onDone func(*actuator.Handout, error),
 ) {
 	previous := *pending
+	pending.isReadmitted = false
 	if pending.Attempt, pending.IsOutstanding, pending.retryAt = pending.Attempt+1, true, 0; order.Recovered && !evidence.Fence.IsFirst {
 		pending.Attempt = max(pending.Attempt, 2)
 	}

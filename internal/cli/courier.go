@@ -24,6 +24,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/wait"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -88,6 +89,7 @@ func packBundle(command *cobra.Command, options *stateOptions, _ []string) error
 			"'quorumcast doctor' says what to do\n", order.Rank.ID, order.Subject)
 	}
 	bundle.Device, bundle.PackedAt = options.deviceName, client.NewTimestamp(time.Now().UnixMilli())
+	bundle.Targets = slices.Compact(slices.Sorted(slices.Values(deviceTargets)))
 	content, err := bundle.Encode()
 	if err == nil {
 		err = createOutputFile(options.exportPath, content)
@@ -111,6 +113,12 @@ func listFormerTargets(devices *roster.Roster, name string) (targets []string) {
 	}
 	return targets
 }
+
+// A station applies a carried certificate at once, unless it is in the bounded wait of a start.
+const (
+	certificateTimeout      = 30 * time.Second
+	certificatePollInterval = 50 * time.Millisecond
+)
 
 // openedBundle is a bundle that is meant for peer. ownIDs has the orders for its targets, in ascending order.
 type openedBundle struct {
@@ -166,6 +174,9 @@ func applyBundle(command *cobra.Command, options *stateOptions, paths []string) 
 	}
 	bundle.files = courier.SortOrders(bundle.files, getFenceTime(&status))
 	addedCount, failures, err := bundle.storeOrders(ctx)
+	if err == nil && len(failures) == 0 && bundle.hasOwnSystemOrder {
+		err = bundle.completeJoin(ctx)
+	}
 	if err != nil {
 		return fmt.Errorf("%s is applied only in part: %w; apply it again", paths[0], err)
 	}
@@ -175,6 +186,36 @@ func applyBundle(command *cobra.Command, options *stateOptions, paths []string) 
 		failures = append(failures[:maxListedItemCount], fmt.Errorf("%d more are not stored", len(failures)-maxListedItemCount))
 	}
 	return errors.Join(append(failures, bundle.printResults(command))...)
+}
+
+// completeJoin ends the wait for the witnesses' heads that a certificate of the bundle has begun, if the bundle had the orders
+// of the new groups. It leaves the fence of a lost disk open, since only the courier may give up those orders.
+func (b *openedBundle) completeJoin(ctx context.Context) error {
+	var certificateIDs []string
+	for _, file := range b.files {
+		if header := file.Header(); header.Subject == record.CertificateSubject && header.Targets(b.targets) {
+			certificateIDs = append(certificateIDs, file.ID().String())
+		}
+	}
+	if len(certificateIDs) == 0 {
+		return nil
+	}
+	slices.Sort(certificateIDs)
+	certificateIDs = slices.Compact(certificateIDs)
+	isHeld := func(result client.OrderResult) bool { return result.State == client.ReceiptHeld }
+	for deadline := time.Now().Add(certificateTimeout); time.Now().Before(deadline); wait.Sleep(ctx, certificatePollInterval) {
+		if results, err := b.peer.ListOwnResults(ctx, certificateIDs); err != nil {
+			return err
+		} else if !slices.ContainsFunc(results, isHeld) {
+			break
+		}
+	}
+	status, err := b.peer.GetStatus(ctx)
+	isJoining := !status.SnapshotOpen && slices.Contains(status.Evidence.Awaited, string(client.HeldRecovery))
+	if err == nil && isJoining && b.CoversGroups(status.DeviceGroups) {
+		_, err = b.peer.CloseSnapshot(ctx)
+	}
+	return err
 }
 
 // getFenceTime returns the issue time before which a station runs no command. It is the maximum while the fence awaits its date.

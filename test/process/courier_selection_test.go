@@ -140,3 +140,30 @@ func TestBundleRunsNoSetpointBelowAFencedCommand(t *testing.T) {
 		t.Errorf("the consumer first got %s, expected the marker", actual)
 	}
 }
+
+func TestBundleMovesAStationToAnotherGroupWithoutRunningASupersededOrder(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	carrier, station, ctx := &courierCluster{cluster: c, operator: c.Peers[0], station: c.Peers[1]}, c.Peers[1], newContext(t, catchUpDeadline)
+	requireSuccess(t, station.WaitForStatus(ctx, func(status client.Status) bool { return status.Synchronized && len(status.Evidence.Awaited) == 0 }))
+	requireSuccess(t, station.Stop())
+	c.publishOrder(carrier.operator, c.Network.NewOrder("gate", credentials.Epoch, []byte("open")))
+	closing := record.Header{Subject: "gate", IssuedAt: credentials.Epoch + 1, TargetGroups: []string{"south"}}
+	c.publishOrder(carrier.operator, c.Network.SignOrder(closing, []byte("close")))
+	template := *station.Certificate
+	template.Groups = []string{"south"}
+	carrier.publishFor("station-2", record.Header{Subject: record.CertificateSubject, System: true}, c.Network.Enroll(template).Certificate.Encode())
+	bundle := carrier.writeFile(carrier.operator, "3 orders", "pack")
+	carrier.switchTo(station)
+	consumer, err := station.Client.OpenConsumer(ctx, "gate", client.ConsumerOptions{})
+	requireSuccess(t, err)
+	firstPayload := make(chan string, 1)
+	go func() {
+		delivery, err := consumer.Next(ctx)
+		firstPayload <- fmt.Sprintf("%s, error %v", delivery.Payload, err)
+	}()
+	carrier.runCourier(station, "3 of 3 orders new", "apply", bundle)
+	if actual := <-firstPayload; actual != "close, error <nil>" {
+		t.Errorf("the consumer first got %s, expected close", actual)
+	}
+}

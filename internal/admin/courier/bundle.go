@@ -27,10 +27,17 @@ type Bundle struct {
 	Format   string           `json:"format"`
 	PackedAt client.Timestamp `json:"packed_at"`
 	// Device is the name of the only station that may apply the bundle, or empty.
-	Device    string             `json:"device,omitempty"`
+	Device string `json:"device,omitempty"`
+	// Targets, with Device, are those whose orders the bundle has. Earlier releases state none.
+	Targets   []string           `json:"targets,omitempty"`
 	Authority client.ChainImport `json:"authority"`
 	// Orders has results of record.File.Encode.
 	Orders [][]byte `json:"orders"`
+}
+
+// CoversGroups reports whether the bundle has every order in force for a station with groups.
+func (b *Bundle) CoversGroups(groups []string) bool {
+	return b.Device == "" || !slices.ContainsFunc(groups, func(group string) bool { return !slices.Contains(b.Targets, group) })
 }
 
 // Encode returns the content of the bundle's file.

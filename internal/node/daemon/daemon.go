@@ -202,8 +202,7 @@ func (d *Daemon) openStore() (states map[string][]byte, err error) {
 	}
 	d.rebuildAbandonedState(states)
 	d.migrateStates(states)
-	d.loadKeptStates(states)
-	return states, nil
+	return states, d.loadKeptStates(states)
 }
 
 func formatStoreOwner(certificate *record.Certificate) string {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"marrowbasin.example/quorumcast/internal/protocol/system"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -72,4 +73,21 @@ func TestCancellationReturnsToARevisionBelowTheInstalledCertificate(t *testing.T
 	requireRevision(1, 1)
 	requireRevision(3, 3)
 	requireRevision(0, 0)
+}
+
+func TestWitnessKeysSurviveAReadErrorButNotADeletion(t *testing.T) {
+	directory, keys := Directory(t.TempDir()), []byte("keys")
+	if err := errors.Join(os.WriteFile(directory.WitnessesPath(), keys, publicFileMode), directory.RepairKeptState(witness.DirectoryStateName, keys),
+		os.Remove(directory.WitnessesPath())); err != nil {
+		t.Fatal(err)
+	}
+	if loaded, err := directory.LoadKeptState(witness.DirectoryStateName); loaded != nil || err != nil {
+		t.Errorf("content %q and error %v after a deletion, expected neither", loaded, err)
+	}
+	if err := os.Mkdir(directory.WitnessesPath(), 0o700); err != nil { // Reading it fails.
+		t.Fatal(err)
+	}
+	if loaded, err := directory.LoadKeptState(witness.DirectoryStateName); !bytes.Equal(loaded, keys) || err != nil {
+		t.Errorf("content %q and error %v, expected the copy", loaded, err)
+	}
 }

@@ -153,7 +153,7 @@ func (s *Source) convertStates() (writes []wire.JournalWrite) {
 	}
 	state := fence.State{
 		LogEpoch: logEpoch, Fence: decision.Fence{Time: decision.Undated, IsFirst: !hasLostState},
-		IsRecovering: isRecovering || hasLostState, NeedsCopy: isRecovering,
+		IsRecovering: isRecovering || hasLostState, NeedsCopy: isRecovering || !s.HoldsCounters(),
 	}
 	return append(writes, wire.JournalWrite{Key: fence.JournalKey, Value: state.Encode()})
 }
@@ -162,7 +162,7 @@ func (s *Source) convertStates() (writes []wire.JournalWrite) {
 func (s *Source) findWindowStart() int64 {
 	latest := int64(0)
 	for entry := range s.Log.Entries(0) {
-		latest = max(latest, entry.IssuedAt)
+		latest = max(latest, min(entry.IssuedAt, entry.DeliveredAt)) // A postdated order moves no window.
 	}
 	if latest <= orderset.Retention.Milliseconds() {
 		return decision.Undated

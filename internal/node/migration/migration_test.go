@@ -209,12 +209,24 @@ func TestOrdersFromBeforeTheWindowMayHaveRunOnAnEarlierLostDisk(t *testing.T) {
 	for epoch, expected := range map[uint64]int64{0: 0, 7: issuedAt - orderset.Retention.Milliseconds()} {
 		source := buildSource("1", fmt.Sprintf(`{"log_epoch":%d}`, epoch))
 		entries := source.Log.(memoryLog).entries
-		entries[0].IssuedAt = issuedAt
+		entries[0].IssuedAt, entries[0].DeliveredAt = issuedAt, issuedAt
 		source.Log, source.States[snapshotStateName] = memoryLog{entries, epoch}, encodeSnapshot(epoch, 3)
 		converted := actuator.Snapshot{Name: "gate", Options: delivery.ConvertOptions(client.ConsumerOptions{})}
 		definition := converted.EncodeWithHistory(actuator.History{UnrecordedBefore: expected})[0]
 		if string(source.ReadJournal()[definition.Key]) != string(definition.Value) {
 			t.Errorf("epoch %d: the definition is %s, expected %s", epoch, source.ReadJournal()[definition.Key], definition.Value)
+		}
+	}
+}
+
+func TestOnlyAPeerThatHasServedAsAWitnessNeedsNoCopyOfTheHeads(t *testing.T) {
+	for _, hasServed := range []bool{false, true} {
+		source := buildSource("1", `{}`)
+		if hasServed {
+			source.States[countersStatePrefix+"0"] = []byte{1}
+		}
+		if state, err := fence.DecodeState(source.ReadJournal()[fence.JournalKey]); err != nil || state.NeedsCopy == hasServed {
+			t.Errorf("with counters %t: state %+v and error %v", hasServed, state, err)
 		}
 	}
 }

@@ -21,9 +21,10 @@ const (
 	TypeRevocation
 	TypeSupplement
 	TypeCertificate
+	TypeEnrollment
 )
 
-var typeNames = [...]string{"", "genesis", "rotation", "order", "revocation", "supplement", "certificate"}
+var typeNames = [...]string{"", "genesis", "rotation", "order", "revocation", "supplement", "certificate", "enrollment"}
 
 // String returns the type's name in lower case.
 func (t Type) String() string {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/admin/ceremony"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/slicesx"
@@ -63,8 +65,8 @@ type amendmentDescription struct {
 	Reason         string             `json:"reason"`
 	RevokedDevices []record.DeviceKey `json:"revoked_devices,omitempty"`
 	AdoptedOrders  []record.OrderID   `json:"adopted_orders,omitempty"`
-	// deviceNames labels revoked keys from a local roster.
-	deviceNames map[record.DeviceKey]string
+	// deviceLabels is the text for each of RevokedDevices.
+	deviceLabels []string
 }
 
 type signatureDescription struct {
@@ -125,9 +127,12 @@ func describeRecord(chain *record.Chain, file *record.File, now time.Time) (*rec
 	} else if amendment := file.Amendment(); amendment != nil {
 		extensions, description.amendmentDescription = amendment.Extensions, &amendmentDescription{
 			Reason: amendment.Reason, RevokedDevices: amendment.RevokedDevices, AdoptedOrders: amendment.AdoptedOrders,
+			deviceLabels: labelDeviceKeys(amendment.RevokedDevices, nil),
 		}
 	} else {
 		extensions, description.Rotation = file.Rotation().Extensions, describeRotation(file.Rotation(), outgoing)
+		description.Rotation.RevokedDevices = ceremony.ListSetValues[record.DeviceKey](file, record.SetRevokedDevices)
+		description.Rotation.deviceLabels = labelDeviceKeys(description.Rotation.RevokedDevices, nil)
 	}
 	description.Extensions = slicesx.Map(extensions, func(extension record.Extension) string { return fmt.Sprintf("%+v", extension) })
 	return description, nil
@@ -152,25 +157,33 @@ func (d *recordDescription) nameDevices(fleet *roster.Roster) {
 	if d.orderDescription != nil && fleet != nil {
 		d.fleet, d.StationCount = fleet, new(len(fleet.ListTargeted(d.TargetGroups)))
 	}
-	if d.amendmentDescription == nil || fleet == nil {
-		return
+	if d.amendmentDescription != nil {
+		d.deviceLabels = labelDeviceKeys(d.RevokedDevices, fleet)
+	} else if d.Rotation != nil {
+		d.Rotation.deviceLabels = labelDeviceKeys(d.Rotation.RevokedDevices, fleet)
 	}
-	d.deviceNames = map[record.DeviceKey]string{}
-	for _, key := range d.RevokedDevices {
-		d.deviceNames[key] = "(not in the roster)"
+}
+
+// labelDeviceKeys returns escaped text for each of keys, with its owner in fleet, which may be nil.
+func labelDeviceKeys(keys []record.DeviceKey, fleet *roster.Roster) []string {
+	if fleet == nil {
+		return slicesx.Map(keys, func(key record.DeviceKey) string { return "device " + key.String() })
 	}
+	earlierOwners := map[record.DeviceKey]string{}
 	for _, device := range fleet.Devices() {
 		for _, key := range device.ReplacedKeys {
-			d.deviceNames[key] = "(earlier key of " + device.Name + ")"
+			earlierOwners[key] = "earlier key of " + device.Name
 		}
 	}
-	for _, key := range d.RevokedDevices {
+	return slicesx.Map(keys, func(key record.DeviceKey) string {
+		owner := cmp.Or(earlierOwners[key], "not in the roster")
 		if device := fleet.FindByKey(key); device != nil && len(device.ReplacedKeys) > 0 {
-			d.deviceNames[key] = "(CURRENT key of " + device.Name + ": this excludes the spare)"
+			owner = "CURRENT key of " + device.Name + ": this excludes the spare"
 		} else if device != nil {
-			d.deviceNames[key] = "(" + device.Name + ")"
+			owner = device.Name
 		}
-	}
+		return fmt.Sprintf("device %s (%s)", key, display.Escape(owner))
+	})
 }
 
 // print writes the description. Unless isFull, long payloads and lists are cut, and say so.
@@ -248,6 +261,9 @@ func (d *orderDescription) printFields(output io.Writer) {
 		printField(output, "One-shot", "yes: it runs at most once, supersedes no order, and is superseded by a higher setpoint")
 	}
 	printRankFields(output, d.header)
+	if d.header.Predecessor != 0 {
+		printField(output, "Follows", "%s", formatPredecessor(d.header))
+	}
 	if d.ExpiresAt.IsZero() {
 		printField(output, "Expires", "never")
 	} else {
@@ -258,7 +274,7 @@ func (d *orderDescription) printFields(output io.Writer) {
 func (d *orderDescription) print(output io.Writer, isFull bool) {
 	d.printFields(output)
 	if d.hasSystemPayload() {
-		d.printSystemChange(output)
+		d.printSystemChange(output, isFull)
 	} else if !d.Tombstone {
 		printField(output, "Payload", "%s", d.formatPayloadDigest())
 		printPayload(output, d.Payload, maxPayloadRowCount, isFull)
@@ -293,10 +309,7 @@ func printPayload(output io.Writer, payload []byte, maxRowCount int, isFull bool
 
 func (d *amendmentDescription) print(output io.Writer, isFull bool) {
 	printField(output, "Reason", `"%s"`, display.Escape(d.Reason))
-	devices := slicesx.Map(d.RevokedDevices, func(key record.DeviceKey) string {
-		return strings.TrimSpace("device " + key.String() + " " + display.Escape(d.deviceNames[key]))
-	})
-	printList(output, "Revokes", devices, isFull)
+	printList(output, "Revokes", d.deviceLabels, isFull)
 	printList(output, "Adopts", d.AdoptedOrders, isFull)
 }
 

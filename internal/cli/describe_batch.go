@@ -121,6 +121,9 @@ func (d *batchDescription) printTable(output io.Writer, isFull bool) (truncatedC
 		if hasOwnVersion(order.header) {
 			fmt.Fprintf(output, "     version %s\n", formatVersion(order.header))
 		}
+		if order.header.Predecessor != 0 {
+			fmt.Fprintf(output, "     follows %s\n", formatPredecessor(order.header))
+		}
 		order.printExtensions(output)
 	}
 	return truncatedCount

@@ -110,6 +110,9 @@ type rotationDescription struct {
 	AdoptedOrders      []record.OrderID           `json:"adopted_orders,omitempty"`
 	RevokedDeviceCount int                        `json:"revoked_device_count"`
 	Retirements        []retirementDescription    `json:"retirements,omitempty"`
+	// RevokedDevices is empty for a rotation of a chain, which has no pages. deviceLabels is the text for each.
+	RevokedDevices []record.DeviceKey `json:"revoked_devices,omitempty"`
+	deviceLabels   []string
 }
 
 type retirementDescription struct {
@@ -153,6 +156,7 @@ func (d *rotationDescription) print(output io.Writer, isFull bool) {
 	printField(output, "Seals", "%d orders of generation %d", d.SealedOrderCount, d.Number-1)
 	printList(output, "Adopts", d.AdoptedOrders, isFull)
 	printField(output, "Revoked", "%d devices since genesis", d.RevokedDeviceCount)
+	printList(output, "Revokes", d.deviceLabels, isFull)
 }
 
 type chainDescription struct {

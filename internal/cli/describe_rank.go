@@ -29,6 +29,10 @@ func formatVersion(header *record.Header) string {
 	return fmt.Sprintf("%d: it ranks as if issued at %s, %s after its issue time", header.GetVersion(), formatTime(header.GetVersion()), leadText)
 }
 
+func formatPredecessor(header *record.Header) string {
+	return fmt.Sprintf("order %016x, for which a station that lacks it may wait", header.Predecessor)
+}
+
 // printRankFields writes nothing for an uncompressed setpoint or command whose version is its issue time.
 func printRankFields(output io.Writer, header *record.Header) {
 	if hasOwnVersion(header) {

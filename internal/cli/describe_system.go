@@ -25,12 +25,16 @@ func (d *orderDescription) describeSystemChange() (change drafting.SystemChange)
 }
 
 // printSystemChange stands for the payload of a system order.
-func (d *orderDescription) printSystemChange(output io.Writer) {
+func (d *orderDescription) printSystemChange(output io.Writer, isFull bool) {
 	change := d.describeSystemChange()
 	for _, line := range change.Lines {
 		printField(output, "SYSTEM", "%s", line)
 	}
 	for _, warning := range change.Warnings {
 		printField(output, "WARNING", "%s", warning)
+	}
+	if change.Defect != nil {
+		printField(output, "Payload", "%s", d.formatPayloadDigest())
+		printPayload(output, d.Payload, maxPayloadRowCount, isFull)
 	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -78,6 +79,8 @@ func newDeviceInstallCommand() *cobra.Command {
 			output := command.OutOrStdout()
 			describeCertificate(bundle.Certificate).print(output, false)
 			printField(output, "Network", "%s, %s", display.Escape(bundle.Chain.Name()), bundle.Chain.NetworkID())
+			printField(output, "Generation", "%d, head %s", bundle.Chain.Generation(), bundle.Chain.HeadHash())
+			printField(output, "Bootstrap", "%s", cmp.Or(joinEscaped(bundle.Bootstrap), "none"))
 			if inUse, err := directory.LoadCertificate(); err == nil && !slices.Equal(inUse.Encode(), bundle.Certificate.Encode()) {
 				fmt.Fprintln(output, "WARNING: a system order has replaced this certificate, and stays in force; send another order, or enroll the device again")
 			}

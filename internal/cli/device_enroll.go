@@ -246,6 +246,9 @@ func printSpareWarnings(output io.Writer, options *enrollOptions) {
 	if len(options.bootstrap) == 0 {
 		fmt.Fprintln(output, "WARNING: a spare does not inherit bootstrap addresses or other settings, and no --bootstrap was given; set them in its quorumcast.toml.")
 	}
+	if len(options.cellBases) == 0 {
+		fmt.Fprintln(output, "WARNING: a spare does not inherit cell.bases, and no --cell-base was given; if its predecessor is in a radio cell, copy that setting.")
+	}
 	if len(options.witnesses) == 0 {
 		fmt.Fprintln(output, "WARNING: a spare does not inherit witness_fingerprints, and no --witness-fingerprint was given; if its predecessor has that setting, copy it.")
 	}

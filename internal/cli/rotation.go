@@ -48,8 +48,9 @@ Continuing administrators give a new key under the same name. '--admin NAME' alo
 keeps the current key, for someone who cannot be reached. Kept and departing keys
 together must stay below the current threshold.
 
-DIR is the data directory of a synchronized peer. The rotation takes from it the
-orders that stay valid and the devices that stay revoked.`,
+DIR is the data directory of a synchronized witness or operator's peer. The rotation
+takes from it the orders that stay valid and the devices that stay revoked. 'sign'
+checks those against RECORD` + evidenceSuffix + `, so send both files to the signers.`,
 		RunE: func(command *cobra.Command, moreAdministrators []string) error {
 			options.administrators = append(options.administrators, moreAdministrators...)
 			return runRotationCreate(command, &options)
@@ -75,10 +76,14 @@ func runRotationCreate(command *cobra.Command, options *rotationOptions) error {
 	if err != nil {
 		return err
 	}
-	snapshot, err := openSealSource(command.Context(), options.dataPath, daemon.OpenSnapshot)
+	source, err := openSealSource(command.Context(), options.dataPath, func(directory datadir.Directory) (sealSource, error) {
+		snapshot, err := daemon.OpenSnapshot(directory)
+		return sealSource{snapshot}, err
+	})
 	if err != nil {
 		return err
 	}
+	snapshot := source.Snapshot
 	defer snapshot.Close()
 	draft, omittedCount, err := ceremony.NewDraft(chain, snapshot)
 	if err != nil {
@@ -110,7 +115,11 @@ func runRotationCreate(command *cobra.Command, options *rotationOptions) error {
 	if err := checkSealSource(command.Context(), command.ErrOrStderr(), options.dataPath); err != nil {
 		return err
 	}
-	return saveDraft(command.OutOrStdout(), chain, options.chainPath, recordItem{options.outputPath, file}, nil)
+	item := recordItem{options.outputPath, file}
+	if err := writeEvidence(command.OutOrStdout(), chain, snapshot, &draft, item); err != nil {
+		return err
+	}
+	return saveDraft(command.OutOrStdout(), chain, options.chainPath, item, nil)
 }
 
 func buildMembership(outgoing *record.Generation, options *rotationOptions, hasThreshold bool) (membership record.Membership, err error) {
@@ -195,6 +204,13 @@ func explainRenewal(err error, outgoing *record.Generation, incoming *record.Mem
 		err = fmt.Errorf("%w. The override is --override-renewal", err)
 	}
 	return err
+}
+
+// sealSource counts the copy of the heads as a part of the recovery, at a peer that is known to make one.
+type sealSource struct{ *daemon.Snapshot }
+
+func (s sealSource) IsRecovering() bool {
+	return s.Snapshot.IsRecovering() || (s.Certificate.Operator || s.IsUsedAsWitness()) && ceremony.MayLackHeads(s.Snapshot)
 }
 
 // openSealSource opens the data directory again, for up to statusTimeout, while it shows a recovery that the running

@@ -115,6 +115,9 @@ func checkSignable(chain *record.Chain, item recordItem, key record.PublicKey) e
 	if rotation := item.file.Rotation(); err == nil && rotation != nil {
 		err = ceremony.CheckKeyOwners(&chain.Head().Membership, &rotation.Membership)
 	}
+	if err == nil {
+		err = drafting.CheckSystemOrder(chain, item.file)
+	}
 	for _, signature := range item.file.Signatures() {
 		if err == nil && !item.file.IsValidSignature(signature) {
 			err = fmt.Errorf("%w of key %s: the record was changed after it was signed; get a new copy", record.ErrInvalidSignature, signature.Key.Fingerprint())
@@ -283,7 +286,7 @@ func suggestAbandoning(err error, options *signOptions) error {
 func reviewDocuments(output io.Writer, chain *record.Chain, documents []documentFile, options *signOptions) error {
 	needsRoster := slices.ContainsFunc(documents, func(document documentFile) bool {
 		return document.IsBatch() || isSystemOrder(document.Files()[0]) || hasTargets(document.Files()[0]) || hasRetirements(document.Files()[0]) ||
-			len(ceremony.ListNarrowedKeys(chain, document.Files()[0])) > 0
+			len(ceremony.ListNarrowedKeys(chain, document.Files()[0])) > 0 || hasRevokedDevices(document.Files()[0])
 	})
 	fleet, err := options.loadRoster(output, chain, options.chainPath, needsRoster)
 	if err != nil {
@@ -303,6 +306,9 @@ func reviewDocuments(output io.Writer, chain *record.Chain, documents []document
 		return err
 	}
 	for _, item := range listItems(documents...) {
+		if err := reviewEvidence(output, chain, item, fleet); err != nil {
+			return err
+		}
 		if err := reviewRetirements(output, item, fleet); err != nil {
 			return err
 		}

@@ -13,6 +13,10 @@ func hasRetirements(file *record.File) bool {
 	return file.Rotation() != nil && len(file.Rotation().Retirements) > 0
 }
 
+func hasRevokedDevices(file *record.File) bool {
+	return file.Rotation() != nil && len(file.Rotation().RevokedDevices) > 0
+}
+
 const cutOffAdvice = "draft the rotation again with the current roster, or first revoke a device that is out of service"
 
 // reviewRanges compares each enrollment range that item narrows with fleet, which may be nil, and refuses one that cuts off a device.

@@ -11,7 +11,6 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/attestation"
 	"marrowbasin.example/quorumcast/internal/node/store"
-	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -25,6 +24,15 @@ const (
 type deliveryLog struct {
 	ExportedAt client.Timestamp `json:"exported_at"`
 	Deliveries []delivery       `json:"deliveries"`
+	// Authority is nil in a log of an earlier release.
+	Authority *knownAuthority `json:"authority,omitempty"`
+}
+
+// knownAuthority is what the device knew of the chain at the export. An archive that lacks any of it has lost files.
+type knownAuthority struct {
+	Generation uint32        `json:"generation"`
+	Head       record.Hash   `json:"head"`
+	Amendments []record.Hash `json:"amendments,omitempty"`
 }
 
 type delivery struct {
@@ -69,7 +77,7 @@ func (e *exporter) selectLogPath(chain *record.Chain, log *deliveryLog) (string,
 	first, _ := e.snapshot.Store.ReadIdentity(1)
 	stem := filepath.Join(e.archive, deliveriesName, fmt.Sprintf("%d-%.8x", e.snapshot.Certificate.Serial, sha256.Sum256([]byte(first.Cursor()))))
 	for path, number := stem+".json", 2; ; path, number = fmt.Sprintf("%s-%d.json", stem, number), number+1 {
-		content, err := safefile.Read(path, maxDeliveriesSize)
+		content, err := readRegularFile(path, maxDeliveriesSize)
 		if errors.Is(err, fs.ErrNotExist) {
 			return path, nil
 		} else if err != nil {

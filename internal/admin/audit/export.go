@@ -102,6 +102,10 @@ func Export(directory datadir.Directory, archive string, now time.Time) (ExportR
 	if err := e.exportAuthority(); err != nil {
 		return ExportResult{}, err
 	}
+	log.Authority = &knownAuthority{Generation: snapshot.Chain().Generation(), Head: snapshot.Chain().HeadHash()}
+	for _, amendment := range snapshot.Authority.ListAmendments() {
+		log.Authority.Amendments = append(log.Authority.Amendments, amendment.ID())
+	}
 	logPath, err := e.selectLogPath(chain, &log)
 	if err != nil {
 		return ExportResult{}, err
@@ -124,7 +128,7 @@ func Export(directory datadir.Directory, archive string, now time.Time) (ExportR
 // exportChain stores and returns the longer of the peer's and the archive's chain.
 func (e *exporter) exportChain() (*record.Chain, error) {
 	chain, path := e.snapshot.Chain(), filepath.Join(e.archive, chainName)
-	archived, err := safefile.Parse(path, record.MaxFileSize, record.ParseChain)
+	archived, err := readArchivedChain(e.archive)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
@@ -176,7 +180,7 @@ func (e *exporter) prepareOrder(entry store.Entry, described *delivery) (path st
 
 // isOrderFileIntact reports whether path holds expected, or order id with other valid signatures.
 func (e *exporter) isOrderFileIntact(path string, id record.OrderID, expected []byte) bool {
-	content, err := safefile.Read(path, record.MaxFileSize)
+	content, err := readRegularFile(path, record.MaxFileSize)
 	if err != nil || bytes.Equal(content, expected) {
 		return err == nil
 	}

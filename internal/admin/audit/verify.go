@@ -14,7 +14,6 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/attestation"
-	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
@@ -103,6 +102,7 @@ type archiveVerifier struct {
 	archive         string
 	evidence        *Evidence
 	devices         *attestation.Registry
+	amendmentIDs    map[record.Hash]bool
 	hasAttestingLog bool
 	// exportedAt is the time of the latest log, in Unix milliseconds.
 	exportedAt int64
@@ -116,7 +116,7 @@ type archiveVerifier struct {
 // VerifyArchive checks a result of Export, trusting only network. An error means
 // that the chain is unusable; any other defect is in Report.Failures.
 func VerifyArchive(archive string, network record.NetworkID) (*Report, error) {
-	chain, err := safefile.Parse(filepath.Join(archive, chainName), record.MaxFileSize, record.ParseChain)
+	chain, err := readArchivedChain(archive)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +125,8 @@ func VerifyArchive(archive string, network record.NetworkID) (*Report, error) {
 	}
 	v := &archiveVerifier{
 		archive: archive, evidence: NewEvidence(chain), devices: attestation.NewRegistry(chain), listings: map[record.OrderID]orderListing{},
-		report: &Report{Network: network, Generation: chain.Generation(), Head: chain.HeadHash(), Logs: []LogReport{}, Orders: []OrderReport{}, Failures: []string{}},
+		amendmentIDs: map[record.Hash]bool{},
+		report:       &Report{Network: network, Generation: chain.Generation(), Head: chain.HeadHash(), Logs: []LogReport{}, Orders: []OrderReport{}, Failures: []string{}},
 	}
 	v.readDirectory(sealsName, 1, record.MaxSignedSize, func(_ string, page []byte) error { v.evidence.addPage(page); return nil })
 	v.readDirectory(devicePagesName, 1, record.MaxSignedSize, func(_ string, page []byte) error { v.devices.AddPages(page); return nil })
@@ -153,7 +154,7 @@ func (v *archiveVerifier) addFailure(format string, values ...any) {
 // readDirectory accepts a missing directory, because archivers drop empty ones,
 // and skips hidden files, which file managers and interrupted writes leave.
 func (v *archiveVerifier) readDirectory(name string, workerCount, maxSize int, add func(fileName string, content []byte) error) {
-	entries, err := os.ReadDir(filepath.Join(v.archive, name))
+	entries, err := os.ReadDir(filepath.Join(v.archive, name)) // It refuses a named pipe without waiting.
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		v.addFailure("%v", err)
 	}
@@ -162,7 +163,7 @@ func (v *archiveVerifier) readDirectory(name string, workerCount, maxSize int, a
 		if strings.HasPrefix(entry.Name(), ".") {
 			return nil
 		}
-		content, err := safefile.Read(filepath.Join(v.archive, name, entry.Name()), maxSize)
+		content, err := readRegularFile(filepath.Join(v.archive, name, entry.Name()), maxSize)
 		if err == nil {
 			err = add(entry.Name(), content)
 		}
@@ -177,8 +178,24 @@ func (v *archiveVerifier) addAmendment(_ string, encoded []byte) error {
 	amendment, err := v.devices.AddAmendment(encoded)
 	if amendment != nil {
 		v.evidence.adoptOrders(amendment.AdoptedOrders)
+		v.amendmentIDs[amendment.ID()] = true
 	}
 	return err
+}
+
+// checkAuthority reports what the exporter of a log knew, and the archive lacks. A later rotation carries amendments over.
+func (v *archiveVerifier) checkAuthority(deviceName string, known *knownAuthority) {
+	chain := v.evidence.chain
+	if known == nil {
+		return
+	} else if !chain.Contains(known.Generation, known.Head) {
+		v.addFailure("the signed delivery log of %q has generation %d, %s, but the archive's chain lacks it", deviceName, known.Generation, known.Head)
+	}
+	for _, id := range known.Amendments {
+		if known.Generation == chain.Generation() && !v.amendmentIDs[id] {
+			v.addFailure("revocation or supplement %s is in the signed delivery log of %q, but its file is missing or changed", id, deviceName)
+		}
+	}
 }
 
 func (v *archiveVerifier) addLog(_ string, content []byte) error {
@@ -191,6 +208,9 @@ func (v *archiveVerifier) addLog(_ string, content []byte) error {
 	exclusion, canAttest := v.devices.CheckDeviceAtHead(device), v.devices.WasValid(device)
 	if v.hasAttestingLog = v.hasAttestingLog || canAttest; exclusion != nil {
 		summary.Exclusion = exclusion.Error()
+	}
+	if canAttest {
+		v.checkAuthority(device.Name, log.Authority)
 	}
 	v.exportedAt = max(v.exportedAt, log.ExportedAt.UnixMilli())
 	for _, entry := range log.Deliveries {

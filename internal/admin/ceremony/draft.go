@@ -51,12 +51,25 @@ var ErrRecovering = errors.New("the peer is recovering: its log is new, wiped or
 	"run it until 'quorumcast status' shows it synchronized, or use another peer")
 
 // ErrLacksHeads means that a peer's log may lack orders in force that are older than the retention window.
-var ErrLacksHeads = errors.New("the peer keeps only its own orders from before the last 30 days, " +
+var ErrLacksHeads = errors.New("the peer keeps only its own orders from before the last 30 days, or is still copying the others, " +
 	"so a seal of it could omit orders in force; use a witness or an operator's peer that 'quorumcast status' shows synchronized")
 
 // HasAllHeads reports whether the peer has copied the heads of all targets, and keeps them.
 func HasAllHeads(snapshot *daemon.Snapshot) bool {
 	return peer.HasAllHeads(snapshot.Store.ReadJournal())
+}
+
+// MayLackHeads reports whether the peer's log may omit an order in force. No log shows which old heads it lacks, so a peer
+// with witnesses must have copied them all. A peer without any has no source to compare with, and is judged by its log.
+func MayLackHeads(snapshot *daemon.Snapshot) bool {
+	if HasAllHeads(snapshot) {
+		return false
+	} else if snapshot.HasWitnesses || snapshot.Store.CountRetired() > 0 {
+		return true
+	}
+	rotation := snapshot.Chain().Head().Rotation
+	first, _ := snapshot.Store.GetEntry(1)
+	return rotation != nil && rotation.IssuedAt != 0 && rotation.IssuedAt < orderset.ComputeWindowStart(max(first.IssuedAt, first.DeliveredAt))
 }
 
 // NewDraft returns a rotation draft with what the peer knows: the outgoing generation's retained orders and heads,
@@ -70,13 +83,8 @@ func NewDraft(chain *record.Chain, snapshot *daemon.Snapshot) (draft record.Rota
 	}
 	status := snapshot.Authority.Status()
 	draft = record.RotationDraft{AdoptedOrders: status.AdoptedOrders, RevokedDevices: status.RevokedDevices}
-	if snapshot.Store.CountRetired() > 0 && !HasAllHeads(snapshot) {
+	if MayLackHeads(snapshot) {
 		return draft, 0, ErrLacksHeads
-	} else if rotation := chain.Head().Rotation; rotation != nil && !HasAllHeads(snapshot) {
-		first, _ := snapshot.Store.GetEntry(1)
-		if joinedAt := max(first.IssuedAt, first.DeliveredAt); rotation.IssuedAt != 0 && rotation.IssuedAt < orderset.ComputeWindowStart(joinedAt) {
-			return draft, 0, ErrLacksHeads
-		}
 	}
 	isRetained := map[record.OrderID]bool{}
 	for _, entry := range snapshot.Authority.ListRetainedOrders() {

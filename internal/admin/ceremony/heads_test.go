@@ -16,15 +16,24 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
+func daysAgo(count int64) int64 { return time.Now().UnixMilli() - count*24*time.Hour.Milliseconds() }
+
 func TestDraftSealsOldHeadsAndNeedsAPeerThatKeepsThem(t *testing.T) {
-	daysAgo := func(count int64) int64 { return time.Now().UnixMilli() - count*24*time.Hour.Milliseconds() }
 	network, _ := credentials.New(1).Rotate(credentials.RotationOptions{Draft: record.RotationDraft{IssuedAt: daysAgo(100)}})
+	checkDraftOfOldHeads(t, network, nil)
+}
+
+func TestFirstRotationNeedsAPeerThatKeepsOldHeads(t *testing.T) {
+	checkDraftOfOldHeads(t, credentials.New(1), []string{"192.0.2.1:7450"})
+}
+
+func checkDraftOfOldHeads(t *testing.T, network *credentials.Network, bootstrap []string) {
 	recent, head := network.NewOrder("pump", daysAgo(1), nil), network.NewOrder("valve", daysAgo(80), nil)
 	displaced, postdated := network.NewOrder("valve", daysAgo(90), nil), network.NewOrder("pump", daysAgo(-400), nil)
 	superseded := network.NewOrder("pump", daysAgo(2), nil) // It is inside the window, which the postdated order must not move.
 	for isWitness, expectedError := range map[bool]error{false: ErrLacksHeads, true: nil} {
 		directory, device := datadir.Directory(t.TempDir()), network.Enroll(record.Certificate{Name: "peer", Serial: 1})
-		expectError(t, directory.Install(datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: network.Chain}, nil), nil)
+		expectError(t, directory.Install(datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: network.Chain}, bootstrap), nil)
 		log, err := store.Open(store.Config{Directory: directory.StorePath(), NeverRunPath: directory.NeverRunPath(), Network: network.Chain.NetworkID(),
 			Owner: fmt.Sprintf("%d %x", device.Certificate.Serial, device.Certificate.DeviceKey[:])})
 		expectError(t, err, nil)

@@ -130,6 +130,8 @@ func listCertificateDrafts(chain *record.Chain, draft Draft, fleet *roster.Roste
 type SystemChange struct {
 	// Lines and Warnings hold texts of the order. The caller escapes them.
 	Lines, Warnings []string
+	// Defect says why no station can apply the order, or is nil.
+	Defect error
 }
 
 // DescribeSystemOrder decodes the payload of an order with a system subject. chain and fleet may be nil.
@@ -144,9 +146,22 @@ func DescribeSystemOrder(chain *record.Chain, header *record.Header, payload []b
 		err = change.describeCertificate(chain, header, payload, fleet)
 	}
 	if err != nil {
-		change.addWarning("stations will ignore it: %v", err)
+		change.Defect = err
+		change.addWarning("no station can apply it, but it CANCELS the lower orders of its subject at its targets: %v", err)
 	}
 	return change
+}
+
+// CheckSystemOrder refuses an order with a system subject that no station can apply. It would still supersede the valid ones.
+func CheckSystemOrder(chain *record.Chain, file *record.File) error {
+	header := file.Header()
+	if header == nil || !record.IsSystemSubject(header.Subject) || header.Tombstone {
+		return nil
+	}
+	if defect := DescribeSystemOrder(chain, header, file.Payload(), nil).Defect; defect != nil {
+		return fmt.Errorf("no station can apply the order, but it would cancel the lower orders of %q: %w; draft it again with this release", header.Subject, defect)
+	}
+	return nil
 }
 
 func (c *SystemChange) addLine(format string, values ...any) {
@@ -192,29 +207,17 @@ func (c *SystemChange) describeCertificate(chain *record.Chain, header *record.H
 		return err
 	}
 	c.addLine("replaces the certificate of %q, serial %d", certificate.Name, certificate.Serial)
-	fields, previousFields := listCertificateFields(certificate), [][2]string(nil)
+	c.addLine("revision %d, for the keys with fingerprint %s", certificate.GetRevision(), certificate.ComputeFingerprint())
+	var earlier []*record.Certificate
 	if device := c.checkKey(certificate.Name, certificate.ComputeFingerprint(), fleet); device != nil {
-		known := device.ListCertificates()
-		index := slices.IndexFunc(known, func(other *record.Certificate) bool { return slices.Equal(other.Encode(), payload) })
-		if index >= 0 && slices.Equal(known[len(known)-1].Encode(), payload) { // An earlier release reissued equal bytes.
-			index = len(known) - 1
+		earlier = device.ListCertificates()
+		if len(earlier) > 0 && slices.Equal(earlier[len(earlier)-1].Encode(), payload) {
+			earlier = earlier[:len(earlier)-1]
 		} else {
 			c.addWarning("this is NOT the roster's latest certificate of %q", certificate.Name)
-			index = len(known)
-		}
-		if index > 0 {
-			previousFields = listCertificateFields(known[index-1])
 		}
 	}
-	for index, field := range fields {
-		if previousFields == nil {
-			c.addLine("%s: %s", field[0], field[1])
-		} else if previous := previousFields[index][1]; previous != field[1] {
-			c.addLine("%s: from %s to %s", field[0], previous, field[1])
-		} else if index == 0 {
-			c.addLine("%s: %s, as before", field[0], field[1])
-		}
-	}
+	c.describeFields(certificate, earlier)
 	if !header.Targets(certificate.ListTargets()[len(certificate.Groups):]) {
 		c.addWarning("the order does not name %q among its targets", certificate.Name)
 	}
@@ -224,11 +227,39 @@ func (c *SystemChange) describeCertificate(chain *record.Chain, header *record.H
 	return chain.VerifyCertificate(certificate, nil)
 }
 
+// describeFields shows every field of certificate, with its other values in earlier. The station may have any of those.
+func (c *SystemChange) describeFields(certificate *record.Certificate, earlier []*record.Certificate) {
+	for index, field := range listCertificateFields(certificate) {
+		var otherValues []string
+		for _, other := range earlier {
+			if value := listCertificateFields(other)[index][1]; value != field[1] && !slices.Contains(otherValues, value) {
+				otherValues = append(otherValues, value)
+			}
+		}
+		switch {
+		case len(earlier) == 0:
+			c.addLine("%s: %s", field[0], field[1])
+		case len(otherValues) == 0:
+			c.addLine("%s: %s, as before", field[0], field[1])
+		default:
+			c.addLine("%s: from %s to %s", field[0], strings.Join(otherValues, " or "), field[1])
+		}
+	}
+}
+
 // listCertificateFields returns the label and value of each field that an order can change, the groups first.
 func listCertificateFields(c *record.Certificate) [][2]string {
 	link := c.Link
 	return [][2]string{
 		{"groups", fmt.Sprintf("%q", c.Groups)}, {"region", fmt.Sprintf("%q", c.Region)}, {"operator", fmt.Sprint(c.Operator)},
 		{"link", fmt.Sprintf("%g/%g kbit/s, MTU %d, NAT %t, metered %t", link.UplinkKbit, link.DownlinkKbit, link.MTU, link.NAT, link.Metered)},
+		{"extensions", formatUnknownExtensions(*c)},
 	}
+}
+
+func formatUnknownExtensions(certificate record.Certificate) string {
+	if certificate.SetRevision(0); len(certificate.Extensions) == 0 {
+		return "none"
+	}
+	return fmt.Sprintf("%+v, NOT UNDERSTOOD by this version", certificate.Extensions)
 }

@@ -152,7 +152,7 @@ func (i *Issuer) EnrollDirectory(device roster.Device, directory datadir.Directo
 	}
 	device.SetKeys(key)
 	// The roster must not replace a station's key with one that could not be saved.
-	saveKey := func() error { return directory.SaveDeviceKey(key) }
+	saveKey := func(Result) error { return directory.SaveDeviceKey(key) }
 	return i.enrollOne(device, saveKey, func(result Result) error {
 		return directory.Install(i.buildBundle(result).BuildIdentity(key), i.Bootstrap, i.Witnesses...)
 	})
@@ -166,9 +166,15 @@ func (i *Issuer) EnrollRequest(device roster.Device, outputPath string) (Result,
 			i.RosterPath, device.Serial)
 	}
 	checkOutput := func() error { return cmp.Or(keyfile.CheckNotKey(outputPath), roster.CheckNotRoster(outputPath)) }
-	return i.enrollOne(device, checkOutput, func(result Result) error {
-		content, err := i.encodeBundle(result, outputPath)
-		if err = cmp.Or(err, checkOutput()); err != nil { // The roster may be new.
+	var content []byte
+	encode := func(result Result) (err error) {
+		if err = checkOutput(); err == nil {
+			content, err = i.encodeBundle(result, outputPath)
+		}
+		return err
+	}
+	return i.enrollOne(device, encode, func(Result) error {
+		if err := checkOutput(); err != nil { // The roster may be new.
 			return err
 		}
 		return safefile.Replace(outputPath, content, publicFileMode)
@@ -176,7 +182,7 @@ func (i *Issuer) EnrollRequest(device roster.Device, outputPath string) (Result,
 }
 
 // enrollOne calls prepare before it saves the roster, and deliver afterwards.
-func (i *Issuer) enrollOne(device roster.Device, prepare func() error, deliver func(Result) error) (Result, error) {
+func (i *Issuer) enrollOne(device roster.Device, prepare, deliver func(Result) error) (Result, error) {
 	result, err := i.register(device)
 	if err != nil {
 		return Result{}, fmt.Errorf("%s: %w", i.RosterPath, err)
@@ -187,7 +193,7 @@ func (i *Issuer) enrollOne(device roster.Device, prepare func() error, deliver f
 	if err := i.resolveWitnesses(); err != nil {
 		return Result{}, err
 	}
-	if err := prepare(); err != nil {
+	if err := prepare(result); err != nil {
 		return Result{}, err
 	}
 	if err := i.saveRoster(); err != nil {
@@ -205,9 +211,11 @@ func (i *Issuer) buildBundle(result Result) Bundle {
 func (i *Issuer) encodeBundle(result Result, earlierPaths ...string) ([]byte, error) {
 	bundle := i.buildBundle(result)
 	for _, path := range slices.Backward(earlierPaths) {
-		bundle.inheritFromFile(path)
+		if err := bundle.inheritFromFile(path); err != nil {
+			return nil, err
+		}
 	}
-	return bundle.Encode()
+	return bundle.Encode(i.Signer)
 }
 
 // completeKeys takes the keys that device lacks from its roster entry, and

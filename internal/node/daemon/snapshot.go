@@ -21,6 +21,8 @@ type Snapshot struct {
 	// Authority has the state with which a daemon would start. It has no links,
 	// and saves nothing.
 	Authority *chain.Synchronizer
+	// HasWitnesses is false if the peer is known to have no bootstrap address.
+	HasWitnesses bool
 
 	isUsedAsWitness             bool
 	abandonedIDs, discountedIDs map[record.OrderID]bool
@@ -53,6 +55,8 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 	}
 	snapshot := newSnapshot(certificate, enrolled, orderStore, states)
 	snapshot.loadMigratedStates(states)
+	config, err := directory.LoadConfig()
+	snapshot.HasWitnesses = err != nil || len(directory.SelectBootstrap(config)) > 0
 	return snapshot, nil
 }
 

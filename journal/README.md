@@ -48,6 +48,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Standby links](standby-links.md)
 - [An enrolled rate is only a first guess](stated-rates.md)
 - [Tunnels](tunnels.md)
+- [The rules of a link on every path](side-paths.md)
 
 ## Storage and the daemon
 

@@ -28,7 +28,7 @@ func TestPeersWithoutUDPPublishAndCatchUpAsLeaves(t *testing.T) {
 
 func TestWipedStationWithoutUDPFetchesALongBacklogInTime(t *testing.T) {
 	t.Parallel()
-	requirePass(t, runWipeWithoutUDP(t, 1, 2000))
+	requirePass(t, runWipeWithoutUDP(t, 1, 2000, 0))
 }
 
 func TestStationWithOneTunnelGetsNewLargeOrdersInTime(t *testing.T) {

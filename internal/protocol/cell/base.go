@@ -9,6 +9,7 @@ import (
 
 	"github.com/tink-crypto/tink-go/v2/daead/subtle"
 
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
@@ -41,6 +42,8 @@ const (
 	keyLifetime = 24 * time.Hour
 	// welcomeBytes is the cost of a welcome and its acknowledgement at 20% loss.
 	welcomeBytes = 320
+	// headPollInterval separates the checks of whether a station has acknowledged the head.
+	headPollInterval = 100 * time.Millisecond
 	// comparisonDuration after a station's last digest, the base sends it no more.
 	comparisonDuration = 30 * time.Second
 
@@ -56,6 +59,9 @@ const (
 // member is the state of a link of the cell.
 type member struct {
 	isAdmitted bool
+	// needsWelcome means that it lacks the key or the answer to a join. nextNumber was the next block at its last join.
+	needsWelcome bool
+	nextNumber   uint32
 	// digestAt is the arrival of its last digest, or wire.Past.
 	digestAt time.Duration
 	// joinBudget limits its replays, each of which costs a pass over the newest orders.
@@ -79,17 +85,20 @@ type Base struct {
 	// peakStationCount is the highest since the base had none, and probeAt is departureDelay after the last departure.
 	peakStationCount int
 	probeAt          time.Duration
-	// targets is the union of the stations' targets.
-	targets []string
+	// keyHolders lists the stations and the formerHolders, which may all act on a broadcast. targets is the union of their targets.
+	keyHolders []*record.Certificate
+	targets    []string
 
 	key     cellKey
 	cipher  *subtle.AESSIV
 	keyedAt time.Duration
 	// formerHolders have had the key, and have no link now.
 	formerHolders []*record.Certificate
-	packetNumber  uint64
-	startedAt     time.Duration
-	recentTags    []sentTag // oldest first
+	// revokedCount is the number of devices that were revoked when the key was drawn.
+	revokedCount int
+	packetNumber uint64
+	startedAt    time.Duration
+	recentTags   []sentTag // oldest first
 
 	// No packet is sent before freeAt, and no shard before pausedUntil.
 	freeAt, pausedUntil, beaconAt time.Duration
@@ -135,6 +144,16 @@ func (b *Base) HandleLinkUp(now time.Duration, l *link.Link) {
 	b.wakeAt(now)
 }
 
+// HasMember reports whether a station or an applicant has address or serial.
+func (b *Base) HasMember(address netip.AddrPort, serial uint32) bool {
+	for l := range b.members.All() {
+		if l.IsOpen() && (l.Address() == address || l.Certificate().Serial == serial) {
+			return true
+		}
+	}
+	return false
+}
+
 func (b *Base) findOldestApplicant() (oldest *link.Link) {
 	for l, m := range b.members.All() {
 		if !m.isAdmitted && (oldest == nil || l.IsOpen() && (!oldest.IsOpen() || l.OpenedAt() < oldest.OpenedAt())) {
@@ -153,29 +172,32 @@ func (b *Base) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReaso
 	if b.members.Delete(l); !m.isAdmitted {
 		return
 	}
-	b.countStations()
 	b.probeAt = now + departureDelay
 	isSame := func(c *record.Certificate) bool { return slices.Equal(c.Signature, l.Certificate().Signature) }
 	if !slices.ContainsFunc(b.formerHolders, isSame) {
 		b.formerHolders = append(b.formerHolders, l.Certificate())
 	}
-	if len(b.formerHolders) > MaxStationCount || b.isInvalid(l.Certificate()) {
+	if b.countStations(); len(b.formerHolders) > MaxStationCount || b.isInvalid(l.Certificate()) {
 		b.replaceKey(now)
 	}
 }
 
 func (b *Base) countStations() {
-	b.stationCount, b.targets = 0, nil
+	b.stationCount, b.keyHolders, b.targets = 0, slices.Clone(b.formerHolders), nil
 	for l, m := range b.members.All() {
 		if m.isAdmitted {
-			b.stationCount, b.targets = b.stationCount+1, append(b.targets, l.Certificate().ListTargets()...)
+			b.stationCount, b.keyHolders = b.stationCount+1, append(b.keyHolders, l.Certificate())
 		}
+	}
+	for _, holder := range b.keyHolders {
+		b.targets = append(b.targets, holder.ListTargets()...)
 	}
 	slices.Sort(b.targets)
 	if b.targets = slices.Compact(b.targets); b.stationCount == 0 {
 		b.peakStationCount = 0
 		b.queue.clear()
 		b.blocks.retained, b.blocks.byteCount = nil, 0
+		b.blocks.nextNumber, b.blocks.isNextReserved = b.blocks.getAnnouncedNumber(), false
 	}
 }
 
@@ -212,12 +234,23 @@ func (b *Base) admitStation(now time.Duration, l *link.Link, m *member, request 
 		b.countStations()
 	}
 	b.queueReplay(now, l.Certificate().ListTargets(), request)
-	b.sendWelcome(now, l)
+	m.needsWelcome, m.nextNumber = true, b.blocks.nextNumber
+	b.wakeAt(now)
 }
 
-func (b *Base) sendWelcome(now time.Duration, l *link.Link) {
-	b.packetNumber++
-	sendReliably(l, KindWelcome, (&welcome{b.key, b.packetNumber, b.blocks.nextNumber, b.hasReplay(), b.computeAllowance(now)}).encode())
+// sendWelcomes gives a station the key only once it has acknowledged this peer's head. So no broadcast overtakes a revocation.
+func (b *Base) sendWelcomes(now time.Duration) {
+	for l, m := range b.members.All() {
+		switch {
+		case !m.needsWelcome || !m.isAdmitted || !l.IsOpen():
+		case l.IsPending(chain.KindHead, 0):
+			b.wakeAt(now + headPollInterval)
+		default:
+			m.needsWelcome = false
+			b.packetNumber++
+			sendReliably(l, KindWelcome, (&welcome{b.key, b.packetNumber, m.nextNumber, b.hasReplay(), b.computeAllowance(now)}).encode())
+		}
+	}
 }
 
 func (b *Base) isInvalid(certificate *record.Certificate) bool {
@@ -225,15 +258,15 @@ func (b *Base) isInvalid(certificate *record.Certificate) bool {
 }
 
 // HandleCertificatesChanged replaces a key that an excluded device has had. The chain has closed that device's link.
+// Any revocation replaces the key too, since a station that lacks it would pass orders on to the revoked device.
 func (b *Base) HandleCertificatesChanged(now time.Duration) {
-	isExposed := slices.ContainsFunc(b.formerHolders, b.isInvalid)
+	isExposed := len(b.config.Chain.ListRevokedKeys()) != b.revokedCount || slices.ContainsFunc(b.formerHolders, b.isInvalid)
 	for l, m := range b.members.All() {
 		if m.isAdmitted && !l.IsOpen() && b.isInvalid(l.Certificate()) {
 			m.isAdmitted, isExposed = false, true
 		}
 	}
 	if isExposed {
-		b.countStations()
 		b.replaceKey(now)
 	}
 }
@@ -247,11 +280,12 @@ func (b *Base) replaceKey(now time.Duration) {
 		binary.BigEndian.PutUint64(b.key[offset:], b.config.Random.Uint64())
 	}
 	b.cipher, b.keyedAt, b.formerHolders = b.key.newCipher(), now, nil
-	for l, m := range b.members.All() {
-		if m.isAdmitted && l.IsOpen() {
-			b.sendWelcome(now, l)
-		}
+	b.revokedCount = len(b.config.Chain.ListRevokedKeys())
+	b.countStations()
+	for _, m := range b.members.All() {
+		m.needsWelcome = m.isAdmitted
 	}
+	b.wakeAt(now)
 	b.pausedUntil = now + time.Duration(b.stationCount)*computeAirTime(b.rate, welcomeBytes)
 }
 
@@ -289,11 +323,11 @@ func (b *Base) ObserveDatagram(now time.Duration, address netip.AddrPort, datagr
 // HandleTimer sends the next packet once the channel is free.
 func (b *Base) HandleTimer(now time.Duration) {
 	b.deadline = wire.Never
-	if !b.isDue(now, b.freeAt) {
-		return
-	}
 	if now > b.keyedAt+keyLifetime {
 		b.replaceKey(now)
+	}
+	if b.sendWelcomes(now); !b.isDue(now, b.freeAt) {
+		return
 	}
 	b.probeLastStations(now)
 	isPaused := !b.isDue(now, b.pausedUntil)
@@ -312,7 +346,7 @@ func (b *Base) HandleTimer(now time.Duration) {
 			b.beaconAt = now + standbyInterval
 		}
 		b.sendFrame(now, b.buildBeacon(now))
-	} else if !isPaused {
+	} else if !isPaused && !b.sendNotice(now) {
 		b.sendNextShard(now)
 	}
 }
@@ -333,7 +367,10 @@ func (b *Base) probeLastStations(now time.Duration) {
 func (b *Base) buildBeacon(now time.Duration) *frame {
 	beacon := &frame{isBeacon: true, number: b.blocks.getOldestNumber(), allowance: b.computeAllowance(now)}
 	proof, hasProof := b.config.Checkpoints.SelectBroadcastProof(now)
-	if !hasProof || b.stationCount == 0 {
+	if !hasProof {
+		return beacon
+	} else if b.stationCount == 0 { // Nobody can decrypt it, but its size tells the stations of another base that a witness runs.
+		beacon.proofKind, beacon.data = checkpoint.KindTick, proof.GetTick().Encode()
 		return beacon
 	}
 	if proof.GetTag() != b.proofTag {
@@ -348,7 +385,7 @@ func (b *Base) buildBeacon(now time.Duration) *frame {
 }
 
 func (b *Base) sendFrame(now time.Duration, f *frame) {
-	f.nextNumber, f.hasBacklog, f.hasReplay = b.blocks.nextNumber, b.hasBacklog(), b.hasReplay()
+	f.nextNumber, f.hasBacklog, f.hasReplay = b.blocks.getAnnouncedNumber(), b.hasBacklog(), b.hasReplay()
 	b.packetNumber++
 	header := packetHeader{b.stationCount, int(min(b.dials.add(now, dialMemory, 0)+0.5, 255)), b.rate, b.packetNumber}
 	packet := sealPacket(b.config.Chain.Chain().NetworkID(), b.cipher, b.config.DeviceKey, header, f.encode())

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -32,6 +33,10 @@ type block struct {
 	lane
 	number  uint32
 	encoded []byte
+	// orderIDs lists the orders that a station can complete from it.
+	orderIDs []record.OrderID
+	// supersededPrefixes has those with a successor that the block does not name. Unless it is empty, the block is outdated.
+	supersededPrefixes []uint64
 	// shards is nil unless pendingCount is positive.
 	shards                              [][]byte
 	firstCount, pendingCount, sentCount int
@@ -46,10 +51,22 @@ type blockStore struct {
 	retained   []*block // by ascending number, without gaps
 	byteCount  int
 	nextNumber uint32
-	lossRate   float64
+	// isNextReserved means that frames already count the block with nextNumber.
+	isNextReserved bool
+	// noticed is the block whose notice is the next frame, or nil.
+	noticed  *block
+	lossRate float64
 }
 
 func (s *blockStore) getOldestNumber() uint32 { return s.nextNumber - uint32(len(s.retained)) }
+
+// getAnnouncedNumber returns frame.nextNumber.
+func (s *blockStore) getAnnouncedNumber() uint32 {
+	if s.isNextReserved {
+		return s.nextNumber + 1
+	}
+	return s.nextNumber
+}
 
 // selectBlock returns the block whose shard is next, or nil.
 func (s *blockStore) selectBlock() (best *block) {
@@ -95,7 +112,9 @@ func (b *Base) addBlock(now time.Duration, l lane, items []*item) {
 			if len(extended) > maxBlockSize && count > 0 {
 				break
 			}
-			added.encoded = extended
+			if added.encoded = extended; items[0].kind == itemOrder {
+				added.orderIDs = append(added.orderIDs, items[0].id)
+			}
 		}
 		stationCount := b.stationCount
 		if l.isReplay {
@@ -104,10 +123,10 @@ func (b *Base) addBlock(now time.Duration, l lane, items []*item) {
 			s.lossRate = max(s.lossRate-lossStep*repairedShare, minLossRate)
 		}
 		added.firstCount = computeShardCount(selectCode(len(added.encoded)).DataCount(), stationCount, s.lossRate, firstSuccess)
-		added.pendingCount = added.firstCount
+		added.pendingCount, s.isNextReserved = added.firstCount, false
 		s.retained, s.nextNumber, s.byteCount = append(s.retained, added), s.nextNumber+1, s.byteCount+len(added.encoded)
 	}
-	for len(s.retained) > maxBlockCount || s.byteCount > maxRetainedBytes {
+	for len(s.retained) >= maxBlockCount || s.byteCount > maxRetainedBytes { // A reserved block counts too.
 		s.byteCount -= len(s.retained[0].encoded)
 		s.retained[0], s.retained = nil, s.retained[1:]
 	}
@@ -165,6 +184,10 @@ func (b *Base) sendNextShard(now time.Duration) {
 	if next == nil {
 		return
 	}
+	isOutdated := next.isNextShardOutdated()
+	if isOutdated && (!b.numberSuccessors(now) || next.number < b.blocks.getOldestNumber()) { // The new blocks may displace it.
+		return
+	}
 	if next.shards == nil {
 		var err error
 		if next.shards, err = selectCode(len(next.encoded)).Encode(next.encoded); err != nil {
@@ -176,11 +199,13 @@ func (b *Base) sendNextShard(now time.Duration) {
 	index := next.sentCount % len(next.shards)
 	next.pendingCount, next.sentCount, next.sentAt = next.pendingCount-1, next.sentCount+1, now
 	b.sendFrame(now, &frame{
-		number: next.number, class: next.class, isReplay: next.isReplay,
+		number: next.number, class: next.class, isReplay: next.isReplay, isOutdated: isOutdated,
 		size: len(next.encoded), index: index, remainingCount: min(next.pendingCount, 255), data: next.shards[index],
 	})
 	if next.isAnnounced = false; next.pendingCount == 0 {
-		next.shards, next.requestCount = nil, 0
+		if next.shards, next.requestCount = nil, 0; isOutdated {
+			b.scheduleNotice(next)
+		}
 	}
 	if !b.hasBacklog() {
 		b.beaconAt = min(b.beaconAt, b.freeAt+tailBeaconDelay)

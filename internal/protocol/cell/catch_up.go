@@ -33,6 +33,8 @@ type catchUp struct {
 	isForced             bool
 	// gapAt is when a gap needs a comparison, or wire.Never.
 	gapAt time.Duration
+	// hasRefusedItem means that a broadcast order was refused under the present chain, seals and supplements.
+	hasRefusedItem bool
 	// dropCount is the latest result of OrderSet.DropCount.
 	dropCount int
 }

@@ -51,6 +51,8 @@ type Config struct {
 	// IsSuppressed lets the lab build a base that withholds an order. It may be nil.
 	IsSuppressed func(id record.OrderID) bool
 	IsRecovering func() bool
+	// HasRefusals reports whether the scheduler has refused an order under the present chain.
+	HasRefusals func() bool
 	// IsOnSite reports whether a station reaches address without its radio.
 	IsOnSite         func(address netip.AddrPort) bool
 	IsWitnessAddress func(address netip.AddrPort) bool

@@ -43,6 +43,8 @@ type baseEntry struct {
 	heardAt                 time.Duration
 	stationCount, dialCount int
 	packetTag               uint64
+	// provenAt is the arrival of its last packet that suggests a recent proof.
+	provenAt time.Duration
 
 	dialedAt                time.Duration
 	failureCount, joinCount int
@@ -51,6 +53,13 @@ type baseEntry struct {
 
 func (b *baseEntry) isHeard(now time.Duration) bool {
 	return now < b.heardAt+deadSilence || b.stationCount == 0 && now < b.heardAt+standbySilence
+}
+
+// recordProof takes the size of a broadcast. Once stations have moved to a base that had a proof, its beacons cannot be told from shards.
+func (b *baseEntry) recordProof(now time.Duration, packetSize int) {
+	if packetSize > emptyBeaconSize && (b.stationCount == 0 || now < b.provenAt+standbySilence) {
+		b.provenAt = now
+	}
 }
 
 func (b *baseEntry) recordFault(now time.Duration) {

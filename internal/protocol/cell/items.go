@@ -27,6 +27,8 @@ type heldItem struct {
 	// order is nil until the envelope is verified.
 	order      *record.VerifiedOrder
 	receivedAt time.Duration
+	// The blocks after blockNumber and before awaitedUntil may hold a successor that it does not name.
+	blockNumber, awaitedUntil uint32
 }
 
 // heldItems lists those items, oldest first.
@@ -34,16 +36,23 @@ type heldItems struct {
 	items     []*heldItem
 	byteCount int
 	retryAt   time.Duration
+	// unverifiedBlocks has the block of each order that awaits the chain, as of the last processItems.
+	unverifiedBlocks []uint32
 	// acceptedID is that of the last item that was passed to the order set.
 	acceptedID record.OrderID
 }
 
 func (it *item) getSize() int { return len(it.data) + len(it.payload) }
 
-func (s *Station) holdItems(now time.Duration, items []*item) {
+// holdItems takes the items of the block that lastShard has completed.
+func (s *Station) holdItems(now time.Duration, items []*item, lastShard *frame) {
 	h := &s.held
 	for _, it := range items {
-		h.items, h.byteCount = append(h.items, &heldItem{item: it, receivedAt: now}), h.byteCount+it.getSize()
+		held := &heldItem{item: it, receivedAt: now, blockNumber: lastShard.number}
+		if lastShard.isOutdated {
+			held.awaitedUntil = lastShard.nextNumber
+		}
+		h.items, h.byteCount = append(h.items, held), h.byteCount+it.getSize()
 	}
 	for len(h.items) > maxHeldCount || h.byteCount > maxHeldBytes {
 		h.items, h.byteCount = h.items[1:], h.byteCount-h.items[0].getSize()
@@ -59,8 +68,15 @@ func (s *Station) wakeHeldItems(now time.Duration) {
 	}
 }
 
-// HandleChainChanged retries the items that have waited for the chain.
-func (s *Station) HandleChainChanged(now time.Duration) { s.wakeHeldItems(now) }
+// HandleChainChanged retries the items that have waited for the chain, and looks again for the orders that it has refused.
+// Call it before the scheduler forgets its refusals.
+func (s *Station) HandleChainChanged(now time.Duration) {
+	s.wakeHeldItems(now)
+	if s.catchUp.hasRefusedItem || s.config.HasRefusals() {
+		s.catchUp.hasRefusedItem = false
+		s.requireComparison(now)
+	}
+}
 
 // processItems verifies all headers before it accepts an order, so that the items of one block can name each other.
 func (s *Station) processItems(now time.Duration) {
@@ -81,12 +97,20 @@ func (s *Station) processItems(now time.Duration) {
 				s.config.OnMisbehavior(now, l, err)
 			case errors.Is(err, record.ErrUnknownGeneration), errors.Is(err, orderset.ErrSealPending), errors.Is(err, orderset.ErrWriteBacklog):
 				isDone = false
+			case errors.Is(err, orderset.ErrNotSealed): // A supplement may adopt it.
+				s.catchUp.hasRefusedItem = true
 			}
 			if isDone {
 				h.byteCount -= it.getSize()
 			}
 			return isDone
 		})
+		h.unverifiedBlocks = nil
+		for _, it := range h.items {
+			if it.kind != itemRotation && it.order == nil {
+				h.unverifiedBlocks = append(h.unverifiedBlocks, it.blockNumber)
+			}
+		}
 	}
 	if isTimedOut && len(h.items) > 0 {
 		*h = heldItems{}
@@ -121,8 +145,9 @@ func (s *Station) acceptItem(now time.Duration, it *heldItem) (isDone bool, err 
 	id, successors := it.order.ID(), s.config.Successors
 	if orderset.NewTargetSet(it.order.Header().TargetGroups).Matches(s.config.Certificate.ListTargets()) {
 		isUnknown := func(prefix uint64) bool { return !successors.IsHeaderKnown(prefix) }
+		mayLackSuccessor := s.mayLackSuccessor(it) && !successors.IsAlreadySuperseded(id.Prefix())
 		mayWait := !s.isIdle() && (!it.isLive || s.catchUp.isReplaying || now < it.receivedAt+lowerOrderTimeout)
-		if slices.ContainsFunc(it.successors, isUnknown) || mayWait && slices.ContainsFunc(it.lowerOrders, isUnknown) {
+		if successors.AwaitsSuccessors(id.Prefix(), it.successors) || mayLackSuccessor || mayWait && slices.ContainsFunc(it.lowerOrders, isUnknown) {
 			return s.config.OrderSet.Contains(id), nil
 		}
 	}

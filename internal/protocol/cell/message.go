@@ -16,6 +16,8 @@ const (
 	KindJoin    = wire.KindCell + iota // join
 	KindWelcome                        // welcome
 	KindRepair                         // a list of repair
+	// KindNotice is not sent on the link, but in place of the checkpoint message of a beacon.
+	KindNotice
 )
 
 const (
@@ -107,6 +109,8 @@ const (
 type item struct {
 	kind   itemKind
 	isLive bool
+	// id is that of the order. It is not encoded, so only a base has it.
+	id record.OrderID
 	// successors and lowerOrders are what a link would name with the order; see package successor.
 	successors, lowerOrders []uint64
 	// key is that by which the scheduler would request a rotation.

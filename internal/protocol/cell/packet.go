@@ -25,6 +25,8 @@ const (
 	maxShardLength = 446
 	// sealOverhead is what a packet adds to its frame.
 	sealOverhead = headerSize + tagSize + ed25519.SignatureSize
+	// emptyBeaconSize is that of the packet of a base that has neither stations nor a proof.
+	emptyBeaconSize = sealOverhead + 9
 
 	// The rate is encoded in steps above minKbit.
 	rateStepsPerDoubling = 16
@@ -120,6 +122,9 @@ type frame struct {
 	class class
 	// isReplay marks a block that only the stations need that have joined lately.
 	isReplay bool
+	// isOutdated means that a later block has a successor which this one does not name. The flags have no bit that a station
+	// of the fourth release would ignore, so it is encoded as a redundant last byte of the varint before size.
+	isOutdated bool
 	// size is that of the block. remainingCount further shards of it are scheduled.
 	size, index, remainingCount int
 
@@ -135,6 +140,10 @@ func (f *frame) encode() []byte {
 	if f.isBeacon {
 		return append(append(encoded, f.allowance.freePercent, f.allowance.joinerCount, byte(f.proofKind)), f.data...)
 	}
+	if f.isOutdated {
+		encoded[len(encoded)-1] |= 0x80
+		encoded = append(encoded, 0)
+	}
 	encoded = append(binary.AppendUvarint(encoded, uint64(f.size)), byte(f.index), byte(f.remainingCount))
 	return append(encoded, f.data...)
 }
@@ -144,7 +153,10 @@ func decodeFrame(encoded []byte) (f frame, err error) {
 	flags := reader.Byte()
 	wire.NewReader([]byte{flags}).Flags(&f.isBeacon, &f.hasBacklog, &f.hasReplay, &f.isReplay)
 	f.class, f.nextNumber = class(flags>>4), reader.Uint32()
-	f.number = f.nextNumber - uint32(reader.Count(int(min(f.nextNumber, maxBlockCount))))
+	lengthBefore := reader.Len()
+	distance := reader.Count(int(min(f.nextNumber, maxBlockCount)))
+	f.number = f.nextNumber - uint32(distance)
+	f.isOutdated = !f.isBeacon && lengthBefore-reader.Len() > len(binary.AppendUvarint(nil, uint64(distance)))
 	if f.isBeacon {
 		f.allowance, f.proofKind = readAllowance(reader), wire.Kind(reader.Byte())
 	} else {

@@ -36,6 +36,8 @@ type queued struct {
 	size       int
 	// liveUntil is wire.Past for an order that the base has got by catch-up.
 	liveUntil time.Duration
+	// isAwaited means that it supersedes an order of a retained block.
+	isAwaited bool
 }
 
 // lane identifies the orders that may share a block.
@@ -98,21 +100,23 @@ func (b *Base) handleAccepted(now time.Duration, write orderset.Write) {
 	if write.Origin == orderset.OriginCatchUp {
 		liveUntil = wire.Past
 	}
-	b.queueOrder(new(orderset.NewEntry(write.Order)), b.targets, liveUntil, false)
+	entry := new(orderset.NewEntry(write.Order))
+	b.queueOrder(entry, b.targets, queued{liveUntil: liveUntil, isAwaited: b.markOutdatedBlocks(entry)}, false)
 	b.wakeAt(now)
 }
 
 // queueOrder puts an order that matches targets ahead of the others. The header of such an order does not wait for its body.
-func (b *Base) queueOrder(entry *orderset.Entry, targets []string, liveUntil time.Duration, isReplay bool) {
+func (b *Base) queueOrder(entry *orderset.Entry, targets []string, order queued, isReplay bool) {
 	q := &b.queue
 	if q.isQueued[entry.ID] || len(q.isQueued) == maxQueuedCount || b.config.IsSuppressed != nil && b.config.IsSuppressed(entry.ID) {
 		return
 	}
 	add := func(c class, kind itemKind, payloadSize int) {
-		q.add(lane{c, isReplay}, queued{id: entry.ID, kind: kind, size: typicalEnvelopeOverhead + payloadSize, liveUntil: liveUntil})
+		order.id, order.kind, order.size = entry.ID, kind, typicalEnvelopeOverhead+payloadSize
+		q.add(lane{c, isReplay}, order)
 	}
 	ownClass := classLive
-	if liveUntil == wire.Past {
+	if order.liveUntil == wire.Past && !order.isAwaited {
 		ownClass = classBacklog
 	}
 	switch isOwn, payloadSize := entry.Targets.Matches(targets), int(entry.PayloadSize); {
@@ -135,14 +139,14 @@ func (b *Base) queueReplay(now time.Duration, targets []string, request join) {
 	for _, prefix := range request.missingPrefixes {
 		if entry, isHeld := b.config.OrderSet.HeldIndex().FindEntryByPrefix(prefix); isHeld && entry.IsReadable() {
 			count++
-			b.queueOrder(&entry, targets, wire.Past, true)
+			b.queueOrder(&entry, targets, queued{liveUntil: wire.Past}, true)
 		}
 	}
 	for entry := range b.config.OrderSet.HeldIndex().Descending(orderset.Range{From: from, To: orderset.MaxKey}) {
 		if count++; count > maxReplayCount {
 			break
 		} else if entry.IsReadable() {
-			b.queueOrder(entry, targets, wire.Past, true)
+			b.queueOrder(entry, targets, queued{liveUntil: wire.Past}, true)
 		}
 	}
 	if count == 0 {
@@ -191,19 +195,13 @@ func (b *Base) buildBlock(now time.Duration, limit class) {
 	if lanes[index].class == classLive {
 		b.fillLiveBlock()
 	}
-	d, waiting := &draft{lane: lanes[index]}, q.orders[lanes[index]]
-	sizeLimit := min(b.rate.ComputeBytesIn(maxBlockAirTime*time.Duration(1+2*min(d.class, 2))), maxBlockSize/2)
-	for size := 0; d.unreadCount < min(len(waiting), maxBlockItemCount); d.unreadCount++ {
-		if size += waiting[d.unreadCount].size; size > sizeLimit && d.unreadCount > 0 {
-			break
-		}
-	}
+	d, waiting := &draft{lane: lanes[index], unreadCount: b.countBlockOrders(lanes[index])}, q.orders[lanes[index]]
 	q.draft, q.orders[d.lane], waiting = d, waiting[d.unreadCount:], waiting[:d.unreadCount]
 	d.items = make([]*item, len(waiting))
 	finishItem := func(now time.Duration, index int, it *item) {
 		if d.items[index], d.unreadCount = it, d.unreadCount-1; d.unreadCount == 0 && q.draft == d {
 			q.draft = nil
-			b.addBlock(now, d.lane, slices.DeleteFunc(d.items, func(it *item) bool { return it == nil || it.data == nil }))
+			b.addBlock(now, d.lane, slices.DeleteFunc(d.items, func(it *item) bool { return it.data == nil || !b.addNames(now, it) }))
 		}
 	}
 	for index, order := range waiting {
@@ -215,9 +213,21 @@ func (b *Base) buildBlock(now time.Duration, limit class) {
 			delete(q.isQueued, order.id)
 		}
 		b.config.OrderSet.Read(now, order.id, func(now time.Duration, result orderset.ReadResult) {
-			finishItem(now, index, b.buildItem(now, order, result))
+			finishItem(now, index, buildItem(now, order, result))
 		})
 	}
+}
+
+// countBlockOrders returns how many of the orders that wait in l fit its next block.
+func (b *Base) countBlockOrders(l lane) (count int) {
+	waiting := b.queue.orders[l]
+	sizeLimit := min(b.rate.ComputeBytesIn(maxBlockAirTime*time.Duration(1+2*min(l.class, 2))), maxBlockSize/2)
+	for size := 0; count < min(len(waiting), maxBlockItemCount); count++ {
+		if size += waiting[count].size; size > sizeLimit && count > 0 {
+			break
+		}
+	}
+	return count
 }
 
 // fillLiveBlock lets orders that target no station share the next live block. A short block needs up to three times
@@ -233,14 +243,24 @@ func (b *Base) fillLiveBlock() {
 	}
 }
 
-func (b *Base) buildItem(now time.Duration, order queued, stored orderset.ReadResult) *item {
-	it := &item{kind: order.kind, isLive: now < order.liveUntil, data: stored.Envelope}
+func buildItem(now time.Duration, order queued, stored orderset.ReadResult) *item {
+	it := &item{id: order.id, kind: order.kind, isLive: now < order.liveUntil, data: stored.Envelope}
 	if order.kind == itemOrder {
 		it.payload = stored.Payload
-		it.successors, it.lowerOrders = b.config.Successors.ListNames(now, order.id.Prefix(), b.targets)
-	}
-	if len(it.successors)+len(it.lowerOrders) > maxNameCount { // The stations fetch it on their links, which name fewer.
-		return nil
 	}
 	return it
+}
+
+// addNames reports whether the successors of it fit. If not, the stations fetch it on their links, which name fewer.
+// The highest lower orders fill the remaining room.
+func (b *Base) addNames(now time.Duration, it *item) bool {
+	if it.kind != itemOrder {
+		return true
+	}
+	successors, lowerOrders := b.config.Successors.ListNames(now, it.id.Prefix(), b.keyHolders)
+	if len(successors) > maxNameCount {
+		return false
+	}
+	it.successors, it.lowerOrders = successors, lowerOrders[:min(len(lowerOrders), maxNameCount-len(successors))]
+	return true
 }

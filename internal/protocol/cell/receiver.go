@@ -63,6 +63,7 @@ func (s *Station) handleFrame(now time.Duration, f *frame) error {
 		oldestNumber = f.number
 	}
 	for len(r.partials) > 0 && r.partials[0].number < oldestNumber {
+		s.dropItemsAwaiting(r.partials[0].number)
 		r.partials, r.hasLostBlocks = r.partials[1:], true
 	}
 	r.hasLostBlocks = r.hasLostBlocks || r.nextNumber < oldestNumber
@@ -70,7 +71,9 @@ func (s *Station) handleFrame(now time.Duration, f *frame) error {
 		r.partials = append(r.partials, &partial{number: r.nextNumber, requestAt: s.drawRequestTime(now)})
 	}
 	if f.isBeacon {
-		s.budget.allowance = f.allowance
+		if s.budget.allowance = f.allowance; f.proofKind == KindNotice {
+			return s.handleNotice(now, f.data)
+		}
 		return s.config.Checkpoints.HandleBroadcast(now, s.link.Certificate(), f.proofKind, f.data)
 	}
 	s.shardAt = now
@@ -109,7 +112,7 @@ func (s *Station) addShard(now time.Duration, p *partial, f *frame) (isFinished 
 	}
 	items, err := decodeItems(decoded)
 	if err == nil {
-		s.holdItems(now, items)
+		s.holdItems(now, items, f)
 	}
 	return true, err
 }

@@ -55,8 +55,13 @@ type Station struct {
 	// heardAt and shardAt are the arrivals of the last verified broadcast and shard.
 	heardAt, shardAt       time.Duration
 	trustedUntil, probedAt time.Duration
+	// servedAt is the last time at which it was served, or wire.Past.
+	servedAt time.Duration
 	// witnessSeenAt is when the station first had a recent proof since it was last served, or wire.Never.
 	witnessSeenAt time.Duration
+	// stationCount is that of the last verified broadcast. At membershipProbeAt, or never, the station tests whether it is counted.
+	stationCount      int
+	membershipProbeAt time.Duration
 	// hasRestarted means that the base seems to have lost the link.
 	hasRestarted bool
 
@@ -70,12 +75,12 @@ type Station struct {
 func NewStation(now time.Duration, config Config) *Station {
 	s := &Station{
 		alarm: alarm{now}, config: config, rate: min(config.Endpoint.GetAccessEstimate().Downlink, link.ConvertKbit(maxKbit)),
-		heardAt: now, shardAt: wire.Past, witnessSeenAt: wire.Never, trustedUntil: now + firstTrust,
+		heardAt: now, shardAt: wire.Past, servedAt: wire.Past, witnessSeenAt: wire.Never, trustedUntil: now + firstTrust,
 		catchUp: newCatchUp(config.OrderSet), dialer: dialer{dialedAt: wire.Past},
 	}
 	for _, address := range config.Bases {
 		address = netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
-		s.dialer.bases = append(s.dialer.bases, &baseEntry{address: address, heardAt: wire.Past, dialedAt: wire.Past, suspectUntil: wire.Past})
+		s.dialer.bases = append(s.dialer.bases, &baseEntry{address: address, heardAt: wire.Past, provenAt: wire.Past, dialedAt: wire.Past, suspectUntil: wire.Past})
 	}
 	s.scheduleDial(now, false)
 	s.updateBudget(now)
@@ -145,6 +150,7 @@ func (s *Station) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind,
 		s.catchUp.isReconciling, s.catchUp.neededAt, s.catchUp.comparedAt = false, now, wire.Past
 		s.catchUp.isReplaying, s.heardAt, s.trustedUntil = w.hasReplay, now, now+firstTrust
 		s.budget, s.hasRestarted = airBudget{joinedAt: now}, false
+		s.stationCount, s.membershipProbeAt = 0, wire.Never
 		s.base.recordJoin(now)
 		s.counters.Joins++
 	}
@@ -179,6 +185,7 @@ func (s *Station) HandleBroadcast(now time.Duration, from netip.AddrPort, packet
 	}
 	s.hastenDial(now, base)
 	if s.wakeAt(now); !isOwn {
+		base.recordProof(now, len(packet))
 		return
 	}
 	if encodedFrame == nil { // A new key may be on its way. A lower number shows a restart of the base, or is a forgery.
@@ -187,6 +194,7 @@ func (s *Station) HandleBroadcast(now time.Duration, from netip.AddrPort, packet
 		return
 	}
 	s.hasRestarted = false
+	s.scheduleMembershipProbe(now, header.stationCount)
 	if s.packetNumber, s.heardAt = header.number, now; header.stationCount > s.peakStationCount && s.isServed(now) {
 		s.peakStationCount = header.stationCount
 	}
@@ -195,6 +203,18 @@ func (s *Station) HandleBroadcast(now time.Duration, from netip.AddrPort, packet
 	if f, err := decodeFrame(encodedFrame); err != nil || s.handleFrame(now, &f) != nil {
 		s.link.Close(link.ReasonMalformed)
 	}
+}
+
+// scheduleMembershipProbe follows a verified broadcast, which does not prove that the base still has the link. A base gives up
+// a link only after a long silence in one direction. The station has then either heard nothing, or hears stationCount fall.
+func (s *Station) scheduleMembershipProbe(now time.Duration, stationCount int) {
+	switch {
+	case stationCount == 0 || now >= s.heardAt+deadSilence:
+		s.membershipProbeAt = min(s.membershipProbeAt, s.drawRequestTime(now))
+	case stationCount < s.stationCount && s.membershipProbeAt == wire.Never: // The whole cell hears that.
+		s.membershipProbeAt = now + drawDelay(s.config.Random, s.getCellWindow())
+	}
+	s.stationCount = stationCount
 }
 
 // HandleTimer derives all work from the state.
@@ -212,6 +232,10 @@ func (s *Station) HandleTimer(now time.Duration) {
 		s.requestRepairs(now)
 		s.advanceCatchUp(now)
 		s.watchBase(now)
+		if s.isDue(now, s.membershipProbeAt) {
+			s.membershipProbeAt = wire.Never
+			s.link.Probe()
+		}
 	}
 	s.dialBase(now)
 	mode := checkpoint.StationJoining
@@ -243,7 +267,7 @@ func (s *Station) watchBase(now time.Duration) {
 		s.trustedUntil = max(s.trustedUntil, now+trustMargin)
 	}
 	if isServed {
-		s.base.joinCount, s.base.suspectUntil = 0, wire.Past
+		s.base.joinCount, s.base.suspectUntil, s.servedAt = 0, wire.Past, now
 	}
 	// Nothing else would end the timeouts of a congested join, since an idle station sends nothing.
 	if isServed && s.isIdle() && s.base.dialCount == 0 && !s.link.IsResponsive() && now > s.probedAt+requestSilence {
@@ -257,10 +281,19 @@ func (s *Station) watchBase(now time.Duration) {
 	hasStations := func(b *baseEntry) bool {
 		return b != s.base && b.stationCount > 0 && b.isHeard(now) && now >= b.suspectUntil
 	}
-	switch proofAge := now - s.config.Checkpoints.FindNewestProofTime(now); {
+	// That proof is newer than any of this base, which may also be the only route to the witnesses.
+	hasProof := func(b *baseEntry) bool {
+		return b != s.base && b.provenAt > s.trustedUntil && now < b.provenAt+standbySilence && now >= b.suspectUntil
+	}
+	proofAge := now - s.config.Checkpoints.FindNewestProofTime(now)
+	// When all witnesses stop, their last proof may be a few seconds newer than the last one that the base has brought.
+	hasNewerProof := proofAge < checkpoint.MaxCurrentAge && now-proofAge > s.servedAt-checkpoint.MaxCurrentAge+witnessMargin
+	switch {
+	case !isServed && slices.ContainsFunc(s.dialer.bases, hasProof):
+		s.witnessSeenAt = min(s.witnessSeenAt, now)
 	case isServed || proofAge > witnessMemory:
 		s.witnessSeenAt = wire.Never
-	case proofAge < checkpoint.MaxCurrentAge || slices.ContainsFunc(s.dialer.bases, hasStations):
+	case hasNewerProof || slices.ContainsFunc(s.dialer.bases, hasStations):
 		s.witnessSeenAt = min(s.witnessSeenAt, now)
 	}
 	if s.witnessSeenAt != wire.Never && s.isDue(now, max(s.trustedUntil, s.witnessSeenAt+witnessMargin)) &&

@@ -19,6 +19,8 @@ const (
 	claimRanks
 	claimMarks
 	claimTunneled
+	// claimNameRequests describes the program too.
+	claimNameRequests
 )
 
 const (
@@ -39,7 +41,7 @@ const (
 type claim [claimSize]byte
 
 func encodeClaim(access AccessEstimate) claim {
-	flags := byte(claimRanks | claimMarks)
+	flags := byte(claimRanks | claimMarks | claimNameRequests)
 	for index, isSet := range [...]bool{access.IsRelay, access.IsHub, access.IsPublic, access.IsMetered} {
 		if isSet {
 			flags |= 1 << index
@@ -104,6 +106,9 @@ func (l *Link) SupportsRanks() bool { return l.claims.helloFlags&claimRanks != 0
 
 // SupportsMarks reports whether the remote peer marks the orders that do not target their receiver, and accepts such marks.
 func (l *Link) SupportsMarks() bool { return l.claims.helloFlags&claimMarks != 0 }
+
+// SupportsNameRequests reports whether the remote peer states the present successors of an order on request.
+func (l *Link) SupportsNameRequests() bool { return l.claims.helloFlags&claimNameRequests != 0 }
 
 // announceClaim adds the local claim to the next packets. If isUrgent is set, it does not wait for one.
 func (l *Link) announceClaim(isUrgent bool) {

@@ -66,6 +66,9 @@ type receiver struct {
 	// reportedLargest holds the largest packet number of the last acknowledgements, oldest first.
 	reportedLargest [acknowledgementRepeatCount]uint64
 
+	// delayedUntil is maxFreshDelay after the last packet that took that much longer than the fastest.
+	delayedUntil time.Duration
+
 	partials       []*partialMessage
 	partialBytes   int
 	isInSplitFrame bool
@@ -238,8 +241,11 @@ func (l *Link) handleMeasurementFrame(now time.Duration, packetNumber uint64, fr
 }
 
 func (l *Link) handleTimestamp(now time.Duration, sentAt uint16) {
-	l.endpoint.recordQueueDelay(now, &l.endpoint.access.downlink, l,
-		l.path.inboundDelay.addSample(now, convertToTimestamp(now)-sentAt, l.path.getMaxDelayDecrease()))
+	delay := l.path.inboundDelay.addSample(now, convertToTimestamp(now)-sentAt, l.path.getMaxDelayDecrease())
+	l.endpoint.recordQueueDelay(now, &l.endpoint.access.downlink, l, delay)
+	if delay > maxFreshDelay {
+		l.receiver.delayedUntil = now + maxFreshDelay
+	}
 }
 
 // handleSplitFrame processes the body of kindFrame.

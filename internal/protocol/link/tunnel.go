@@ -14,11 +14,20 @@ const (
 	minSteadyBytes = 128 << 10
 	// minTunnelTimeout outlasts most stalls. A repetition would only wait behind the original.
 	minTunnelTimeout = 1500 * time.Millisecond
+	// A packet that TCP has delayed by more than maxFreshDelay may describe a state that its sender has left.
+	maxFreshDelay = time.Second
 )
 
 func (l *Link) isTunneled() bool {
 	return (l.endpoint.access.isTunneled || l.claims.remote.IsTunneled) && !l.isLocal
 }
+
+// MayDelayMessages reports whether TCP retransmits the link's packets, which RewrapMessages then cannot reach.
+func (l *Link) MayDelayMessages() bool { return l.isTunneled() }
+
+// WasDelayed reports whether packets that arrived around arrivedAt had been delayed. The timestamp ends a packet, so the
+// result covers a message only after its handler has returned.
+func (l *Link) WasDelayed(arrivedAt time.Duration) bool { return arrivedAt < l.receiver.delayedUntil }
 
 func (l *Link) recordTunnelDelivery(roundTrip time.Duration, size int32) {
 	if l.sender.steadyBytes = min(l.sender.steadyBytes+size, minSteadyBytes); roundTrip > l.path.minRoundTrip+minStallTime {

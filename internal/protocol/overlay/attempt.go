@@ -87,6 +87,10 @@ func (o *Overlay) advanceAttempts(now time.Duration) {
 // runRound sends the next pings of an attempt, or ends it.
 func (o *Overlay) runRound(now time.Duration, a *attempt) {
 	c := a.candidate
+	if o.config.HasCellLink != nil && !a.isDialing && o.config.HasCellLink(a.address, c.serial) {
+		o.failAttempt(now, a)
+		return
+	}
 	if o.IsConfined() && a.role == roleWitness { // It needs no ping.
 		if a.nextRoundAt = wire.Never; !a.isDialing {
 			o.dialCandidate(now, a)

@@ -27,8 +27,12 @@ func (o *Overlay) GetAirTime(now time.Duration) time.Duration {
 	return o.config.GetAirTime(now)
 }
 
-// IsOnLAN reports whether address is in one of LocalNetwork.LANs.
-func (o *Overlay) IsOnLAN(address netip.AddrPort) bool { return o.isOnLAN(address) }
+// IsOnSite reports whether a station reaches address without its radio. A pinned peer may lie behind the site's own router.
+func (o *Overlay) IsOnSite(address netip.AddrPort) bool {
+	isPinned := slices.ContainsFunc(o.pinned, func(c *candidate) bool { return c.address == address })
+	return o.isOnLAN(address) || isPinned && !o.IsBootstrapAddress(address) ||
+		slices.ContainsFunc(o.local.SiteSubnets, func(subnet netip.Prefix) bool { return subnet.Contains(address.Addr()) })
+}
 
 // IsBootstrapAddress reports whether address is that of a bootstrap peer.
 func (o *Overlay) IsBootstrapAddress(address netip.AddrPort) bool {

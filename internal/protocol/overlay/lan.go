@@ -29,6 +29,8 @@ type LocalNetwork struct {
 	// LANs are the subnets in which to look for peers, by sending to BroadcastAddresses. Each holds this host's address, unmasked.
 	LANs               []netip.Prefix
 	BroadcastAddresses []netip.AddrPort
+	// SiteSubnets are those of all interfaces but the radio's at a station of a cell, whether they are searched or not.
+	SiteSubnets []netip.Prefix
 	// HasContacts means that a bootstrap or pinned address is configured, even if it has not been resolved yet.
 	HasContacts bool
 }

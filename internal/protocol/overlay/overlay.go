@@ -49,6 +49,8 @@ type Config struct {
 	KnowsOrder func(prefix uint64) bool
 	// HasListedOrder reports whether a link has listed a missing order that proved real.
 	HasListedOrder func(*link.Link) bool
+	// HasCellLink, if not nil, reports whether a station of this base has the address or the serial number. A dial would replace its link.
+	HasCellLink func(address netip.AddrPort, serial uint32) bool
 	// GetAirTime, if not nil, confines the peer, and is the source of Overlay.GetAirTime.
 	GetAirTime func(now time.Duration) time.Duration
 	// SaveState persists the address book. It may retain its argument.

@@ -60,8 +60,9 @@ func (p *Peer) startCell(now time.Duration) {
 		Random: rand.New(rand.NewChaCha8(sha256.Sum256(append([]byte("cell"), p.config.Seed[:]...)))),
 		Logger: p.config.Logger, VerifySignature: p.config.VerifySignature, IsSuppressed: p.config.IsBroadcastSuppressed,
 		SendBroadcast: func(to netip.AddrPort, packet []byte) { p.packetTarget.addPacket(to, packet) },
-		IsOnSite:      p.overlay.IsOnLAN, IsWitnessAddress: p.overlay.IsBootstrapAddress,
+		IsOnSite:      p.overlay.IsOnSite, IsWitnessAddress: p.overlay.IsBootstrapAddress,
 		IsRecovering: p.IsRecovering, OnMisbehavior: p.banSender, OnAccepted: p.offerOnSite, Offer: p.transfer.Offer,
+		HasRefusals: p.transfer.HasRefusals,
 	}
 	if p.config.KeySource != nil {
 		config.Random = rand.New(p.config.KeySource)
@@ -107,6 +108,10 @@ func (p *Peer) offerOnSite(now time.Duration, id record.OrderID) {
 // isCellLink reports whether l joins a base and a station. The overlay does not know such a link.
 func (p *Peer) isCellLink(l *link.Link) bool {
 	return cell.IsCellLink(l) && (p.cell.base != nil && !l.IsInitiator() || p.cell.station != nil && l.IsInitiator())
+}
+
+func (p *Peer) hasCellLink(address netip.AddrPort, serial uint32) bool {
+	return p.cell.base != nil && p.cell.base.HasMember(address, serial)
 }
 
 // claimCellLink reports whether it has taken l.

@@ -79,10 +79,10 @@ func (p *Peer) handleChainChanged(now time.Duration) {
 	p.pending.IsEligibilityChanged = true
 	p.checkpoints.HandleChainChanged(now)
 	p.reconciler.HandleChainChanged(now)
-	p.transfer.HandleChainChanged(now)
 	if p.cell.role != nil {
 		p.cell.role.HandleChainChanged(now)
 	}
+	p.transfer.HandleChainChanged(now)
 }
 
 // handlePagesServed makes the confirmation of a rotation wait while its pages spread.

@@ -166,7 +166,15 @@ func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire
 	if kind == transfer.KindOffer {
 		p.checkpoints.HandleOffer(now, l, body)
 	}
+	isHeld := func() bool {
+		_, isFound := p.orderSet.FindByPrefix(wire.NewReader(body).Uint64())
+		return isFound
+	}
+	mayCompleteOrder := (kind == transfer.KindEnvelope || kind == transfer.KindPiece) && l.MayDelayMessages() && !isHeld()
 	err := p.protocols[index].HandleMessage(now, l, kind, body)
+	if mayCompleteOrder && isHeld() {
+		p.successors.HandleCompleted(now, l, wire.NewReader(body).Uint64())
+	}
 	switch {
 	case errors.Is(err, wire.ErrMisbehavior):
 		(*Peer)(p).banSender(now, l, err)

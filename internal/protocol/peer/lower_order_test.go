@@ -170,3 +170,27 @@ func TestHeaderOfACommandOutlastsARestart(t *testing.T) {
 		t.Error("the header stays in the journal after its order has reached the log")
 	}
 }
+
+func TestLateLowerOrderDoesNotEndTheWaitOfLaterCommands(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	relay := f.addPeer(wiredClass)
+	station := f.addStation(cellularClass, relay)
+	station.ignoresCheckpoints = true
+	f.settle()
+	publishWithDelay := func(delay time.Duration, lowerText, higherText string) {
+		lower := f.newAgedOrder(gateCommand, 0, lowerText, 0)
+		relay.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.OrderPrefix != lower.ID.Prefix() }
+		f.publishAt(lower, relay)
+		f.Run(time.Second)
+		f.publishInTurn(relay, 0, higherText)
+		f.Run(delay)
+		relay.filterOutgoing = nil
+		f.publishAt(lower, station)
+		f.Run(5 * time.Minute)
+	}
+	publishWithDelay(90*time.Second, "dose 1", "dose 2")
+	publishWithDelay(3*time.Second, "dose 3", "dose 4")
+	f.requireActions(station, "dose 2", "dose 3", "dose 4")
+}

@@ -19,8 +19,10 @@ type KnownOrder struct {
 	Validity orderset.Validity
 	// IsComplete means that the order and its payload are on disk.
 	IsComplete bool
-	// IsLowerOrderMissing means that a source of this command has named a lower order whose header is unknown.
+	// IsLowerOrderMissing means that the author or a source of this command has named a lower order whose header is unknown.
 	IsLowerOrderMissing bool
+	// GapProgressAt is the result of successor.Tracker.GetGapProgressTime.
+	GapProgressAt time.Duration
 }
 
 // ToDecisionOrder returns the input of decision.DecideSubject, without a Fence.
@@ -33,6 +35,9 @@ func (o *KnownOrder) ToDecisionOrder() decision.Order {
 	if o.IsAcceptedSinceStart() {
 		order.CompletedAt = time.Duration(o.ArrivedAt) * time.Millisecond
 	}
+	if o.OneShot && o.IsAcceptedSinceStart() { // It could not have run earlier, so its wait for lower orders counts from then.
+		order.CompletedAt = max(order.CompletedAt, o.GapProgressAt)
+	}
 	return order
 }
 
@@ -41,7 +46,7 @@ func (p *Peer) describeOrder(entry *orderset.Entry) KnownOrder {
 		Entry: *entry, Validity: p.chain.GetValidity(entry),
 		// Without the states of a pin, any order in the log may be of an abandoned branch.
 		IsComplete:          p.orderSet.IsStored(entry.ID) && !p.config.IsBranchUnknown,
-		IsLowerOrderMissing: p.successors.IsLowerOrderMissing(entry.ID),
+		IsLowerOrderMissing: p.successors.IsLowerOrderMissing(entry), GapProgressAt: p.successors.GetGapProgressTime(entry),
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -15,7 +14,9 @@ const (
 	maxLowerCount = 3
 	// lowerOrderLifetime is how long a name counts. It outlasts the body of a command and its wait.
 	lowerOrderLifetime = time.Minute
-	// maxLinkLowerCount limits the names of one link whose headers are missing. Further ones are ignored, so their commands do not wait.
+	// overdueNameMemory limits how long a name whose header never comes counts against its link. That order may have been pruned.
+	overdueNameMemory = time.Hour
+	// maxLinkLowerCount limits the names of one link whose headers are missing. The commands of further ones wait as long as they may.
 	maxLinkLowerCount = 4096
 	// The reordering window is reorderingRoundTrips round trips to this peer's relays, up to maxReorderingWindow.
 	// journal/reordering-window.md has its gain and its cost.
@@ -69,12 +70,17 @@ func (t *Tracker) beginReorderingWindow(now time.Duration, command *pendingHeade
 			sum, relayCount = sum+l.RoundTrip(), relayCount+1
 		}
 	}
-	if sum == 0 {
-		return
-	} else if t.reorderingWindows == nil {
+	if sum > 0 {
+		t.extendReorderingWindow(command.ID.Prefix(), now+min(reorderingRoundTrips*sum/relayCount, maxReorderingWindow))
+	}
+}
+
+func (t *Tracker) extendReorderingWindow(commandPrefix uint64, endsAt time.Duration) {
+	if t.reorderingWindows == nil {
 		t.reorderingWindows = map[uint64]time.Duration{}
 	}
-	t.reorderingWindows[command.ID.Prefix()] = now + min(reorderingRoundTrips*sum/relayCount, maxReorderingWindow)
+	t.reorderingWindows[commandPrefix] = max(t.reorderingWindows[commandPrefix], endsAt)
+	t.wakeAt(endsAt)
 }
 
 func (t *Tracker) endReorderingWindows(now time.Duration) {
@@ -105,7 +111,10 @@ func (t *Tracker) addLowerOrders(now time.Duration, l *link.Link, commandPrefix 
 		return t.IsHeaderKnown(prefix) && (header == nil || header.Subject != command.Subject || !t.isHeaderOnly(header))
 	})
 	state := t.links.Add(l)
-	if len(prefixes) == 0 || state.hasFalseName || state.lowerCount >= maxLinkLowerCount {
+	if len(prefixes) == 0 || t.hasFalseName(now, state) {
+		return
+	} else if state.lowerCount >= maxLinkLowerCount {
+		t.extendReorderingWindow(commandPrefix, now+lowerOrderLifetime)
 		return
 	}
 	if t.lowerOrders == nil {
@@ -121,15 +130,24 @@ func (t *Tracker) addLowerOrders(now time.Duration, l *link.Link, commandPrefix 
 	t.config.FetchLowerOrders(now, l, commandPrefix, prefixes)
 }
 
-// IsLowerOrderMissing reports whether a source of a command has named a lower order whose header is unknown,
+// IsLowerOrderMissing reports whether the author or a source of a command has named a lower order whose header is unknown,
 // or the command is in its reordering window.
-func (t *Tracker) IsLowerOrderMissing(id record.OrderID) bool {
-	_, isInWindow := t.reorderingWindows[id.Prefix()]
-	return isInWindow || slices.ContainsFunc(t.lowerOrders[id.Prefix()], func(named lowerOrder) bool { return !t.IsHeaderKnown(named.prefix) })
+func (t *Tracker) IsLowerOrderMissing(command *orderset.Entry) bool {
+	_, isInWindow := t.reorderingWindows[command.ID.Prefix()]
+	return isInWindow || t.isPredecessorMissing(command) ||
+		slices.ContainsFunc(t.lowerOrders[command.ID.Prefix()], func(named lowerOrder) bool { return !t.IsHeaderKnown(named.prefix) })
 }
 
-// expireLowerOrders forgets the names whose headers have arrived, or are overdue. A false name delays a command, so its
-// link may name no more.
+// hasFalseName reports whether the header of an overdue name is still unknown. A false name delays a command, so its link
+// may name no more. A header that is only late proves the name.
+func (t *Tracker) hasFalseName(now time.Duration, state *linkState) bool {
+	if state.overdueNames = slices.DeleteFunc(state.overdueNames, t.IsHeaderKnown); now >= state.overdueUntil {
+		state.overdueNames = nil
+	}
+	return len(state.overdueNames) > 0
+}
+
+// expireLowerOrders forgets the names whose headers have arrived, or are overdue.
 func (t *Tracker) expireLowerOrders(now time.Duration) {
 	for commandPrefix, named := range t.lowerOrders {
 		t.lowerOrders[commandPrefix] = slices.DeleteFunc(named, func(named lowerOrder) bool {
@@ -138,8 +156,9 @@ func (t *Tracker) expireLowerOrders(now time.Duration) {
 				t.wakeAt(named.expiresAt)
 				return false
 			}
-			named.source.lowerCount--
-			named.source.hasFalseName = named.source.hasFalseName || !isKnown
+			if named.source.lowerCount--; !isKnown {
+				named.source.overdueNames, named.source.overdueUntil = append(named.source.overdueNames, named.prefix), now+overdueNameMemory
+			}
 			return true
 		})
 	}

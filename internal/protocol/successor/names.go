@@ -1,29 +1,42 @@
 package successor
 
 import (
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/record"
 )
 
-// ListNames returns what a broadcast names with an order, for stations that together have targets.
-func (t *Tracker) ListNames(now time.Duration, orderPrefix uint64, targets []string) (successors, lowerOrders []uint64) {
+// ListNames returns what a broadcast names with an order: all that a link to any of receivers would name, by descending rank.
+func (t *Tracker) ListNames(now time.Duration, orderPrefix uint64, receivers []*record.Certificate) (successors, lowerOrders []uint64) {
 	entry, isKnown := t.FindHeader(orderPrefix)
-	if !isKnown || !entry.Targets.Matches(targets) {
-		return nil, nil
-	}
-	listPrefixes := func(entries []*orderset.Entry) (prefixes []uint64) {
-		for _, named := range entries {
-			prefixes = append(prefixes, named.ID.Prefix())
+	var higher, lower []*orderset.Entry
+	for _, receiver := range receivers {
+		targets := receiver.ListTargets()
+		if !isKnown || !entry.Targets.Matches(targets) {
+			continue
 		}
-		return prefixes
+		named, isCovered := t.listSuccessors(&entry, targets, func(*orderset.Entry) bool { return true })
+		if higher = append(higher, named...); entry.OneShot && !isCovered {
+			lower = append(lower, t.listLowerOrders(now, &entry, targets)...)
+		}
 	}
-	higher, isCovered := t.listSuccessors(&entry, targets, func(*orderset.Entry) bool { return true })
-	if entry.OneShot && !isCovered {
-		lowerOrders = listPrefixes(t.listLowerOrders(now, &entry, targets))
+	return listDistinctPrefixes(higher), listDistinctPrefixes(lower)
+}
+
+func listDistinctPrefixes(entries []*orderset.Entry) (prefixes []uint64) {
+	slices.SortFunc(entries, orderset.CompareRanks)
+	for _, entry := range slices.Backward(entries) {
+		prefixes = append(prefixes, entry.ID.Prefix())
 	}
-	return listPrefixes(higher), lowerOrders
+	return slices.Compact(prefixes)
+}
+
+// AwaitsSuccessors reports whether data of an order must wait for the header of one of the successors that were named with it.
+func (t *Tracker) AwaitsSuccessors(orderPrefix uint64, successors []uint64) bool {
+	return slices.ContainsFunc(successors, func(prefix uint64) bool { return !t.IsHeaderKnown(prefix) }) && !t.IsAlreadySuperseded(orderPrefix)
 }
 
 // AddLowerOrders takes the lower orders that a broadcast by the remote end of l has named with a command.

@@ -59,15 +59,17 @@ func (t *Tracker) getOwnScope() orderset.Scope {
 // HandleVerified records a header whose signatures are valid.
 func (t *Tracker) HandleVerified(now time.Duration, order *record.VerifiedOrder) {
 	if !t.IsHeaderKnown(order.ID().Prefix()) {
-		t.addHeader(now, orderset.NewEntry(order))
+		t.addHeader(now, order)
 	}
 }
 
-func (t *Tracker) addHeader(now time.Duration, entry orderset.Entry) {
+func (t *Tracker) addHeader(now time.Duration, order *record.VerifiedOrder) {
+	entry := orderset.NewEntry(order)
 	header := &pendingHeader{Entry: entry, generationTag: t.computeGenerationTag(entry.Generation), verifiedAt: now}
 	header.mayHaveRun = entry.Generation == t.config.OrderSet.Chain().Generation() || t.config.IsFenceOpen(now)
 	if t.insertHeader(header); header.isOwn && header.OneShot {
 		t.beginReorderingWindow(now, header)
+		t.recordCommand(now, &header.Entry, order.Header().Predecessor)
 	}
 	t.hasNewHeader = true
 	t.wakeAt(now)
@@ -143,7 +145,7 @@ func (t *Tracker) handleAccepted(now time.Duration, write orderset.Write) {
 	entry := orderset.NewEntry(write.Order)
 	header, isOwn := t.pending.byPrefix[entry.ID.Prefix()], t.getOwnScope().Includes(&entry)
 	if header == nil && isOwn { // A publication does not pass HandleVerified.
-		t.addHeader(now, entry)
+		t.addHeader(now, write.Order)
 	} else if header != nil && !isOwn {
 		t.removeHeader(header)
 	}

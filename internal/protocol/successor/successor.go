@@ -27,6 +27,9 @@ const (
 	KindHeaderRequest
 	// KindHeader carries an envelope.
 	KindHeader
+	// KindNameRequest carries the ID prefix of an order. KindNames repeats it, inside KindSuperseded if the order has successors.
+	KindNameRequest
+	KindNames
 )
 
 // Config holds the dependencies of a Tracker.
@@ -73,6 +76,10 @@ type Tracker struct {
 	lowerOrders map[uint64][]lowerOrder
 	// reorderingWindows has the end of each open one, by the same index.
 	reorderingWindows map[uint64]time.Duration
+	// gaps has the own commands whose signed predecessors are unknown.
+	gaps map[orderset.Subject][]gap
+	// delayedOrders has the orders whose last message may have named outdated successors, by ID prefix.
+	delayedOrders map[uint64]*delayedOrder
 }
 
 // linkState exists only for links that have used the protocol.
@@ -88,8 +95,10 @@ type linkState struct {
 	// namedPrefixes holds the successor of each of the last namedHistorySize credits that wrappers have added.
 	namedPrefixes []uint64
 	// lowerCount is the number of its names in Tracker.lowerOrders.
-	lowerCount   int
-	hasFalseName bool
+	lowerCount int
+	// overdueNames has those whose headers have not come in time. They count against it until they come, or until overdueUntil.
+	overdueNames []uint64
+	overdueUntil time.Duration
 }
 
 // New returns a Tracker, and subscribes it to config.OrderSet.
@@ -110,6 +119,10 @@ func (t *Tracker) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind,
 		return t.handleHeaderRequest(now, l, body)
 	case KindHeader:
 		return t.handleHeader(l, body)
+	case KindNameRequest:
+		return t.handleNameRequest(l, body)
+	case KindNames:
+		return t.handleNames(l, body)
 	}
 	return nil
 }
@@ -144,7 +157,9 @@ func (t *Tracker) HandleTimer(now time.Duration) {
 			t.releaseSuperseded(now, l, state)
 		}
 	}
+	t.advanceDelayedOrders(now)
 	t.expireLowerOrders(now)
+	t.closeGaps(now)
 	t.endReorderingWindows(now)
 	t.saveHeaders(now)
 }

@@ -32,6 +32,8 @@ type deferredMessage struct {
 	body                    []byte
 }
 
+func (m *deferredMessage) getOrderPrefix() uint64 { return wire.NewReader(m.body).Uint64() }
+
 // BuildWrapper returns the start of a message of KindSuperseded, or nil if this peer knows no other order of the subject that
 // concerns the remote end of l. namesLowerOrders is set for an envelope.
 func (t *Tracker) BuildWrapper(now time.Duration, l *link.Link, orderPrefix uint64, namesLowerOrders bool) []byte {
@@ -87,7 +89,8 @@ func (t *Tracker) listSuccessors(
 func (t *Tracker) rewrapMessages(added *orderset.Entry) {
 	t.config.Endpoint.RewrapMessages(func(prefix uint64) bool {
 		entry, _ := t.FindHeader(prefix)
-		return entry.Subject == added.Subject && prefix != added.ID.Prefix()
+		// A command changes only the names of higher commands, and a batch adds hundreds in ascending order.
+		return entry.Subject == added.Subject && prefix != added.ID.Prefix() && (!added.OneShot || orderset.CompareRanks(added, &entry) < 0)
 	}, func(l *link.Link) bool { return added.Targets.Matches(l.Certificate().ListTargets()) })
 }
 
@@ -106,11 +109,14 @@ func (t *Tracker) handleSuperseded(now time.Duration, l *link.Link, body []byte)
 	if reader.Err() != nil || message.kind < wire.KindOverlay || message.kind == KindSuperseded {
 		return wire.ErrMalformed
 	}
-	if len(message.successors) == 0 || t.isAlreadySuperseded(message) {
+	if !t.AwaitsSuccessors(message.getOrderPrefix(), message.successors) {
 		return t.dispatchMessage(now, l, message)
 	}
 	// The scheduler fetches the headers. Only one that it refuses, such as an unsealed one, needs a request here.
-	requestAt := now + t.config.OnDeferred(now, l, message.kind, message.body, message.successors)
+	requestAt := now
+	if message.kind != KindNames {
+		requestAt += t.config.OnDeferred(now, l, message.kind, message.body, message.successors)
+	}
 	message.body = bytes.Clone(message.body)
 	t.deferMessage(requestAt, l, message)
 	return nil
@@ -119,15 +125,15 @@ func (t *Tracker) handleSuperseded(now time.Duration, l *link.Link, body []byte)
 func (t *Tracker) dispatchMessage(now time.Duration, l *link.Link, message deferredMessage) error {
 	err := t.config.Dispatch(now, l, message.kind, message.body)
 	if err == nil && len(message.lowerOrders) > 0 {
-		t.addLowerOrders(now, l, wire.NewReader(message.body).Uint64(), message.lowerOrders)
+		t.addLowerOrders(now, l, message.getOrderPrefix(), message.lowerOrders)
 	}
 	return err
 }
 
-// isAlreadySuperseded reports whether no actuator of this device can get the order of message anyway. So of many
+// IsAlreadySuperseded reports whether no actuator of this device can get an order anyway. So of many
 // orders with one subject, only the newest has to wait.
-func (t *Tracker) isAlreadySuperseded(message deferredMessage) bool {
-	entry, isKnown := t.FindHeader(wire.NewReader(message.body).Uint64())
+func (t *Tracker) IsAlreadySuperseded(orderPrefix uint64) bool {
+	entry, isKnown := t.FindHeader(orderPrefix)
 	if !isKnown {
 		return false
 	}
@@ -173,7 +179,7 @@ func (t *Tracker) releaseSuperseded(now time.Duration, l *link.Link, state *link
 	var released []deferredMessage
 	for _, request := range state.requests {
 		request.messages = slices.DeleteFunc(request.messages, func(message deferredMessage) bool {
-			isSuperseded := t.isAlreadySuperseded(message)
+			isSuperseded := t.IsAlreadySuperseded(message.getOrderPrefix())
 			if isSuperseded {
 				released = append(released, message)
 				t.releaseBytes(state, message)

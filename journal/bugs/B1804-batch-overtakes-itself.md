@@ -1,0 +1,13 @@
+# B1804: a batch of commands overtook itself
+
+**Found by.** An independent tester (a model) of overload, on real daemons.
+
+**Symptom.** Of 200 commands for one subject, connected 4G stations reported 24% as `overtaken`.
+
+**Cause.** A relay gets a burst out of order, and names only the lower orders that it holds. On a slow link, the wait of 10 s also ended long before the batch had arrived.
+
+**Fix.** A command waits for the predecessor that its author has signed, which needs no trust in any relay. While that is unknown, the wait counts from the last arrival of a lower command, or of one that was issued within 5 s.
+
+**Test.** `TestNoPathLetsACommandOvertakeItsSignedPredecessor` and `TestBatchOfCommandsForOneSubjectRunsWhole` fail without the fix. `TestLaterCommandsDoNotExtendTheWaitForAPredecessorThatNeverComes` bounds the wait.
+
+**Cost.** A command whose predecessor was never published, or is slow to arrive, is 10 s late. Gaps are not saved, so a restart in the middle of a batch can still overtake. [The rules of a link on every path](../side-paths.md) has the options.

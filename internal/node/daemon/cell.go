@@ -73,8 +73,9 @@ func (d *Daemon) startMulticast() {
 	if !group.IsValid() && !c.settings.Broadcast.Addr().IsMulticast() {
 		return
 	}
+	joined := joinedInterfaces{}
 	updateSocket := func() {
-		err := configureMulticast(d.loop.socket, group, c.listLocalAddresses())
+		err := configureMulticast(d.loop.socket, group, c.listLocalAddresses(), joined)
 		d.loop.mutex.Lock()
 		defer d.loop.mutex.Unlock()
 		c.socketError = err

@@ -7,4 +7,6 @@ import (
 	"net/netip"
 )
 
-func configureMulticast(batchSocket, netip.Addr, []netip.Addr) error { return errors.ErrUnsupported }
+func configureMulticast(batchSocket, netip.Addr, []netip.Addr, joinedInterfaces) error {
+	return errors.ErrUnsupported
+}

@@ -1,7 +1,9 @@
 package daemon
 
 import (
+	"errors"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,5 +33,36 @@ func TestUnservedStationNamesTheLikelyCause(t *testing.T) {
 		if message := driver.describeUnservedStation(&cell.Status{State: test.state}, now); !strings.Contains(message, test.expected) {
 			t.Errorf("message %q, expected it to contain %q", message, test.expected)
 		}
+	}
+}
+
+func TestStationLeavesTheGroupOnDeletedInterfaces(t *testing.T) {
+	const membershipLimit = 20
+	radioAddress, joined, memberships := netip.MustParseAddr("10.20.0.9"), joinedInterfaces{}, map[int]bool{}
+	setMembership := func(interfaceIndex int, isJoin bool) error {
+		if !isJoin {
+			delete(memberships, interfaceIndex)
+		} else if memberships[interfaceIndex] = true; len(memberships) > membershipLimit {
+			return errors.New("no buffer space available")
+		}
+		return nil
+	}
+	for radioIndex := 2; radioIndex < 2*membershipLimit; radioIndex++ {
+		interfaces := map[int][]netip.Addr{1: {netip.MustParseAddr("127.0.0.1")}, radioIndex: {radioAddress}}
+		requireSuccess(t, joined.updateMemberships(interfaces, []netip.Addr{radioAddress}, setMembership))
+		if len(memberships) != 1 || !memberships[radioIndex] {
+			t.Fatalf("memberships %v, expected only interface %d", memberships, radioIndex)
+		}
+	}
+}
+
+func TestSiteOfAStationHasEverySubnetButThatOfItsRadio(t *testing.T) {
+	var addresses []interfaceAddress
+	for _, text := range []string{"10.20.0.9/24", "192.168.7.1/30", "2001:db8::1/64"} {
+		addresses = append(addresses, interfaceAddress{prefix: netip.MustParsePrefix(text)})
+	}
+	subnets := listSiteSubnets(addresses, []netip.Addr{addresses[0].prefix.Addr()})
+	if expected := []netip.Prefix{addresses[1].prefix, addresses[2].prefix}; !slices.Equal(subnets, expected) {
+		t.Errorf("subnets %v, expected %v", subnets, expected)
 	}
 }

@@ -164,9 +164,7 @@ func (d *Daemon) start() (err error) {
 	d.loop.setRuntimeRole, d.loop.isOperator = d.options.SetRuntimeRole, d.identity.Certificate.Operator
 	d.loop.cell.settings = config.Cell
 	d.startMulticast()
-	if err := d.startPaths(); err != nil {
-		return err
-	}
+	d.startPaths()
 	if err := d.startServers(); err != nil {
 		return err
 	}

@@ -38,6 +38,9 @@ func (d *Daemon) startInterfaceWatch() {
 			addresses[index].canBroadcast = address.canBroadcast && !slices.Contains(radioAddresses, address.prefix.Addr())
 		}
 		local := describeLocalNetwork(addresses, listen.Port(), d.options.Config.LANDiscovery)
+		if d.loop.cell.settings.IsStation() && len(radioAddresses) > 0 {
+			local.SiteSubnets = listSiteSubnets(addresses, radioAddresses)
+		}
 		local.HasContacts = len(d.options.Config.Bootstrap)+len(d.options.Config.Pinned) > 0
 		if err == nil && !reflect.DeepEqual(local, known) {
 			if known = local; omittedCount > 0 {
@@ -111,6 +114,16 @@ func describeLocalNetwork(addresses []interfaceAddress, port uint16, searchesLAN
 		}
 	}
 	return local
+}
+
+// listSiteSubnets returns the subnets of addresses that hold none of radioAddresses.
+func listSiteSubnets(addresses []interfaceAddress, radioAddresses []netip.Addr) (subnets []netip.Prefix) {
+	for _, address := range addresses {
+		if !slices.ContainsFunc(radioAddresses, address.prefix.Contains) {
+			subnets = append(subnets, address.prefix)
+		}
+	}
+	return subnets
 }
 
 // computeBroadcastAddress returns the last address of an IPv4 subnet.

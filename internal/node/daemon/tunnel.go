@@ -34,7 +34,7 @@ type paths struct {
 }
 
 // startPaths precedes every event of the core.
-func (d *Daemon) startPaths() error {
+func (d *Daemon) startPaths() {
 	config := d.options.Config.Tunnel
 	p := &paths{daemon: d, connections: map[route.ConnectionID]*tunnel.Connection{}, inboundAddresses: map[string]netip.AddrPort{}}
 	listen, _ := netip.ParseAddrPort(d.listenAddress) // It is invalid only for Options.Socket.
@@ -43,18 +43,23 @@ func (d *Daemon) startPaths() error {
 	p.dialsTunnels = isUDP && config.Port != 0 && config.Listen == "" && !d.loop.cell.settings.IsStation() // A listener is public, and a channel too slow.
 	p.router, d.loop.paths = route.New(d.loop.core, p, p.canDial), p
 	p.setContacts(d.loop.core.GetContactEntries())
+	if err := tunnel.CheckProxyVariable(); err != nil && p.dialsTunnels {
+		d.options.Logger.Error("tunnels cannot use the proxy", "error", err)
+	}
 	if config.Listen == "" {
-		return nil
+		return
 	}
-	tlsConfig, err := tunnel.NewTLSConfig(config.CertificateFile, config.KeyFile)
-	if err != nil {
-		return fmt.Errorf("load tunnel.certificate_file %q and tunnel.key_file %q: %w", config.CertificateFile, config.KeyFile, err)
+	openListener := func() (net.Listener, error) {
+		tlsConfig, err := tunnel.NewTLSConfig(config.CertificateFile, config.KeyFile)
+		if err != nil {
+			return nil, fmt.Errorf("load tunnel.certificate_file %q and tunnel.key_file %q: %w", config.CertificateFile, config.KeyFile, err)
+		}
+		return tunnel.Listen(d.ctx, config.Listen, tlsConfig)
 	}
-	_ = d.startServer("tunnel.listen", func() (net.Listener, error) { return tunnel.Listen(d.ctx, config.Listen, tlsConfig) }, func(listener net.Listener) {
+	_ = d.startServer("tunnel.listen", openListener, func(listener net.Listener) {
 		d.options.Logger.Info("accepting tunnels", "address", listener.Addr().String())
 		d.cancel(fmt.Errorf("accept tunnels: %w", tunnel.Serve(d.ctx, listener, listen.Port(), p)))
 	})
-	return nil
 }
 
 func (p *paths) setContacts(entries witness.Entries, candidates []witness.Candidate) {
@@ -123,7 +128,7 @@ func (p *paths) DialConnection(id route.ConnectionID) {
 		token = sibling.Token
 	}
 	c, hostPort := tunnel.New(p.daemon.ctx, id, token), p.formatListener(id.Address)
-	p.connections[id] = c
+	c.DirectHost, p.connections[id] = id.Address.Addr(), c
 	p.daemon.goroutines.Go(func() { c.Dial(hostPort, p) })
 }
 

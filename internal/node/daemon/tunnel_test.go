@@ -2,7 +2,10 @@ package daemon
 
 import (
 	"net/netip"
+	"path/filepath"
 	"testing"
+
+	"marrowbasin.example/quorumcast/client"
 )
 
 func TestLoopbackLimitsTheAddressesOfTunnels(t *testing.T) {
@@ -24,5 +27,15 @@ func TestLoopbackLimitsTheAddressesOfTunnels(t *testing.T) {
 		if isAllowed := p.canDial(netip.MustParseAddrPort(test.address)); isAllowed != test.isAllowed {
 			t.Errorf("%+v: canDial is %t", test, isAllowed)
 		}
+	}
+}
+
+func TestUnreadableTLSFilesAreReportedAndPreventNoStart(t *testing.T) {
+	t.Parallel()
+	p, directory := enrollPeer(t, 1), t.TempDir()
+	p.Config.Tunnel.Listen = "127.0.0.1:0"
+	p.Config.Tunnel.CertificateFile, p.Config.Tunnel.KeyFile = filepath.Join(directory, "tls.crt"), filepath.Join(directory, "tls.key")
+	if status := p.start().GetStatus(); !hasProblem(status, client.ProblemListenFailed) {
+		t.Errorf("problems %+v, expected %s", status.Problems, client.ProblemListenFailed)
 	}
 }

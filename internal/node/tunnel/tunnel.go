@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"slices"
 	"sync"
@@ -48,6 +49,8 @@ type Connection struct {
 	// Token is the dialing peer's random name for the tunnel. It is empty if a proxy has removed connectionHeader.
 	Token     string
 	IsInbound bool
+	// DirectHost, if it is valid, is where a dial without a proxy connects. The listener's name may also have other peers' addresses.
+	DirectHost netip.Addr
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -92,18 +95,23 @@ func (c *Connection) takeMessage() (message []byte, isFound bool) {
 	return message, true
 }
 
-// HasProxy reports whether the environment names a proxy for tunnels to hostPort.
-func HasProxy(hostPort string) bool {
-	proxy, _ := http.ProxyFromEnvironment(&http.Request{URL: &url.URL{Scheme: "https", Host: hostPort}})
-	return proxy != nil
-}
-
 // Dial connects to the listener at hostPort, through the proxy in HTTPS_PROXY if there is one. It returns when the connection ends.
 func (c *Connection) Dial(hostPort string, handler Handler) {
 	defer c.cancel()
+	isProxied := HasProxy(hostPort)
+	if err := CheckProxyVariable(); err != nil && isProxied {
+		handler.HandleClosed(c, fmt.Errorf("tunnel to %s: %w", hostPort, err))
+		return
+	}
+	dialSocket := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if _, port, err := net.SplitHostPort(address); err == nil && !isProxied && c.DirectHost.IsValid() {
+			address = net.JoinHostPort(c.DirectHost.String(), port)
+		}
+		return (&net.Dialer{KeepAlive: -1, Control: tuneSocket}).DialContext(ctx, network, address)
+	}
 	client := &http.Client{
 		Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{KeepAlive: -1, Control: tuneSocket}).DialContext,
+			Proxy: http.ProxyFromEnvironment, DialContext: dialSocket,
 			TLSClientConfig:     &tls.Config{InsecureSkipVerify: true, CurvePreferences: curves},
 			TLSHandshakeTimeout: route.HandshakeTimeout, MaxResponseHeaderBytes: maxHeaderSize, DisableCompression: true,
 		},

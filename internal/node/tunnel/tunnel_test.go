@@ -105,6 +105,25 @@ func TestListenerRefusesTheTunnelOfAnotherPeerOfItsHost(t *testing.T) {
 	}
 }
 
+// The name has only an address at which nothing listens, as a shared name may lead to another peer.
+func TestDirectDialConnectsToThePeersOwnAddress(t *testing.T) {
+	config, err := NewTLSConfig("", "")
+	requireSuccess(t, err)
+	listener, err := Listen(t.Context(), "127.0.0.1:0", config)
+	requireSuccess(t, err)
+	go func() { _ = Serve(t.Context(), listener, udpPort, newRecorder()) }()
+	listen := listener.Addr().(*net.TCPAddr).AddrPort()
+	tunnel, events := New(t.Context(), route.ConnectionID{Address: netip.AddrPortFrom(listen.Addr(), udpPort)}, "token"), newRecorder()
+	tunnel.DirectHost = listen.Addr()
+	tunnel.Send([]byte("ping"))
+	go tunnel.Dial(fmt.Sprint("127.0.0.2:", listen.Port()), events)
+	select {
+	case <-events.datagrams:
+	case err := <-events.results:
+		t.Fatal(err)
+	}
+}
+
 func TestQueueIsLimited(t *testing.T) {
 	tunnel, queuedBytes := New(t.Context(), route.ConnectionID{}, ""), 0
 	for queuedBytes <= route.MaxQueuedBytes && tunnel.Send(make([]byte, 1024)) {

@@ -132,7 +132,7 @@ func TestFailureWithoutEffectDescribesOnlyItsOwnAttempt(t *testing.T) {
 	command := d.publish("doser", "dose", asCommand)
 	d.requireNext("a", "dose")
 	failUnwritten(command)
-	d.requireReceipt(command, survey.StateFailed, "a: nothing was written")
+	d.requireReceipt(command, survey.StateFailed, "a: nothing was written; will be retried")
 	backup := maps.Clone(d.disk)
 	d.advance(maxBackoff)
 	d.requireNext("a", "dose#2")
@@ -150,7 +150,7 @@ func TestFailureWithoutEffectDescribesOnlyItsOwnAttempt(t *testing.T) {
 	d.requireNext("a", "open#2")
 	d.requireReceipt(setpoint, survey.StateFailed, "a: a retry is in progress")
 	d.open("a", Options{})
-	d.requireReceipt(setpoint, survey.StateFailed, "a: another attempt may have run: nothing was written")
+	d.requireReceipt(setpoint, survey.StateFailed, "a: another attempt may have run: nothing was written; will be retried")
 }
 
 func TestOtherConsumersHideNoDrift(t *testing.T) {

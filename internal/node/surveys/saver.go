@@ -211,6 +211,9 @@ func (s *Store) getSaveError() error {
 func (s *Store) Flush() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.stations == nil { // A failed import has left changes that lack some results of its files.
+		return nil
+	}
 	s.startSaving()
 	return s.waitUntilSaved()
 }

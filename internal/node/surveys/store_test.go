@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -306,6 +307,20 @@ func TestResultsOfTheEarlierReleaseCarryOver(t *testing.T) {
 	}
 	if remaining, _ := filepath.Glob(filepath.Join(s.Directory, "0*")); len(remaining) > 0 {
 		t.Errorf("the imported files %q remain", remaining)
+	}
+}
+
+func TestFailedImportDeletesNoEarlierFile(t *testing.T) {
+	s := newLegacyStore(t)
+	damaged, unreadable := filepath.Join(s.Directory, "0000000100000002"), filepath.Join(s.Directory, "0000000100000009")
+	requireSuccess(t, errors.Join(os.WriteFile(damaged, nil, fileMode), os.Mkdir(unreadable, directoryMode)))
+	if _, err := s.ListResults(testOrderIDs); err == nil {
+		t.Fatal("an unreadable file causes no error")
+	}
+	next := reopenStore(t, s)
+	requireSuccess(t, os.Remove(unreadable))
+	if states := listStates(t, next, testOrderIDs); len(states) != 6 {
+		t.Errorf("the store has %v, expected 6 results", states)
 	}
 }
 

@@ -27,7 +27,7 @@ func TestDatabaseOfTheEarlierReleaseTakesFurtherStates(t *testing.T) {
 	if states := s.LoadStates("reports/"); len(states) != 2 || string(states["3/00"]) != "b" || string(s.LoadState("results_reported_until")) != "2027-01-10T12:00:00.5Z" {
 		t.Errorf("the reports are %q, expected the two new ones beside the earlier time", states)
 	}
-	if events, _, err := s.readEvents(""); err != nil || len(events) != 3 || events[1].Type != "order.failed" || len(s.selectProposals(StateOpen)) != 1 {
-		t.Errorf("the events are %+v with error %v, expected the earlier two and the new one, and an open proposal", events, err)
+	if events, _, err := s.readEvents(""); err != nil || len(events) != 3 || events[1].Type != "order.failed" || len(s.proposals.byID) != 1 {
+		t.Errorf("the events are %+v with error %v, expected the earlier two and the new one, and the proposal", events, err)
 	}
 }

@@ -98,7 +98,8 @@ func TestResultOfOneConsumerHidesNothingOfAnother(t *testing.T) {
 			survey.StateUncertain, "expired, but a consumer has applied it",
 		},
 		"failed": {
-			Options{}, func(d *testDevice, o *Order) { d.takeNext("b"); d.requestRetry("b", o) }, survey.StateFailed, "b: jammed; will be retried",
+			Options{}, func(d *testDevice, o *Order) { d.takeNext("b"); d.requestRetry("b", o) },
+			survey.StateFailed, "b: jammed; will be retried",
 		},
 		"no result": {
 			Options{}, func(d *testDevice, o *Order) { d.takeNext("b"); d.respond("b", o, ResponseNone) }, survey.StateStored, "",

@@ -74,7 +74,8 @@ func (s *Set) isMonitoringAbandoned(a *actuator, order *Order) bool {
 		isApplied := s.getResult(other, order.Rank.ID).Outcome == OutcomeApplied
 		return isApplied && other.View.matchesOrder(order) && !other.Options.IsDisplay
 	}
-	return !MatchesSubject(a.View.Subjects, order.Subject) && s.isMonitored(a, order) && !slices.ContainsFunc(s.actuators, hasTakenOver)
+	return !MatchesSubject(a.View.Subjects, order.Subject) && s.isMonitored(a, order) &&
+		!slices.ContainsFunc(s.actuators, hasTakenOver)
 }
 
 // findFault returns the survey fault of the applied order at index of e, or "". Only an unexpired setpoint in force has one.

@@ -84,7 +84,12 @@ func TestGapOrFailureOfTheRealTimeClockBeginsAStartWithoutAConsumer(t *testing.T
 			witness.Config.Listen = witness.listenAddress
 			witness.stop()
 			isResumed.Store(true)
-			station.waitForStatus("a new start", func(status client.Status) bool { return !isConfirmed(status) })
+			// A request for the status would read the clock on behalf of the consumers.
+			for deadline := time.Now().Add(liveDeadline); isConfirmed(client.Status{}); time.Sleep(5 * time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Fatalf("no start has begun within %v", liveDeadline)
+				}
+			}
 			witness.start()
 			station.waitForStatus("its confirmation", isConfirmed)
 		})

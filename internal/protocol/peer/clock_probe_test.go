@@ -100,19 +100,24 @@ func TestResumedSnapshotIgnoresTheClockOfANeighborThatWasResumedWithIt(t *testin
 	knownbug.AllowFailure(t, "K90", violation)
 }
 
+// meetFastNeighbor leaves the station only a new neighbor, whose clock is ahead by lead, and runs until that has begun a start.
+func (s *site) meetFastNeighbor(lead time.Duration) {
+	s.t.Helper()
+	tablet := s.addPeer(wiredClass)
+	tablet.setClock(lead)
+	s.Filter = isolateWith(s.station, tablet)
+	s.Run(10 * time.Minute)
+	s.restart(tablet, s.station)
+	if !s.RunUntil(time.Minute, func() bool { return !s.getEvidence().IsConfirmed }) {
+		s.t.Fatal("the station is still confirmed, expected the neighbor's clock to begin a start")
+	}
+}
+
 // Either clock may be right, so only a command that is issued after the start by both of them is new.
 func TestNeighborWithAFastClockHoldsOnlyTheCommandsOfItsLead(t *testing.T) {
 	const lead = 10 * time.Second
-	runSite(t, func(t *testing.T, s *site) {
-		tablet := s.addPeer(wiredClass)
-		tablet.setClock(lead)
-		s.Filter = isolateWith(s.station, tablet)
-		s.Run(10 * time.Minute)
-		startedAt := s.getEvidence().StartedAt
-		s.restart(tablet, s.station)
-		if !s.RunUntil(time.Minute, func() bool { return !s.getEvidence().IsConfirmed }) {
-			t.Fatalf("the start is still dated %d, expected the tablet's clock to begin another", startedAt)
-		}
+	runSite(t, func(_ *testing.T, s *site) {
+		s.meetFastNeighbor(lead)
 		s.publishAt(s.signOrder("dose", record.Header{Subject: "dosing", OneShot: true}), s.station)
 		s.Run(2 * lead)
 		s.publishAt(s.signOrder("flush", record.Header{OneShot: true}), s.station)
@@ -120,4 +125,19 @@ func TestNeighborWithAFastClockHoldsOnlyTheCommandsOfItsLead(t *testing.T) {
 		s.Filter = nil
 		s.expectActions(time.Minute, "flush", "dose")
 	})
+}
+
+func TestNeighborWithAFarFastClockHoldsNoNewCommand(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 0, cellularClass)
+	s.meetFastNeighbor(time.Hour)
+	s.Run(time.Minute)
+	s.publishAt(s.signOrder("flush", record.Header{OneShot: true}), s.station)
+	var violation error
+	if s.Run(liveDeadline); len(s.station.actuator.actions) == 0 {
+		violation = fmt.Errorf("a new command has not run within %v", liveDeadline)
+	}
+	knownbug.ExpectFailure(t, "B1105", violation)
+	s.Filter = nil
+	s.expectActions(time.Minute, "flush")
 }

@@ -7,6 +7,8 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/fence"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -96,5 +98,26 @@ func TestStationThatWasRevokedWhileItWasOffReportsTheRefusal(t *testing.T) {
 		if s.settle(); len(listRefusals()) == 0 {
 			t.Error("the station reports no refusal a minute after its start")
 		}
+	})
+}
+
+// The command is on the station's disk, so only the head of the valid witness shows that a revocation is missing.
+func TestStartIsNotConfirmedBeforeAClaimedRevocationArrives(t *testing.T) {
+	runSite(t, func(_ *testing.T, s *site) {
+		s.isolateRevokedWitness()
+		s.station.actuator.isPaused = true
+		s.publish(s.newCommand(0))
+		setOffline(true, s.station)
+		s.revokeAt(s.relay, s.witnesses[1].config.Certificate)
+		s.settle()
+		setOffline(false, s.station)
+		s.station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() != wire.KindChain }
+		s.restartStation()
+		s.station.actuator.isPaused = false
+		s.expectActions(fence.MinWaitTime + 2*time.Second)
+		s.station.filterIncoming = nil
+		s.station.endpoint.FindLink(s.relay.getSerial()).Close(link.ReasonFinished) // Each link is asked for amendments only once.
+		s.expectActions(5 * time.Minute)
+		s.requireHeld(decision.StatusAwaitsConfirmation)
 	})
 }

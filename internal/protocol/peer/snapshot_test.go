@@ -9,6 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
 )
 
 func TestDetectedSnapshotSendsNothingOnItsEarlierSessions(t *testing.T) {
@@ -70,14 +71,54 @@ func TestWitnessWithAnUnreadableTokenHidesNoImageOfAStation(t *testing.T) {
 		s.hideWitnesses(s.witnesses[2])
 		s.publishCommand("dose")
 		s.Run(registrationDelay)
-		s.hideWitnesses(s.witnesses[1])
+		s.hideWitnesses(s.witnesses...)
 		s.witnesses[0].journal[fmt.Sprint(registration.TableKeyPrefix, s.station.getSerial())] = []byte{1}
 		s.restart(s.witnesses[0])
 		s.settle()
+		s.hideWitnesses(s.witnesses[1])
 		restoreStation(s.relay)
 		s.expectActions(2*time.Minute, "dose")
 		if !s.getEvidence().IsConfirmed {
 			t.Error("the station is unconfirmed, expected the witness to serve after its copy")
+		}
+	})
+}
+
+func TestWitnessWithAnUncheckedDiskReportsThatAndIsRarelyAsked(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		lone, requestCount := s.witnesses[0], 0
+		setOffline(true, s.witnesses[1:]...)
+		s.restart(lone)
+		s.restart(s.station, lone)
+		s.Run(10 * time.Minute)
+		lone.dropsRequest = func(serial uint32, request *starts.Request) bool {
+			if serial == s.station.getSerial() && request.Token != nil {
+				requestCount++
+			}
+			return false
+		}
+		if s.Run(10 * time.Minute); !lone.Status(s.Now()).Witnesses.IsDiskUnchecked || requestCount > 10 {
+			t.Errorf("status %+v after %d requests in 10 minutes, expected an unchecked disk and at most 10", lone.Status(s.Now()).Witnesses, requestCount)
+		}
+		setOffline(false, s.witnesses[1])
+		s.restart(s.witnesses[1])
+		s.Run(5 * time.Second)
+		s.restartStation()
+		if !s.runUntilConfirmed(liveDeadline, s.station) {
+			t.Errorf("the station is unconfirmed %v after a second witness has returned", liveDeadline)
+		}
+	})
+}
+
+// The second witness returns from a partition, so no start of it tells the first one to ask again.
+func TestWitnessWithAnUncheckedDiskServesSoonAfterAPartitionEnds(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		setOffline(true, s.witnesses[1:]...)
+		s.restart(s.witnesses[0])
+		s.Run(6 * time.Hour)
+		setOffline(false, s.witnesses[1])
+		if !s.RunUntil(time.Minute, func() bool { return !s.witnesses[0].Status(s.Now()).Witnesses.IsDiskUnchecked }) {
+			t.Error("the disk is unchecked a minute after the partition has ended")
 		}
 	})
 }

@@ -77,7 +77,7 @@ func (s *Service) getMaxRetryDelay(needsHeads bool) time.Duration {
 	switch {
 	case s.start.tracker.IsStartAwaited() || s.needsHead() || s.move != nil && s.move.isOldListAwaited:
 		return maxStartRetryDelay
-	case needsHeads || s.config.IsOrderWaiting():
+	case needsHeads || s.config.IsOrderWaiting() || s.IsNamed() && s.isDiskUnchecked():
 		return maxUrgentRetryDelay
 	}
 	return maxIdleRetryDelay

@@ -126,6 +126,7 @@ func (s *Service) answerStart(
 		reply(answer)
 	}
 	isOwnWitness := func(w *contact) bool { return w.key == sender.LinkKey }
+	isUnchecked := s.isDiskUnchecked() && !slices.ContainsFunc(s.contacts.list, isOwnWitness)
 	switch {
 	case request.Token == nil:
 		reply(answer)
@@ -135,8 +136,10 @@ func (s *Service) answerStart(
 		replyWithToken(registration.Answer{Status: registration.StatusRecovering})
 	case !isTableCurrent:
 		replyWithToken(registration.Answer{Status: registration.StatusUnavailable})
-	case s.isDiskUnchecked() && !slices.ContainsFunc(s.contacts.list, isOwnWitness): // The station repeats its request.
+	case isUnchecked && s.start.tracker.IsStartAwaited(): // The station soon repeats its request.
 		reply(answer)
+	case isUnchecked: // The station backs off.
+		replyWithToken(registration.Answer{Status: registration.StatusUnavailable})
 	default:
 		checkCount := s.server.tokens.GetCheckCount()
 		if err := s.server.tokens.HandleRequest(now, sender, request.Token, s.server.starts.IsBusy(), replyWithToken); err != nil {
@@ -149,15 +152,13 @@ func (s *Service) answerStart(
 
 // isDiskUnchecked reports whether this disk may be an image, whose table lacks the latest tokens. No timeout ends that.
 func (s *Service) isDiskUnchecked() bool {
-	s.updateDiskCheck()
-	return !s.start.isDiskChecked && !s.start.wasUnregistered && !s.contacts.usesNeighbors()
+	return !s.isDiskChecked() && !s.start.wasUnregistered && !s.contacts.usesNeighbors()
 }
 
-// updateDiskCheck records that this start has read enough witnesses to meet every majority that has stored a later token.
-func (s *Service) updateDiskCheck() {
+// isDiskChecked reports whether this start has read enough witnesses to meet every majority that has stored a later token.
+func (s *Service) isDiskChecked() bool {
 	st, count := &s.start, s.contacts.count()
-	isRead := st.registrar.CountAnswers() > max(count-fence.CountMajority(count), 0)
-	st.isDiskChecked = st.isDiskChecked || isRead || st.registrar.IsConfirmed()
+	return st.wasDiskChecked || st.registrar.IsConfirmed() || st.registrar.CountAnswers() > max(count-fence.CountMajority(count), 0)
 }
 
 func (s *Service) servePage(now time.Duration, l *link.Link, request registration.Page) {

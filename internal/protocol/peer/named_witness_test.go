@@ -1,11 +1,9 @@
 package peer
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -26,10 +24,24 @@ func TestAnotherDeviceMakesNoMeteredPeerCopyTheHeadsOfOtherTargets(t *testing.T)
 		s.Run(5 * time.Minute)
 		s.enrollAnew(other, s.witnesses...)
 		s.restartStation()
-		var violation error
-		if s.Run(time.Minute); hasHead() && s.station.KeepsAllHeads() {
-			violation = errors.New("the metered peer has copied the head of another group, and keeps all heads although no device names it")
+		if s.Run(time.Minute); hasHead() || s.station.KeepsAllHeads() {
+			t.Error("the metered peer has copied the head of another group, or keeps all heads although no device names it")
 		}
-		knownbug.ExpectFailure(t, "R104", violation)
+	})
+}
+
+func TestMeteredGatewayServesOnlyTheStationsThatItPins(t *testing.T) {
+	runSiteAs(t, meteredClass, func(t *testing.T, s *site) {
+		gateway, station := s.station, s.addStation(wiredClass)
+		s.enrollAnew(station, gateway)
+		s.settle()
+		refusing, refused := gateway.Status(s.Now()).Witnesses, station.Status(s.Now()).Witnesses
+		if refusing.RefusedStation == "" || !refused.Witnesses[0].HasDiskCap || refused.Evidence.IsConfirmed {
+			t.Fatalf("statuses %+v and %+v, expected both ends to report the refusal", refusing, refused)
+		}
+		s.restart(gateway, s.relay, station)
+		if !s.runUntilConfirmed(2*time.Minute, station) || gateway.Status(s.Now()).Witnesses.RefusedStation != "" {
+			t.Errorf("status %+v, expected the pinned station to be confirmed without a refusal", gateway.Status(s.Now()).Witnesses)
+		}
 	})
 }

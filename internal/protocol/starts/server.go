@@ -78,6 +78,8 @@ type Config struct {
 	// DeriveKey and DeriveAnswerKey take one public-key operation each.
 	DeriveKey       func(station *record.Certificate) (Key, error)
 	DeriveAnswerKey func(sharedKey Key, ephemeralKey [32]byte) (Key, error)
+	// NeedsLink, unless it is nil, reports whether only a link, which proves its sender's address, may carry request.
+	NeedsLink func(request *Request) bool
 	// Serve calls reply at most once, possibly after a sync. Answer.HeldFor is its own delay. It returns its number of public-key operations.
 	Serve      func(now time.Duration, sender *record.Certificate, request *Request, reply func(Answer)) (operationCount float64)
 	SendSignal func(to netip.AddrPort, signal []byte)
@@ -382,7 +384,7 @@ func (s *Server) serve(j *job) (operationCount float64) {
 		sender = j.client.certificate
 		operationCount += s.prepareAnswerKey(j)
 	}
-	if j.link == nil && j.answerKey == nil {
+	if j.link == nil && (j.answerKey == nil || s.config.NeedsLink != nil && s.config.NeedsLink(&j.Request)) {
 		s.escalate(j)
 		return operationCount + packetCost
 	}

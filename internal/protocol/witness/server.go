@@ -9,6 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/fence"
 	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -30,7 +31,7 @@ type server struct {
 	starts                     *starts.Server
 	tokens                     *registration.Table
 	pageBudget, handoverBudget wire.Budget
-	// refusedName is the latest station that the disk cap has kept this peer from serving.
+	// refusedName is the latest station that a disk cap or a metered link has kept this peer from serving.
 	refusedName string
 	refusedAt   time.Duration
 }
@@ -56,6 +57,7 @@ func (s *Service) newServer(tokens *registration.Table) server {
 		},
 		// The overlay must not take a reply for a contact: the sender's next packet is its proof that this peer is public.
 		Serve: s.serveStart, SendSignal: endpoint.SendSignal,
+		NeedsLink: func(request *starts.Request) bool { return request.IsNamed && s.needsConsent() },
 	})
 	tokens.GetWrappedKey = startServer.WrapClientKey
 	return server{tokens: tokens, refusedAt: wire.Past, starts: startServer}
@@ -107,13 +109,14 @@ func (s *Service) answerStart(
 	if request.NeedsCheckpoint {
 		answer.Checkpoint = s.config.BuildCheckpoint(now)
 	}
-	if request.IsNamed && s.config.HasDiskCap {
+	isRefused := s.config.HasDiskCap || request.IsNamed && s.needsConsent() && !s.isOwnStation(sender)
+	if request.IsNamed && isRefused {
 		s.server.refusedName, s.server.refusedAt = sender.Name, now
 	} else if request.IsNamed && !s.IsNamed() {
 		s.start.tracker.HandleNamed(now)
 		s.wakeAt(now)
 	}
-	if request.Heads != nil {
+	if request.Heads != nil && !isRefused {
 		var headCount int
 		answer.Heads, answer.RecentHeads, headCount = s.config.Heads.CompareDigest(now, sender, *request.Heads, request.GetSalt())
 		operationCount = float64(headCount) / headsPerOperation
@@ -130,7 +133,7 @@ func (s *Service) answerStart(
 	switch {
 	case request.Token == nil:
 		reply(answer)
-	case s.config.HasDiskCap:
+	case isRefused:
 		replyWithToken(registration.Answer{Status: registration.StatusCapped})
 	case !s.CanServe():
 		replyWithToken(registration.Answer{Status: registration.StatusRecovering})
@@ -148,6 +151,20 @@ func (s *Service) answerStart(
 		operationCount += float64(s.server.tokens.GetCheckCount() - checkCount)
 	}
 	return operationCount
+}
+
+// needsConsent reports whether this peer is metered, and neither a witness yet nor among its own bootstrap peers.
+// As a witness it would copy the heads of all targets for good, so not every enrolled device may make it one.
+func (s *Service) needsConsent() bool {
+	return s.config.Endpoint.GetAccessEstimate().IsMetered && !s.IsNamed() && !s.GetWitnessContact(wire.Never).IsListed
+}
+
+// isOwnStation reports whether a device has a link to this peer from its LAN, or is pinned by it.
+func (s *Service) isOwnStation(device *record.Certificate) bool {
+	l := s.config.Endpoint.FindLink(device.Serial)
+	_, pinned := s.config.Overlay.ListContacts()
+	isPinned := func(c overlay.Contact) bool { return c.Address == l.Address() }
+	return l != nil && (s.config.Overlay.IsOnLAN(l.Address()) || slices.ContainsFunc(pinned, isPinned))
 }
 
 // isDiskUnchecked reports whether this disk may be an image, whose table lacks the latest tokens. No timeout ends that.

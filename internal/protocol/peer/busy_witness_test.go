@@ -97,26 +97,65 @@ func TestRestoredStationRepeatsNoSetpointWhileItsWitnessesAreBusy(t *testing.T) 
 }
 
 // Each of the two exchanges takes 9 s, in which the station repeats its request over 8 times.
-func TestBacklogInTheSocketOfAWitnessProlongsTheWait(t *testing.T) {
-	for name, hidesDelay := range map[string]bool{"stated delay": false, "late answer": true} {
-		t.Run(name, func(t *testing.T) {
-			runSite(t, func(t *testing.T, s *site) {
-				restoreImage := s.prepareOutdatedImage()
-				s.LossRate = 0
-				s.backlogWitnesses(9*time.Second, hidesDelay)
-				restoreImage(s.relay)
-				s.expectActions(2*time.Minute, "open", "close")
-				if status := s.station.Status(s.Now()).Witnesses; !status.Evidence.IsConfirmed {
-					t.Errorf("evidence %+v, expected a confirmation by the late answers", status.Evidence)
-				}
-			})
-		})
+func TestLateAnswersOfAWitnessProlongTheWait(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		restoreImage := s.prepareOutdatedImage()
+		s.LossRate = 0
+		s.backlogWitnesses(9*time.Second, true)
+		restoreImage(s.relay)
+		if s.expectActions(2*time.Minute, "open", "close"); !s.getEvidence().IsConfirmed {
+			t.Errorf("evidence %+v, expected a confirmation by the late answers", s.getEvidence())
+		}
+	})
+}
+
+// overloadedNode takes readTime for each datagram that its peer does not discard. Other traffic arrives at twice that rate.
+type overloadedNode struct {
+	*testPeer
+	freeAt, nextOtherAt time.Duration
+	// queue has the time of arrival in dueAt.
+	queue []backloggedDatagram
+}
+
+const readTime = 50 * time.Millisecond
+
+func (n *overloadedNode) HandlePacket(now time.Duration, from netip.AddrPort, data []byte) {
+	n.queue = append(n.queue, backloggedDatagram{now, from, slices.Clone(data)})
+}
+
+func (n *overloadedNode) Flush(now time.Duration) time.Duration {
+	if now >= n.nextOtherAt {
+		n.queue, n.nextOtherAt = append(n.queue, backloggedDatagram{now, n.host.Address, []byte{0}}), now+readTime/2
 	}
+	for ; len(n.queue) > 0 && now >= n.freeAt; n.queue = n.queue[1:] {
+		next := n.queue[0]
+		arrival := starts.Arrival{Delay: now - next.dueAt}
+		if !n.witnesses.IsStale(next.data, arrival) {
+			n.freeAt = now + readTime
+		}
+		n.HandleQueuedPacket(now, next.from, next.data, arrival)
+	}
+	return min(n.testPeer.Flush(now), n.nextOtherAt)
+}
+
+// Without a limit, the backlog would be 20 s when the station starts.
+func TestOverloadedWitnessAnswersBeforeTheWaitOfAStartEnds(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		restoreImage := s.prepareOutdatedImage()
+		for _, w := range s.witnesses {
+			w.host.Node = &overloadedNode{testPeer: w}
+		}
+		s.Run(20 * time.Second)
+		restoreImage(s.relay)
+		if s.expectActions(5*time.Minute, "open", "close"); !s.getEvidence().IsConfirmed {
+			t.Errorf("evidence %+v, expected a confirmation", s.getEvidence())
+		}
+	})
 }
 
 func TestBacklogInTheSocketOfAWitnessDatesNoFenceLate(t *testing.T) {
 	runSite(t, func(t *testing.T, s *site) {
-		s.backlogWitnesses(5*time.Second, false)
+		s.backlogWitnesses(2500*time.Millisecond, false)
 		startedAt := s.station.config.WallClock(s.Now())
 		s.wipeStation()
 		s.Run(2 * time.Minute)

@@ -479,6 +479,9 @@ func (s *Server) send(j *job, answer *Answer, budget *wire.Budget) {
 	}
 	signal := key.SealAnswer(j.Nonce, answer)
 	if len(signal) > len(j.signal) {
+		if answer.IsBusy { // An escalation is not authenticated, so it cannot prolong the sender's wait.
+			s.send(j, &Answer{RetryAfter: time.Millisecond}, budget)
+		}
 		signal = EncodeEscalation(answer.Tag)
 	}
 	budget.Charge(s.now, float64(len(signal)+signalOverhead))

@@ -325,3 +325,17 @@ func TestBacklogOrDropInTheSocketMakesAWitnessBusy(t *testing.T) {
 		}
 	}
 }
+
+// The answer that reveals a restored disk is such a one.
+func TestBusyWitnessSaysSoBeforeItEscalatesALargeAnswer(t *testing.T) {
+	w := newTestWitness(1)
+	w.askAll()
+	w.answer = Answer{IsBusy: true, Head: make([]byte, minRequestSize)}
+	size := w.ask(1, nil, Request{})
+	if w.run(time.Second); len(w.sent[1]) != 2 || w.sentBytes > size || wire.Kind(w.sent[1][1][0]) != KindEscalation {
+		t.Fatalf("sent %x, expected two signals of at most %d bytes together, and the escalation last", w.sent[1], size)
+	}
+	if delay, _ := DecodeSealedAnswer(w.sent[1][0]); delay.RetryAfter == 0 || !deriveTestKey(w.stations[1]).IsAuthentic(0, w.sent[1][0]) {
+		t.Errorf("first answer %+v, expected an authentic delay", delay)
+	}
+}

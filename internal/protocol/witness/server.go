@@ -11,6 +11,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
+	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
@@ -21,6 +22,9 @@ const (
 	refusalReportTime = 24 * time.Hour
 	// Pages of tokens for others than this peer's own witnesses may take pageUplinkShare of the uplink.
 	pageUplinkShare = 0.25
+	// A witness reads no datagram that has waited for over maxBacklogDelay in its socket, or maxStartBacklogDelay for those of starts.
+	maxBacklogDelay      = 1500 * time.Millisecond
+	maxStartBacklogDelay = 3 * time.Second
 	// Listing headsPerOperation heads takes about as long as a public-key operation.
 	headsPerOperation    = 100
 	defaultPublicKeyCost = 100 * time.Microsecond
@@ -66,6 +70,17 @@ func (s *Service) newServer(tokens *registration.Table) server {
 // SetArrival is starts.Server.SetArrival.
 func (s *Service) SetArrival(now time.Duration, arrival starts.Arrival) {
 	s.server.starts.SetArrival(now, arrival)
+}
+
+// IsStale reports whether a witness should discard datagram unread. Its sender has repeated it by now, and a longer backlog
+// would keep a station from hearing that the witness is busy before its wait ends. A slow link cannot afford the repetition.
+func (s *Service) IsStale(datagram []byte, arrival starts.Arrival) bool {
+	if arrival.Delay <= maxBacklogDelay || !s.IsNamed() || s.isLinkCostly() {
+		return false
+	}
+	isStartSignal := func(kind wire.Kind) bool { return session.IsSignal(datagram, byte(kind)) }
+	kinds := []wire.Kind{starts.KindRequest, starts.KindAnswer, starts.KindCertificateRequest, starts.KindEscalation}
+	return arrival.Delay > maxStartBacklogDelay || !slices.ContainsFunc(kinds, isStartSignal)
 }
 
 // CanServe reports whether the peer may answer a registration or a request for heads.

@@ -133,7 +133,7 @@ func describeWitnesses(status *client.Status) string {
 		descriptions[index] = cmp.Or(display.Escape(witness.Name), witness.Address)
 		switch {
 		case witness.Capped:
-			descriptions[index] += " (has a disk cap)"
+			descriptions[index] += " (has a disk cap or is metered)"
 		case witness.Recovering:
 			descriptions[index] += " (recovering)"
 		case witness.Awaited:

@@ -13,3 +13,5 @@ any proof of storage, and deletes the order afterwards. Likewise, an honest witn
 
 With several witnesses, requiring two would tolerate one liar. But a peer cannot tell a dead second witness from one that the liar's accomplices block, and one live witness must suffice.
 A signed receipt of the second holder would stop a witness that has only its own key from vouching falsely in a larger network. That was not built: it can claim to be alone, or use a second device.
+
+**A later attempt.** A confirmation that needs a majority of the witnesses failed three tests in which one witness must suffice. It also leaves the test of this bug failing, whose only witness is the publisher's only link. It was not kept.

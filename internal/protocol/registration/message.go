@@ -137,7 +137,7 @@ const (
 	StatusStored
 	// StatusRecovering means that the witness is new or has lost its disk, and has not copied the heads and tokens yet.
 	StatusRecovering
-	// StatusCapped means that the witness has a disk cap.
+	// StatusCapped means that the witness has a disk cap, or is metered and does not serve the sender.
 	StatusCapped
 )
 

@@ -14,13 +14,13 @@ Silence must end a wait, since an intact station needs no witness for a setpoint
 
 ## Measured on real processes
 
-300 stations restart at 20% loss, 60 of them from an image. Each of three witnesses has 2% of a core. The host had 32 cores, and other work kept its load average between 40 and 200.
+300 stations restart at 20% loss, 60 of them from an image. Each of three witnesses has 2% of a core. The host had 32 cores, and other work kept its load average between 40 and 240.
 
 | Code | Stations that ran the old setpoint again, in each run |
 |---|---|
 | 29166018 | 21 |
 | The backlog is reported | 0, 9 |
-| It is also limited | RUNS |
+| It is also limited | 0, 0, 0 |
 
 ## Simulated cost
 

@@ -9,7 +9,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/fence"
 	"marrowbasin.example/quorumcast/internal/protocol/heads"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/registration"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/starts"
@@ -174,12 +173,10 @@ func (s *Service) needsConsent() bool {
 	return s.config.Endpoint.GetAccessEstimate().IsMetered && !s.IsNamed() && !s.GetWitnessContact(wire.Never).IsListed
 }
 
-// isOwnStation reports whether a device has a link to this peer from its LAN, or is pinned by it.
+// isOwnStation reports whether a device has a link to this peer from its site, or is pinned by it.
 func (s *Service) isOwnStation(device *record.Certificate) bool {
 	l := s.config.Endpoint.FindLink(device.Serial)
-	_, pinned := s.config.Overlay.ListContacts()
-	isPinned := func(c overlay.Contact) bool { return c.Address == l.Address() }
-	return l != nil && (s.config.Overlay.IsOnLAN(l.Address()) || slices.ContainsFunc(pinned, isPinned))
+	return l != nil && s.config.Overlay.IsOnSite(l.Address())
 }
 
 // isDiskUnchecked reports whether this disk may be an image, whose table lacks the latest tokens. No timeout ends that.

@@ -26,7 +26,7 @@ so a change of groups or of an order's validity left no trace of what had been s
 ## The random histories
 
 `TestViewChangesCauseNoWrongAction` first had one subject and one consumer, and passed 200,000 histories with the five rules. It now has two subjects, two pieces of equipment, aliases, filters,
-unstarted and undelivered handouts, and crashes between any two writes. 29166018 fails 245 of 20,000. The five rules alone still had these faults:
+unstarted and undelivered handouts, and crashes between any two writes or after failed ones. Without the failed writes, 29166018 fails 245 of 20,000. The five rules alone still had these faults:
 
 | Find | Fix |
 |---|---|
@@ -36,6 +36,7 @@ unstarted and undelivered handouts, and crashes between any two writes. 29166018
 | An alias whose filters had changed, or that had returned the same order, was not adopted | [B1703](bugs/B1703-alias-repeats-command.md) |
 | A restore with a narrower `groups` undid a command, which 29166018 did not | Dropping a group promotes its floors, like a deletion |
 | A former group's setpoint had run, a seal omitted it, and the return to that group ran its predecessor | A lowered cursor keeps it as the successor |
+| A cursor was lowered past a command that had run and that a seal omits | Such a command is a floor after a lowering too |
 
 One history in 120,000 (seed 93479) still undoes a command: a consumer is deleted, the disk is lost, and its successor has fewer groups while the station keeps them. That is the second row below.
 The histories have complete heads, register every floor before a lost disk, and use no `include_*` option.

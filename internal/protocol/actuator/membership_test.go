@@ -182,3 +182,15 @@ func TestJoinThatAFastClockHasDatedIsLowered(t *testing.T) {
 		t.Error("a command that was issued after the join is fenced")
 	}
 }
+
+func TestLoweredCursorPassesNoUnsealedCommand(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	d.publish("gate", "open", withTargets("south"))
+	command := d.publish("gate", "close", asCommand)
+	d.requireActions("a", "close")
+	d.invalid[command.Rank.ID] = true
+	d.publish("gate", "half", withTargets("north"))
+	d.requireNext("a", "half") // The daemon stops before the consumer has it.
+	d.setGroups("south")
+	d.requireActions("a")
+}

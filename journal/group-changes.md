@@ -37,9 +37,11 @@ unstarted and undelivered handouts, and crashes between any two writes or after 
 | A restore with a narrower `groups` undid a command, which 29166018 did not | Dropping a group promotes its floors, like a deletion |
 | A former group's setpoint had run, a seal omitted it, and the return to that group ran its predecessor | A lowered cursor keeps it as the successor |
 | A cursor was lowered past a command that had run and that a seal omits | Such a command is a floor after a lowering too |
+| A second consumer's cursor at a group's command ended the floor that a deleted consumer had left, and its successor without that group undid the command (2 in 200,000) | Such a cursor ends no floor. After a rename and a wipe, it can therefore withhold another group's setpoint, as in B1107 |
 
-One history in 120,000 (seed 93479) still undoes a command: a consumer is deleted, the disk is lost, and its successor has fewer groups while the station keeps them. That is the second row below.
 The histories have complete heads, register every floor before a lost disk, and use no `include_*` option.
+
+One run of a tester's load on real processes (240 s, 213 orders, 44 faults, 6 changes of groups, a rotation) showed no wrong action.
 
 ## G47
 

@@ -194,3 +194,18 @@ func TestLoweredCursorPassesNoUnsealedCommand(t *testing.T) {
 	d.setGroups("south")
 	d.requireActions("a")
 }
+
+func TestOtherConsumerEndsNoFloorOfADeletedOne(t *testing.T) {
+	d := newTestDevice(t)
+	d.setGroups("north", "south")
+	d.open("a", Options{})
+	d.open("other", Options{})
+	d.publish("gate", "open")
+	d.publish("gate", "close", asCommand, withTargets("north"))
+	d.requireActions("a", "open", "close")
+	d.requireActions("other", "open", "close")
+	d.remove("a")
+	d.restart()
+	d.open("b", Options{Groups: []string{"south"}})
+	d.requireActions("b")
+}

@@ -14,7 +14,7 @@ func TestMQTTBridgeNamesEachMissingCredential(t *testing.T) {
 	b := newBroker(t, fmt.Sprintf("certfile %s\nkeyfile %s\ncafile %[1]s\nrequire_certificate true\npassword_file %[3]s", certificatePath, keyPath, accountsPath)).start()
 	c := startCluster(t, 1)
 	c.publishCurrentSetpoint("intake/14", "close")
-	arguments := []string{"--broker", "mqtts://127.0.0.1:" + b.port, "--username", "bridge", "--retain"}
+	arguments := []string{"--broker", "mqtts://127.0.0.1:" + b.port, "--username", "bridge"}
 	for _, attempt := range []struct {
 		expectedOutput string
 		arguments      []string
@@ -26,8 +26,8 @@ func TestMQTTBridgeNamesEachMissingCredential(t *testing.T) {
 		{"Not authorized", []string{"--key-file", keyPath}},
 		{"connected to broker", []string{"--password-file", writeTemporaryFile(t, "test password\r\n")}},
 	} {
-		arguments = append(arguments, attempt.arguments...)
-		c.startConsumer("mqtt", arguments...).waitForOutput(attempt.expectedOutput)
+		arguments = addDefaultFlags(attempt.arguments, arguments...)
+		c.startConsumer("mqtt", append(arguments, "--retain")...).waitForOutput(attempt.expectedOutput)
 	}
 	b.waitForOutput("'quorumcast/orders/intake/14'")
 }

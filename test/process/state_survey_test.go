@@ -73,7 +73,7 @@ func TestStateSurveyTellsWhatIsInForceAndKeepsIt(t *testing.T) {
 		`no order with the subject "gaet/1"`: {"--survey", "--subject", "gaet/1"},
 		"lacks the operator flag":            {"--survey", "--data", c.Peers[1].Directory},
 	} {
-		requireFailure(t, message, append([]string{"state", "--data", c.Peers[0].Directory, "--roster", path}, flags...)...)
+		requireFailure(t, message, append([]string{"state"}, addDefaultFlags(flags, "--data", c.Peers[0].Directory, "--roster", path)...)...)
 	}
 }
 

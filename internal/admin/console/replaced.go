@@ -190,8 +190,10 @@ func (s *Server) describeOrders(document *record.Document, replaced replacedOrde
 			OrderSummary: summarizeOrder(order), Subject: order.Subject, IssuedAt: client.NewTimestamp(order.IssuedAt),
 			ExpiresAt: client.NewTimestamp(order.ExpiresAt), Version: order.Rank.Version, StationCount: len(fleet.ListTargeted(order.Targets)),
 		}
+		orders[index].IsCancellation = order.IsTombstone
 		for _, other := range replaced.getOrders(index) {
 			if other.Rank != order.Rank {
+				orders[index].IsCancellation = orders[index].IsCancellation || drafting.IsCancellationOf(order, other)
 				summary := summarizeOrder(other)
 				summary.Text = cutText(summary.Text)
 				orders[index].Replaces = append(orders[index].Replaces, summary)

@@ -69,12 +69,13 @@ type OrderSummary struct {
 // Order is an order of a draft or a proposal.
 type Order struct {
 	OrderSummary
-	Subject      string           `json:"subject"`
-	IssuedAt     client.Timestamp `json:"issued_at"`
-	ExpiresAt    client.Timestamp `json:"expires_at,omitzero"`
-	Version      int64            `json:"version"`
-	StationCount int              `json:"station_count" jsonschema:"by the console's roster"`
-	Replaces     []OrderSummary   `json:"replaces,omitempty" jsonschema:"up to 3 orders in force that may share a station with it"`
+	Subject        string           `json:"subject"`
+	IssuedAt       client.Timestamp `json:"issued_at"`
+	ExpiresAt      client.Timestamp `json:"expires_at,omitzero"`
+	Version        int64            `json:"version"`
+	StationCount   int              `json:"station_count" jsonschema:"by the console's roster"`
+	Replaces       []OrderSummary   `json:"replaces,omitempty" jsonschema:"up to 3 orders in force that may share a station with it"`
+	IsCancellation bool             `json:"cancellation,omitempty" jsonschema:"a tombstone, or a setpoint that ranks directly above the order that it replaces"`
 	// UnlistedReplacedCount is the number of further orders that Replaces omits.
 	UnlistedReplacedCount int `json:"unlisted_replaced_count,omitempty" jsonschema:"the further orders that replaces omits"`
 }

@@ -12,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/console"
 	"marrowbasin.example/quorumcast/internal/admin/coverage"
 	"marrowbasin.example/quorumcast/internal/admin/fleet"
+	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 )
 
@@ -60,17 +61,46 @@ func ServeLocal(ctx context.Context, dataDirectory, address string, onReady func
 	})
 }
 
+// readLocalOrders returns the peer's log. The peer tells only which of its own orders are superseded; another device's
+// order is if higher ones name all its targets.
+func readLocalOrders(ctx context.Context, peer *client.Client) (orders []LocalOrder, err error) {
+	var ranked []*inforce.Order
+	for delivered, err := range peer.ReadOrders(ctx, "") {
+		if err != nil {
+			return nil, err
+		}
+		orders = append(orders, LocalOrder{Order: fleet.DescribeOrder(delivered), Targeted: delivered.Targeted, Superseded: delivered.Superseded})
+		if converted, err := inforce.ConvertOrder(&delivered); err == nil && !delivered.Abandoned {
+			converted.Payload, ranked = nil, append(ranked, converted)
+		}
+	}
+	isHead := map[string]bool{}
+	for _, subjectOrders := range inforce.GroupBySubject(ranked) {
+		for _, head := range inforce.SelectHeads(subjectOrders, nil) {
+			isHead[head.Rank.ID.String()] = true
+		}
+	}
+	for index := range orders {
+		if order := &orders[index]; !order.Targeted {
+			order.Superseded = !isHead[order.ID]
+		}
+	}
+	return orders, nil
+}
+
 func (v *localView) readOrders(ctx context.Context, revision string) ([]LocalOrder, error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if revision != v.revision {
+		orders, err := readLocalOrders(ctx, v.peer)
+		if err != nil {
+			return nil, err
+		}
 		var own, others, superseded []LocalOrder
-		for delivered, err := range v.peer.ReadOrders(ctx, "") {
-			switch order := (LocalOrder{Order: fleet.DescribeOrder(delivered), Targeted: delivered.Targeted, Superseded: delivered.Superseded && delivered.Targeted}); {
-			case err != nil:
-				return nil, err
-			case delivered.Unavailable == client.PayloadPruned:
-			case order.Superseded:
+		for _, order := range orders {
+			switch {
+			case order.Unavailable == client.PayloadPruned:
+			case order.Superseded && order.Targeted:
 				superseded = append(superseded, order)
 			case order.Targeted:
 				own = append(own, order)
@@ -95,6 +125,7 @@ func (v *localView) getState(request *http.Request, _ struct{}) (state LocalStat
 		if !strings.Contains(strings.ToLower(order.Subject), search) {
 			continue
 		} else if state.MatchCount++; state.MatchCount <= maxLocalOrderCount {
+			completeText(ctx, v.peer, &order.Order)
 			state.Orders, ids = append(state.Orders, order), append(ids, order.ID)
 		}
 	}

@@ -1,6 +1,8 @@
 package dashboard
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"strconv"
@@ -32,10 +34,10 @@ type Overview struct {
 	MaySurvey bool `json:"may_survey"`
 }
 
-// OrderDetail has the whole payload as its text.
+// OrderDetail has the whole payload as its text, unless the peer is down.
 type OrderDetail struct {
 	fleet.OrderState
-	Signers []string         `json:"signers" jsonschema:"empty if the peer no longer has the signed record"`
+	Signers []string         `json:"signers" jsonschema:"empty if the peer is down, or no longer has the signed record"`
 	Version client.Timestamp `json:"version,omitzero" jsonschema:"set if the order ranks by another time than its issue"`
 }
 
@@ -50,11 +52,12 @@ func (r *routes) addRoutes(server *console.Server) {
 		"region": "only the stations of this region", "device": "only the station with this name",
 		"subject": "only this subject, and its stations", "order": "only the order with this ID, and its stations",
 	}
-	search := map[string]string{
-		"search": "words of the name, region or serial number, or a version", "offset": offset,
-		"filter": "a condition, a state of an order, or lacks_ranks",
+	export := map[string]string{
+		"search": "words of the name, region or serial number, or a version", "filter": "a condition, a state of an order, or lacks_ranks",
 	}
-	maps.Copy(search, selection)
+	maps.Copy(export, selection)
+	search := map[string]string{"offset": offset}
+	maps.Copy(search, export)
 	newRoute := func(pattern, summary string, query map[string]string) console.Route {
 		return console.Route{Pattern: pattern, Summary: summary, Query: query, Role: console.RoleViewer}
 	}
@@ -71,7 +74,7 @@ func (r *routes) addRoutes(server *console.Server) {
 		answer.StationCount, err = r.fleet.RequestSurvey(query)
 		return answer, err
 	})
-	table, metrics := newRoute("GET /v1/state.csv", "Export every result of the selected stations", selection), newRoute("GET /metrics", "Get the fleet's metrics for Prometheus", nil)
+	table, metrics := newRoute("GET /v1/state.csv", "Export every result of the selected stations", export), newRoute("GET /metrics", "Get the fleet's metrics for Prometheus", nil)
 	table.MediaType, metrics.MediaType = "text/csv", "text/plain"
 	server.Handle(table, r.serveTable)
 	server.Handle(metrics, r.serveMetrics)
@@ -87,6 +90,7 @@ func (r *routes) getSurveyRole() console.Role {
 func parseQuery(request *http.Request) fleet.Query {
 	values := request.URL.Query()
 	query := fleet.Query{Device: values.Get("device"), Subject: values.Get("subject"), OrderID: values.Get("order")}
+	query.Search, query.Filter = values.Get("search"), values.Get("filter")
 	if values.Has("region") {
 		query.Region = new(values.Get("region"))
 	}
@@ -120,7 +124,20 @@ func (r *routes) getStation(request *http.Request, _ struct{}) (found fleet.Stat
 	for found = range stations {
 		break
 	}
+	for index := range found.Results {
+		completeText(request.Context(), r.peer, &found.Results[index].Order)
+	}
 	return found, err
+}
+
+// completeText gives order its whole text, if that is cut. Without the peer's answer it stays cut, which the page shows.
+func completeText(ctx context.Context, peer *client.Client, order *fleet.Order) {
+	if order.Text == "" || len(order.Text) >= order.PayloadSize {
+		return
+	}
+	if whole, err := peer.GetOrder(ctx, order.ID); err == nil && len(whole.Payload) == order.PayloadSize {
+		order.Text = string(whole.Payload)
+	}
 }
 
 func (r *routes) searchOrders(request *http.Request, _ struct{}) (fleet.OrderPage, error) {
@@ -132,10 +149,19 @@ func (r *routes) searchOrders(request *http.Request, _ struct{}) (fleet.OrderPag
 	return r.fleet.SearchOrders(request.URL.Query().Get("search"), filter == "open", offset), err
 }
 
+// getOrder answers with what the console has while its peer is down, so that the page goes on working.
 func (r *routes) getOrder(request *http.Request, _ struct{}) (detail OrderDetail, err error) {
 	if detail.OrderState, err = r.fleet.GetOrder(request.PathValue("id")); err != nil {
 		return detail, err
 	}
+	if detail, err = r.readDetail(request, detail); errors.Is(err, client.ErrUnavailable) {
+		detail.Signers, err = []string{}, nil
+	}
+	return detail, err
+}
+
+// readDetail returns detail with the fields that only the peer has.
+func (r *routes) readDetail(request *http.Request, detail OrderDetail) (OrderDetail, error) {
 	order, err := r.peer.GetOrder(request.Context(), detail.ID)
 	if err != nil {
 		return detail, err

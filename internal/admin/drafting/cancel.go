@@ -283,6 +283,13 @@ func (c *Canceller) findObstacle(cancelled, previous *inforce.Order, firstIssued
 	return ""
 }
 
+// IsCancellationOf reports whether order, which supersedes previous, is a tombstone or ranks as its cancellation does.
+// No signed field marks a repeated setpoint, but any other draft that knows previous skips cancellationVersionCount versions.
+func IsCancellationOf(order, previous *inforce.Order) bool {
+	return order.IsTombstone || !order.IsOneShot && order.Rank.Generation == previous.Rank.Generation &&
+		order.Rank.Version == previous.Rank.Version+1 && slices.Equal(order.Targets, previous.Targets)
+}
+
 // BuildCancellations returns one order, or a batch for several.
 func BuildCancellations(chain *record.Chain, cancellations []Cancellation) (_ *record.Document, err error) {
 	orders := make([]*record.File, len(cancellations))

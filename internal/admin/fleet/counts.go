@@ -177,7 +177,9 @@ type tally struct {
 	// worst is nil if no row counts.
 	worst      *order
 	worstState coverage.State
-	headCount  int
+	// states has the distinct states of the rows that count, sorted.
+	states    []coverage.State
+	headCount int
 	// faults has the distinct results of row.getFault, and faulty is one of the orders with one, or nil.
 	faults []string
 	faulty *order
@@ -222,6 +224,9 @@ func (t *tally) addRows(s *station, rows []row, absence time.Duration) {
 		}
 		if t.addWorst(r.order, r.state); r.getFault() != "" && !slices.Contains(t.faults, r.detail) {
 			t.faulty, t.faults = r.order, append(slices.Clip(t.faults), r.detail)
+		}
+		if position, isFound := slices.BinarySearch(t.states, r.state); !isFound {
+			t.states = slices.Insert(slices.Clip(t.states), position, r.state)
 		}
 		t.headCount += countIf(r.isHead && !r.Tombstone)
 		t.lacksConsumer, t.needsRanks = t.lacksConsumer || r.lacksConsumer(), t.needsRanks || coverage.NeedsRanks(&r.Order)

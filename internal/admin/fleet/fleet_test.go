@@ -431,7 +431,7 @@ func TestStandingOfAnOrderDependsOnItsStations(t *testing.T) {
 	for _, test := range [][2]string{
 		{"gate s1 s2", "superseded"}, {"gate s3 s4", "superseded at 1 of 2 stations"}, {"gate s1", "in force"}, {"gate g2", "in force"}, {"gate s3", "in force"},
 		{"valve s1 s2", "followed by a command at 1 of 2 stations"}, {"valve s1 command", "followed by a later order"}, {"valve s1 command", "one-shot"},
-		{"dose command", "followed by a later order"}, {"dose tombstone", "cancellation in force"},
+		{"dose command", "ended by a cancellation"}, {"dose tombstone", "cancellation in force"},
 		{"pump", "in force"}, {"pump", "missed the seal"}, {"pump", "abandoned"}, {"siren", "expired"},
 	} {
 		o := f.publish(test[0])

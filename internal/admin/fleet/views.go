@@ -15,6 +15,8 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/coverage"
+	"marrowbasin.example/quorumcast/internal/admin/drafting"
+	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/admin/sheet"
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/record"
@@ -47,13 +49,16 @@ type Query struct {
 	OrderID string `json:"order,omitempty"`
 	// OmitsOK makes ListStates skip the stations in ConditionOK.
 	OmitsOK bool `json:"-"`
+	// Search and Filter make ListStates skip the stations that SearchStations omits for them.
+	Search string `json:"-"`
+	Filter string `json:"-"`
 }
 
 // Order is an order as a person identifies it.
 type Order struct {
 	ID          string           `json:"id"`
 	Subject     string           `json:"subject"`
-	Text        string           `json:"text" jsonschema:"up to 256 bytes of the payload; empty unless it is UTF-8"`
+	Text        string           `json:"text" jsonschema:"the payload, if it is UTF-8; lists have its first 256 bytes"`
 	PayloadSize int              `json:"payload_size"`
 	Unavailable string           `json:"unavailable,omitempty"`
 	Targets     []string         `json:"targets" jsonschema:"such as 'group north'; empty for every device"`
@@ -259,20 +264,45 @@ func (f *Fleet) ListStates(query Query) (iter.Seq[Station], error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	stations, err := f.selectStations(query)
-	stations = slices.DeleteFunc(stations, func(s *station) bool { return query.OmitsOK && f.getSummary(s).condition == ConditionOK })
+	words := strings.Fields(strings.ToLower(query.Search))
+	stations = slices.DeleteFunc(stations, func(s *station) bool {
+		return query.OmitsOK && f.getSummary(s).condition == ConditionOK || !s.matchesWords(words) || !f.matchesFilter(s, query, query.Filter)
+	})
 	return func(yield func(Station) bool) {
 		for _, s := range stations {
 			f.mutex.Lock()
 			described, rows := f.describeStation(s), f.listRows(s, query)
 			described.Results = slices.Grow(described.Results, len(rows))
 			for index := range rows {
-				described.Results = append(described.Results, rows[index].describe())
+				described.addResult(rows[index].describe())
 			}
 			if f.mutex.Unlock(); !yield(described) {
 				return
 			}
 		}
 	}, err
+}
+
+// addResult also advances LastContact, since a station may have answered only a survey of orders.
+func (s *Station) addResult(result Result) {
+	if s.Results = append(s.Results, result); result.AsOf.After(s.LastContact.Time) {
+		s.LastContact = result.AsOf
+	}
+}
+
+// matchesFilter takes the filter of SearchStations. A state matches if any of the rows that query selects has it.
+func (f *Fleet) matchesFilter(s *station, query Query, filter string) bool {
+	switch {
+	case filter == "" || filter == string(f.getSummary(s).condition):
+		return true
+	case filter == string(ConditionSilent):
+		return s.isSilent
+	case filter == "lacks_ranks":
+		return s.state != nil && s.state.LacksRanks
+	case query.OrderID == "" && query.Subject == "":
+		return slices.Contains(f.getSummary(s).states, coverage.State(filter))
+	}
+	return slices.ContainsFunc(f.listRows(s, query), func(r row) bool { return string(r.state) == filter })
 }
 
 // StationPage is a part of the stations that match a search.
@@ -284,7 +314,7 @@ type StationPage struct {
 	HiddenCount int `json:"hidden_count"`
 }
 
-// SearchStations returns the worst stations first. One whose whole name or serial number is search precedes them, whatever the filter.
+// SearchStations returns the worst stations first. One whose whole name or serial number is search precedes them.
 // The filter is a condition, a state of an order, "lacks_ranks", or "" for all.
 func (f *Fleet) SearchStations(query Query, search, filter string, offset int) (StationPage, error) {
 	f.mutex.Lock()
@@ -304,19 +334,18 @@ func (f *Fleet) SearchStations(query Query, search, filter string, offset int) (
 		return worst.worst, worst.worstState
 	}
 	for _, s := range stations {
-		if search != "" && (strings.EqualFold(s.Name, search) || strconv.FormatUint(uint64(s.Serial), 10) == search) {
-			byRank[-1] = append(byRank[-1], s)
+		switch {
+		case !s.matchesWords(words):
 			continue
-		} else if !s.matchesWords(words) {
+		case !f.matchesFilter(s, query, filter):
+			page.HiddenCount++
+			continue
+		case search != "" && (strings.EqualFold(s.Name, search) || strconv.FormatUint(uint64(s.Serial), 10) == search):
+			byRank[-1] = append(byRank[-1], s)
 			continue
 		}
 		condition := f.getSummary(s).condition
 		_, state := getShown(s)
-		if filter != "" && filter != string(condition) && filter != string(state) && (filter != string(ConditionSilent) || !s.isSilent) &&
-			(filter != "lacks_ranks" || s.state == nil || !s.state.LacksRanks) {
-			page.HiddenCount++
-			continue
-		}
 		// A rank has the condition in its high bits, or else the state of the selected order.
 		high, low := slices.Index(Conditions, condition), state.Rank()&0xff
 		if query.OrderID != "" {
@@ -331,8 +360,16 @@ func (f *Fleet) SearchStations(query Query, search, filter string, offset int) (
 	page.MatchCount, page.Offset = len(matches), alignOffset(offset, len(matches), stationPageLength)
 	for _, s := range matches[page.Offset:min(page.Offset+stationPageLength, len(matches))] {
 		described := f.describeStation(s)
-		if shown, _ := getShown(s); shown != nil {
-			described.Results = []Result{f.evaluateOrder(s, shown)[0].describe()}
+		shown, state := getShown(s)
+		if filter != "" && filter != string(state) { // The order that matches the filter says why the station is listed.
+			for _, r := range f.listRows(s, query) {
+				if string(r.state) == filter {
+					shown = r.order
+				}
+			}
+		}
+		if shown != nil {
+			described.addResult(f.evaluateOrder(s, shown)[0].describe())
 		}
 		page.Stations = append(page.Stations, described)
 	}
@@ -354,7 +391,19 @@ func (s *station) matchesWords(words []string) bool {
 	})
 }
 
-func (o *order) describeStanding(isExpired bool) string {
+// isCancelled reports whether the next higher order for the first target of o is its cancellation.
+func (l *orderLog) isCancelled(o *order) bool {
+	orders := l.byTarget[o.listTargets()[0]][o.Subject]
+	index := slices.Index(orders, o)
+	if index < 1 || orders[index-1].Abandoned || orders[index-1].isUnsealed {
+		return false
+	}
+	successor, successorErr := inforce.ConvertOrder(&orders[index-1].Order)
+	previous, previousErr := inforce.ConvertOrder(&o.Order)
+	return successorErr == nil && previousErr == nil && slices.Equal(successor.Targets, previous.Targets) && drafting.IsCancellationOf(successor, previous)
+}
+
+func (o *order) describeStanding(isExpired, isCancelled bool) string {
 	describePart := func(verb string, count int) string {
 		if count == o.counts.Total {
 			return verb
@@ -366,6 +415,8 @@ func (o *order) describeStanding(isExpired bool) string {
 		return "missed the seal"
 	case o.Abandoned:
 		return "abandoned"
+	case isCancelled:
+		return "ended by a cancellation"
 	case o.headCount == 0 && o.counts.Total > 0 && o.OneShot:
 		return "followed by a later order"
 	case o.headCount == 0 && o.counts.Total > 0:
@@ -391,7 +442,7 @@ func (o *order) isExceptional() bool {
 
 func (f *Fleet) describeOrder(o *order) OrderState {
 	described := OrderState{Order: o.describe(), Counts: o.counts, NeedsAttention: o.isExceptional()}
-	described.Standing = o.describeStanding(described.Expired)
+	described.Standing = o.describeStanding(described.Expired, f.log.isCancelled(o))
 	switch unknownIndex := slices.IndexFunc(o.TargetGroups, func(target string) bool { return !f.roster.HasTarget(target) }); {
 	case o.isUnsealed:
 		described.Warning = "It missed the seal of a rotation, so stations that lack it refuse it. Adopt it with 'quorumcast supplement create'."

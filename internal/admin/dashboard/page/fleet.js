@@ -8,6 +8,8 @@ const maxRegionCardCount = 60;
 const overdueSeconds = 5;
 // A survey without an answer describes the present for recentSilenceSeconds.
 const recentSilenceSeconds = 60;
+// An order with one of endedStandings cannot be cancelled.
+const endedStandings = ["superseded", "ended by a cancellation", "abandoned"];
 const stateNames = Object.fromEntries(states.map((state) => [state, state]));
 
 function renderTiles({ counts, silent_count: silentCount, oldest_contact: oldestContact, watch, has_proposals: hasProposals }, orders, proposals) {
@@ -110,7 +112,7 @@ function createStation(station) {
 
 function renderSelectedOrder(order) {
   getElement("selection").hidden = !view.has("order");
-  getElement("cancel-order").hidden = !order || order.tombstone;
+  getElement("cancel-order").hidden = !order || order.tombstone || endedStandings.includes(order.standing);
   const facts = order && [
     order.id.slice(0, 12), order.standing, `for ${formatTargets(order)}`, `issued ${formatTime(order.issued_at)}`,
     order.version && `ranks as of ${formatTime(order.version)}`, order.expires_at && `until ${formatTime(order.expires_at)}`,
@@ -118,7 +120,7 @@ function renderSelectedOrder(order) {
   ];
   renderElement("selected-order", !order ? createNote("This order is no longer listed.") : createElement("div", "",
     createElement("div", "line", createElement("strong", "", order.subject)),
-    order.text ? createElement("pre", { tabindex: 0 }, ...order.text.split(/\r?\n/).map((line) => createElement("div", "", line || " "))) : createElement("div", "", createPayload(order)),
+    order.text ? createElement("pre", { tabindex: 0 }, ...(order.text + (isTextCut(order) ? "…" : "")).split(/\r?\n/).map((line) => createElement("div", "", line || " "))) : createElement("div", "", createPayload(order)),
     createNote(facts.filter(Boolean).join(" · "))));
 }
 
@@ -158,7 +160,8 @@ function getSelectionQuery() {
 }
 
 async function downloadTable() {
-  const response = await sendRequest(`v1/state.csv?${new URLSearchParams(getSelectionQuery())}`, { signal: null });
+  const query = new URLSearchParams({ ...getSelectionQuery(), search: view.get("search") ?? "", filter: view.get("filter") ?? "" });
+  const response = await sendRequest(`v1/state.csv?${query}`, { signal: null });
   const url = URL.createObjectURL(await response.blob());
   createElement("a", { href: url, download: `state-${new Date(getTime()).toISOString().slice(0, 19).replaceAll(":", "")}Z.csv` }).click();
   URL.revokeObjectURL(url);
@@ -171,7 +174,10 @@ getElement("filter").append(createElement("option", { value: "" }, "All stations
   createElement("optgroup", { label: "Station" }, ...Object.entries({ ...conditionNames, lacks_ranks: "release without ranks" }).map(([value, name]) => createElement("option", { value }, capitalize(name)))),
   createElement("optgroup", { label: "Order" }, ...states.slice(0, -1).map((value) => createElement("option", { value }, capitalize(value)))));
 getElement("tiles").addEventListener("click", ({ target }) => target.closest(".tile") && toggleView(...target.closest(".tile").dataset.key.split("=")));
-onRowClick("orders", (id) => toggleView("order", id));
+onRowClick("orders", (id) => {
+  toggleView("order", id);
+  if (view.has("order") && matchMedia("(max-width: 999px)").matches) getElement("station-panel").scrollIntoView(); // The panels are stacked there.
+});
 onRowClick("regions", (key) => toggleView("region", key));
 onRowClick("stations", (station) => changeView({ station }));
 onClick("clear-order", () => changeView({ order: "" }));

@@ -31,13 +31,14 @@ function formatTargets({ targets }) {
   return targets.length > 3 ? `${names} and ${formatCount(targets.length - 3)} more` : names || "all stations";
 }
 
+const isTextCut = (order) => new TextEncoder().encode(order.text).length < order.payload_size;
+
 // createPayload shows the payload on one line.
 function createPayload(order) {
   if (order.tombstone) return createElement("span", "muted", "cancellation");
   if (order.unavailable) return createElement("span", "muted", `payload ${order.unavailable}`);
   if (!order.text) return createElement("span", "muted", order.payload_size > 0 ? `${formatQuantity(order.payload_size, "byte")} of binary data` : "no payload");
-  const isCut = new TextEncoder().encode(order.text).length < order.payload_size;
-  return createElement("code", "", order.text.replace(/\r?\n$/, "").split(/\r?\n/).join(" ↵ ") + (isCut ? "…" : ""));
+  return createElement("code", "", order.text.replace(/\r?\n$/, "").split(/\r?\n/).join(" ↵ ") + (isTextCut(order) ? "…" : ""));
 }
 
 // createTally shows the counts whose keys are those of names.

@@ -8,7 +8,8 @@ const createLocalOrder = (order) => createElement("li", "",
     createNote(`${order.id.slice(0, 12)} · ${order.one_shot ? "command" : "setpoint"} for ${formatTargets(order)}`)),
   createElement("div", "", order.targeted ? createPill(order.state) : createPill("unknown", "for others"), order.superseded && createNote("no longer in force")),
   createElement("div", "", order.detail, order.explanation && createNote(`${capitalize(order.explanation)}.`),
-    createNote(`Issued ${formatTime(order.issued_at)}`), order.expires_at && createNote(`Expiry ${formatTime(order.expires_at)}`)));
+    createNote(`Received ${formatTime(order.delivered_at)}`), createNote(`Dated ${formatTime(order.issued_at)}`),
+    order.expires_at && createNote(`Expiry ${formatTime(order.expires_at)}`)));
 
 async function refreshPage() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");

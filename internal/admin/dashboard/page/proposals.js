@@ -7,7 +7,8 @@ const isActive = ({ state }) => state === "open" || state === "publishing";
 // createChange shows the order that another replaces, as in "open 60% → close".
 function createChange(order) {
   const replaced = (order.replaces ?? []).flatMap((other, index) => [index > 0 && ", ", createPayload(other)]);
-  return [replaced.length > 0 && createElement("span", "superseded", ...replaced, " → "), createPayload(order)];
+  const unlisted = order.unlisted_replaced_count > 0 && ` and ${formatQuantity(order.unlisted_replaced_count, "other order")}`;
+  return [replaced.length > 0 && createElement("span", "superseded", ...replaced, unlisted, " → "), createPayload(order)];
 }
 
 function createSignatures(proposal) {
@@ -16,12 +17,20 @@ function createSignatures(proposal) {
     ...(proposal.state === "open" ? proposal.missing : []).map((name) => createPill("unknown", name)));
 }
 
-const createProposalState = (proposal) => createPill(proposal.state, proposal.state === "open" ? `${proposal.signed.length} of ${proposal.threshold} signed` : proposal.state);
+// The detail of a published proposal says why stations may not act on it, unless it is this one of the console's.
+const foreignPublicationDetail = "it was signed and published elsewhere";
+const isIneffective = ({ state, detail }) => state === "published" && detail !== "" && detail !== foreignPublicationDetail;
+
+function createProposalState(proposal) {
+  if (proposal.state === "open") return createPill("open", `${proposal.signed.length} of ${proposal.threshold} signed`);
+  return createPill(isIneffective(proposal) ? "warning" : proposal.state, proposal.state);
+}
 
 function createProposal(proposal) {
   const [order] = proposal.orders;
+  const noun = proposal.orders.every(({ cancellation }) => cancellation) ? "cancellation" : "order";
   const title = proposal.order_count > 1
-    ? [createElement("strong", "", formatQuantity(proposal.order_count, "order")), ` ${proposal.orders.map(({ subject }) => subject).join(", ")}`]
+    ? [createElement("strong", "", formatQuantity(proposal.order_count, noun)), ` ${proposal.orders.map(({ subject }) => subject).join(", ")}`]
     : [createElement("strong", "", order.subject), " ", ...createChange(order)];
   const time = proposal.state === "open" ? `${formatDuration((Date.parse(proposal.deadline) - getTime()) / 1000)} left` : formatAge(proposal.updated_at);
   const rejections = proposal.rejections.map(({ administrator, reason }) => createElement("div", "muted error line", `${administrator}: ${reason || "no reason"}`));
@@ -30,6 +39,7 @@ function createProposal(proposal) {
     createElement("div", "heading", createElement("div", "muted line", [proposal.author, proposal.reason].filter(Boolean).join(": ")), createElement("span", "muted count", time)),
     isActive(proposal) && createSignatures(proposal), ...rejections,
     proposal.state === "failed" && createElement("div", "muted error", proposal.detail),
+    (isIneffective(proposal) || proposal.state === "publishing") && proposal.detail && createElement("div", "muted warning", proposal.detail),
     proposal.state === "open" && proposal.warnings.length > 0 && createElement("div", "muted warning", proposal.warnings[0]));
 }
 
@@ -43,7 +53,7 @@ function renderProposals(proposals, { threshold, administrators }) {
 
 function createOrderTable(orders) {
   return createTable({ Subject: "name", Change: "", Stations: "" }, orders.map((order) => [
-    [createElement("strong", "", order.subject), createNote(order.tombstone ? "cancellation" : order.one_shot ? "command" : "setpoint")],
+    [createElement("strong", "", order.subject), createNote(order.tombstone || order.cancellation ? "cancellation" : order.one_shot ? "command" : "setpoint")],
     [...createChange(order), order.expires_at && createNote(`until ${formatTime(order.expires_at)}`)],
     [formatTargets(order), createNote(formatQuantity(order.station_count, "station"))],
   ]));
@@ -69,6 +79,7 @@ function setPreview(draft) {
   previewed = draft;
   renderElement("preview", draft && createElement("div", "", ...createWarnings(draft.warnings), createOrderTable(draft.orders)));
   setText("submit", draft ? `Propose ${formatQuantity(draft.orders.length, "order")}` : "Preview");
+  if (draft) getElement("preview").focus(); // A second Enter must not propose what nobody has read.
 }
 
 function resetPreview() {
@@ -78,7 +89,9 @@ function resetPreview() {
   setText("draft-error", "");
 }
 
+// openDraft keeps an abandoned draft of orders for the next one. A cancellation shares nothing with another draft.
 function openDraft(fields) {
+  if ([fields.kind, form.elements.kind.value].includes("cancel")) form.reset();
   for (const [name, value] of Object.entries(fields)) form.elements[name].value = value;
   resetPreview();
   getElement("draft-dialog").showModal();

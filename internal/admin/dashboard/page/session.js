@@ -113,23 +113,33 @@ async function refreshPeriodically() {
   }
 }
 
-// followEvents only hastens the refreshes. A hidden tab closes its stream, since a browser opens few connections to one server.
-async function followEvents() {
-  for (; ; await sleep(refreshMilliseconds)) {
-    if (!sessionStorage.token || document.hidden) continue;
-    const controller = new AbortController();
-    document.addEventListener("visibilitychange", () => controller.abort(), { signal: controller.signal });
-    try {
-      const reader = (await sendRequest("v1/events?after=now", { signal: controller.signal })).body.getReader();
-      while (!(await reader.read()).done && sessionStorage.token) {
-        isOutdated = true;
-        wakeRefresh();
-      }
-    } catch {
-      // The next refresh reports the failure.
+function hastenRefresh() {
+  isOutdated = true;
+  wakeRefresh();
+}
+
+// readEvents returns when the stream ends, or when the tab is hidden or logged out.
+async function readEvents(channel) {
+  if (!sessionStorage.token || document.hidden) return;
+  const controller = new AbortController();
+  document.addEventListener("visibilitychange", () => controller.abort(), { signal: controller.signal });
+  try {
+    const reader = (await sendRequest("v1/events?after=now", { signal: controller.signal })).body.getReader();
+    while (!(await reader.read()).done && sessionStorage.token) {
+      hastenRefresh();
+      channel.postMessage(null);
     }
-    controller.abort();
+  } catch {
+    // The next refresh reports the failure.
   }
+  controller.abort();
+}
+
+// followEvents only hastens the refreshes. A browser opens six connections to one server, so its windows share one
+// stream: the one that holds the lock reads it, and wakes the others. A page from a proxy without TLS has no locks, and only polls.
+async function followEvents() {
+  const channel = Object.assign(new BroadcastChannel("events"), { onmessage: () => document.hidden || hastenRefresh() });
+  for (; navigator.locks; await sleep(refreshMilliseconds)) await navigator.locks.request("events", () => readEvents(channel));
 }
 
 for (const name of inputNames) getElement(name).addEventListener("input", ({ target }) => changeView({ [name]: target.value }));

@@ -108,6 +108,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Surveying a batch](batch-surveys.md)
 - [The console: proposals instead of files](console.md)
 - [Couriers](couriers.md)
+- [A draft keeps its author's meaning](drafts-keep-their-meaning.md)
 - [Drafting versions, cancelling orders, and listing those in force](drafting-versions-and-cancellation.md)
 - [Enrollment and the roster](enrollment.md)
 - [Asking what is in force](fleet-state.md)

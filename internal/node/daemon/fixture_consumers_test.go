@@ -17,6 +17,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // consumersFixture has a witness, and one station of the third release at four points of its life. See write_test.go there.
@@ -76,7 +77,7 @@ var intactUpgradeOutcomes = map[string]upgradeOutcome{
 	"dosing": {"", "dosing/outstanding:failed dosing/skipped:skipped dosing/unread:fenced"},
 	"lights": {"reserved:2", "lights/1:skipped"},
 	"gates":  {"", "gates/postdated:unverified"},
-	"audit":  {"applied:1 failed:1 forwarded:1 outstanding:1 retried:1 run:1 unread:1", ""},
+	"audit":  {"applied:1 failed:1 forwarded:1 outstanding:1 retried:1 run:1 stop:1 unread:1", ""},
 }
 
 func (p *testPeer) checkUpgradeOutcomes(expected map[string]upgradeOutcome) {
@@ -210,4 +211,35 @@ func TestUpgradeContinuesAfterAKillAtEveryOperation(t *testing.T) {
 		station.requireNoObsoleteState()
 		station.Daemon = nil
 	}
+}
+
+// fullFileSystem accepts only writes within a file's present size, as into the journal's reserve.
+type fullFileSystem struct{ store.FileSystem }
+
+type fullFile struct{ store.File }
+
+func (s fullFileSystem) OpenFile(path string, flag int) (store.File, error) {
+	file, err := s.FileSystem.OpenFile(path, flag)
+	if err != nil {
+		return nil, err
+	}
+	return fullFile{file}, nil
+}
+
+func (f fullFile) WriteAt(data []byte, offset int64) (int, error) {
+	if size, err := f.Size(); err != nil || offset+int64(len(data)) > size {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+func TestUpgradeOnAFullDiskKeepsServingConsumers(t *testing.T) {
+	t.Parallel()
+	station := copyOriginal(t, consumersFixture+"stopped", copyOriginal(t, consumersFixture+"witness").start())
+	station.FileSystem = fullFileSystem{station.FileSystem}
+	_, err := station.start().consumers.Open("pumps", client.ConsumerOptions{Subjects: []string{"pumps/*"}})
+	if err != nil && !strings.Contains(err.Error(), syscall.ENOSPC.Error()) {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, "B1409", err)
 }

@@ -35,6 +35,8 @@ type ObserverState struct {
 	HandoutCount uint32 `json:"handout_count,omitempty"`
 	// FenceTime is that of the latest fence that has ended the running attempts.
 	FenceTime int64 `json:"fence_time,omitempty"`
+	// IsUpgraded means that Cursor continues that of a release without the journal, which had no recovered backlog left for it.
+	IsUpgraded bool `json:"upgraded,omitempty"`
 }
 
 // PendingEntry is an entry that an observer has neither acknowledged nor skipped.
@@ -253,19 +255,21 @@ func (r *observerRequest) isHeld(order *client.Order) bool {
 }
 
 // isBacklog selects the orders from before a fence that only include_recovered admits.
-func (r *observerRequest) isBacklog(order *client.Order) bool {
-	return order.Recovered && !r.options.IncludeRecovered && (order.OneShot || order.Superseded)
+// The fence of an upgrade has lost no record, so it keeps nothing from an observer that was upgraded with it.
+func (r *observerRequest) isBacklog(order *client.Order, evidence *decision.Evidence) bool {
+	isFenceOfUpgrade := r.IsUpgraded && evidence.Fence.IsFirst
+	return order.Recovered && !isFenceOfUpgrade && !r.options.IncludeRecovered && (order.OneShot || order.Superseded)
 }
 
 func (r *observerRequest) awaitsFenceDate(order *client.Order, evidence *decision.Evidence) bool {
-	return r.isBacklog(order) && evidence.Fence.Time == decision.Undated
+	return r.isBacklog(order, evidence) && evidence.Fence.Time == decision.Undated
 }
 
 // isFinished reports whether the observer will not get the order, or not again.
 func (r *observerRequest) isFinished(pending *PendingEntry, order *client.Order, evidence *decision.Evidence) bool {
 	isUnneeded := !order.Targeted || pending.retryAt != 0 && order.Superseded
 	return isUnneeded && !r.options.AllTargets || order.Unavailable != "" || order.Expired && !r.options.IncludeExpired ||
-		r.isBacklog(order) && !r.awaitsFenceDate(order, evidence) ||
+		r.isBacklog(order, evidence) && !r.awaitsFenceDate(order, evidence) ||
 		pending.IsOutstanding && order.OneShot && !r.stored.RetriesCommands
 }
 

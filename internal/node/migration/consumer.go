@@ -28,10 +28,23 @@ func (c *consumer) convert(name string) []wire.JournalWrite {
 	entries := c.listMatchingEntries()
 	if !c.Options.IncludeSuperseded {
 		history := actuator.History{FormerTargets: c.findFormerTargets(), UnrecordedBefore: c.unrecordedBefore}
-		return c.buildSnapshot(name, entries).EncodeWithHistory(history)
+		return append(c.buildSnapshot(name, entries).EncodeWithHistory(history), c.encodePostdatedFloors(entries)...)
 	}
 	snapshot := actuator.Snapshot{Name: name, Options: delivery.ConvertOptions(c.Options), Epoch: c.Epoch}
 	return append(snapshot.Encode(), delivery.EncodeObserver(name, c.convertObserver(entries)))
+}
+
+// encodePostdatedFloors covers the commands that were handed out, although their issue time may not have come yet.
+// A fence would take such a command for a new one.
+func (c *consumer) encodePostdatedFloors(entries []store.Entry) (writes []wire.JournalWrite) {
+	last, _ := c.Log.GetEntry(c.Log.LastSequence())
+	for _, entry := range slices.SortedFunc(slices.Values(entries), func(a, b store.Entry) int { return a.Rank().Compare(b.Rank()) }) {
+		wasHandedOut := c.hasPassed(entry.Sequence) || c.getAttempt(entry.Sequence) > 0
+		if entry.OneShot && wasHandedOut && entry.IssuedAt > last.DeliveredAt && !c.IsAbandoned(entry.ID) {
+			writes = append(writes, actuator.EncodeFloorAbove(entry.Subject, entry.Rank()))
+		}
+	}
+	return writes
 }
 
 func (c *consumer) convertCounters() actuator.Counters {
@@ -121,6 +134,7 @@ func (c *consumer) isInProgress(sequence uint64) bool {
 
 func (c *consumer) convertObserver(entries []store.Entry) delivery.ObserverState {
 	state, position := delivery.ObserverState{Counters: c.convertCounters()}, max(c.Position, c.reservedSequence)
+	state.IsUpgraded = !slices.ContainsFunc(entries, func(entry store.Entry) bool { return entry.Recovered && !c.hasPassed(entry.Sequence) })
 	if entry, isFound := c.Log.GetEntry(position); isFound {
 		state.Cursor = entry.Cursor()
 	}

@@ -230,3 +230,14 @@ func TestOnlyAPeerThatHasServedAsAWitnessNeedsNoCopyOfTheHeads(t *testing.T) {
 		}
 	}
 }
+
+func TestCommandThatRanBeforeItsIssueTimeGetsAFloor(t *testing.T) {
+	for issuedAt, expectsFloor := range map[int64]bool{900: false, 1100: true} {
+		source := buildSource("1c", `{"position":1,"applied":[[1,1]]}`)
+		entry := &source.Log.(memoryLog).entries[0]
+		entry.IssuedAt, entry.DeliveredAt = issuedAt, 1000
+		if hasFloor := source.ReadJournal()[actuator.EncodeFloorAbove("valve", entry.Rank()).Key] != nil; hasFloor != expectsFloor {
+			t.Errorf("issue time %d: floor %t, expected %t", issuedAt, hasFloor, expectsFloor)
+		}
+	}
+}

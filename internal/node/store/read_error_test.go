@@ -5,9 +5,12 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // failingReadFileSystem fails each read of the files whose paths contain *pathPart, unless that is empty.
@@ -126,4 +129,26 @@ func TestStoreWithoutADirectoryOpensOnAFullDisk(t *testing.T) {
 	}
 	m.cutPower()
 	requireNoError(t, checkDeliveries(openStore(t, buildConfig(m)), listEntries(s)))
+}
+
+// unlistableFileSystem fails to list the directory at path.
+type unlistableFileSystem struct {
+	*memoryFileSystem
+	path string
+}
+
+func (f unlistableFileSystem) ListDirectory(path string) ([]string, error) {
+	if path == f.path {
+		return nil, syscall.EIO
+	}
+	return f.memoryFileSystem.ListDirectory(path)
+}
+
+func TestUnlistableDirectoryPreventsNoStart(t *testing.T) {
+	m, _ := buildDamageFixture(t)
+	_, err := Open(buildConfig(unlistableFileSystem{m, filepath.Join(testDirectory, LogDirectoryName)}))
+	if err != nil && !errors.Is(err, syscall.EIO) {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, "B2411", err)
 }

@@ -1,6 +1,9 @@
 package actuator
 
-import "marrowbasin.example/quorumcast/internal/protocol/wire"
+import (
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
 
 // History is what an earlier release has recorded about the orders that a consumer could get.
 type History struct {
@@ -26,4 +29,10 @@ func (s *Snapshot) EncodeWithHistory(history History) []wire.JournalWrite {
 		}
 	}
 	return writes
+}
+
+// EncodeFloorAbove returns the floor that keeps the order of subject with rank, and every lower one, from running after a fence.
+func EncodeFloorAbove(subject string, rank record.Rank) wire.JournalWrite {
+	hash, floor := hashSubject(subject), record.Rank{Generation: rank.Generation, Version: rank.Version + 1}
+	return wire.JournalWrite{Key: journalKey{kind: keyFloor, hash: hash}.String(), Value: appendFloor(nil, hash, floor)}
 }

@@ -207,14 +207,16 @@ func (s *Store) assignSequences(records []pendingRecord) ([]pendingRecord, error
 		}
 		batchIDs[pending.id] = true
 		sequence := s.findSequence(pending.id)
-		if original, isRetired := retired[pending.id]; isRetired {
+		original, isRetired := retired[pending.id]
+		switch {
+		case isRetired:
 			sequence, pending.startID, pending.deliveredAt = original.Sequence, original.startID, original.DeliveredAt
-		} else if retiredErr != nil && s.mayBeRetired(&pending) {
+		case retiredErr != nil && s.mayBeRetired(&pending):
 			continue
-		} else if sequence == 0 {
+		case sequence == 0:
 			lastSequence++
 			sequence, pending.startID = lastSequence, s.startID
-		} else {
+		default:
 			if envelope, _, err := s.ReadOrder(pending.id); err == nil && bytes.Equal(envelope, pending.envelope) || errors.Is(err, ErrPruned) && !pending.replacesPruned {
 				continue
 			}

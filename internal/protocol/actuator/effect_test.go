@@ -126,7 +126,8 @@ func TestFailureWithoutEffectDescribesOnlyItsOwnAttempt(t *testing.T) {
 	d := newOpenDevice(t, Options{})
 	failUnwritten := func(order *Order) {
 		t.Helper()
-		failure := Acknowledgement{ID: order.Rank.ID, Response: ResponseFailed, Reason: "nothing was written", IsRetryRequested: true, IsUndelivered: true}
+		failure := newFailure(order)
+		failure.Reason, failure.IsUndelivered = "nothing was written", true
 		d.requireSuccess(d.tryAcknowledge("a", d.epochs["a"], failure))
 	}
 	command := d.publish("doser", "dose", asCommand)
@@ -170,7 +171,8 @@ func TestOtherConsumersHideNoDrift(t *testing.T) {
 				d.takeNext("b")
 				d.respond("b", setpoint, ResponseNone)
 			}
-			observation := Acknowledgement{ID: setpoint.Rank.ID, Response: ResponseObserved, Reading: Reading{Value: "100", IsDrifted: true}}
+			reading := Reading{Value: "100", IsDrifted: true}
+			observation := Acknowledgement{ID: setpoint.Rank.ID, Response: ResponseObserved, Reading: reading}
 			d.requireSuccess(d.tryAcknowledge("a", d.epochs["a"], observation))
 			d.requireReceipt(setpoint, test.state, survey.FaultDrifted)
 		})

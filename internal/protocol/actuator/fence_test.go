@@ -149,7 +149,8 @@ func TestOnlyTheFirstActuatorGetsEarlierCommands(t *testing.T) {
 		d.requireActions(newName, "run#2")
 		d.requireReports(newName, "flush: fenced")
 		d.requireReceipt(setpoint, survey.StateApplied, "")
-		d.requireUncertainReceipt(command, ReasonFenced, map[string]string{"a": survey.CauseRecordLost, "b": survey.CauseApplied}[newName])
+		causes := map[string]string{"a": survey.CauseRecordLost, "b": survey.CauseApplied}
+		d.requireUncertainReceipt(command, ReasonFenced, causes[newName])
 		if d.respond(newName, command, ResponseDismissed); newName == "b" {
 			d.requireReceipt(command, survey.StateApplied, "")
 			d.requireActions("a")

@@ -15,7 +15,9 @@ Simulated: `radio-cells` at `--scale 0.4`, the 80 stations at 9.6 kbit/s, 8,640 
 | Demote an outdated block to the backlog class, which also tells the station to wait | 1 to 3 | 10 to 52 for each seed | 43 to 117 |
 | Keep its priority, mark its shards, and build the successor's block at once | 1 to 11 | 0 in six seeds, up to 554 | 19 to 78 |
 | Only reserve the number of that block | 2, 4, 5, 7 to 11 | 0 in five seeds, up to 30 | 18 to 38 |
-| **The same, with a notice that releases the other orders** | the same | 0 in seven seeds, and 9 | 15 to 36 |
+| **The same, with a notice that releases the other orders** | 1 to 11 | 0 in ten seeds, and 9 in seed 4 | 15 to 36 |
+
+At full size and seed 1, the chosen option misses nothing, and its last delivery takes 22 s. The 9 misses were not traced.
 
 Demotion needed no new format, and passed every test and script. Only the simulator showed that live traffic starves the other orders of such a block.
 Building the successor's block early made blocks short, and their redundancy saturated the channel.

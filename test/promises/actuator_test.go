@@ -123,8 +123,14 @@ func (c *checker) reportEarlierActuation(rule string, observed event, actuations
 		}
 		found := newViolation(rule, observed, "%s order %.8s as attempt %d, after order %.8s on disk %d",
 			observed.Kind, observed.Entry.ID, observed.Entry.Attempt, previous.order.ID, previous.disk)
-		if !c.isUnsupplied(observed, disk, previous) && !c.isImageUndetectable(observed, disk, previous.disk) &&
-			!c.isUnsuppliedAbovePostdated(observed, disk, previous) {
+		switch {
+		case c.isUnsupplied(observed, disk, previous):
+			found.message += ", which most witnesses lacked"
+		case c.isImageUndetectable(observed, disk, previous.disk):
+			found.message += ", of which no answering witness had a token"
+		case c.isUnsuppliedAbovePostdated(observed, disk, previous):
+			found.message += ", which no majority could supply within the bounded wait"
+		default:
 			c.violations = append(c.violations, found)
 			return
 		}
@@ -148,12 +154,10 @@ func (c *checker) isUnsuppliedAbovePostdated(observed event, disk *diskHistory, 
 	id := observed.Entry.ID
 	seenAt, isInLog := disk.seenAt[previous.order.ID]
 	isPostdated := c.signedAt[id] <= disk.startedAt && disk.startedAt <= c.issuedAt[id] && c.issuedAt[id]-overtakingMargin <= observed.Time
-	if !isPostdated || previous.order.ID == id || previous.disk >= disk.disk || isInLog && seenAt < observed.Time ||
-		observed.Time < disk.startedAt+minStartWait {
+	if !isPostdated || previous.order.ID == id || previous.disk >= disk.disk || isInLog && seenAt < observed.Time {
 		return false
 	}
-	end := disk.resumedAt + minStartWait
-	return !disk.isOnline(disk.resumedAt+overtakingMargin, end) || !c.hasServingMajority(disk.peer, disk.startedAt, end)
+	return c.hasStartTimedOut(disk, observed.Time, func(start, end time.Duration) bool { return c.hasServingMajority(disk.peer, start, end) })
 }
 
 func (c *checker) checkExpiry(observed event, disk *diskHistory) {

@@ -51,7 +51,7 @@ type verdict struct {
 	violations []violation
 	// times has one element for each downlink rate in kbit/s. Rate 0 stands for the links without a limit.
 	times map[float64]deliveryTimes
-	// outsideAssumption lists the repeated and reverted orders that the assumption of recovery does not cover.
+	// outsideAssumption lists the wrong actions and answers whose history shows a case that no design can prevent.
 	outsideAssumption []violation
 	// targetedCount is the number of (order, disk) pairs in which the order targets the device. heldCount counts those
 	// whose deadline at the consumer was postponed for the witnesses, and skipCounts the skipped ones by reason.
@@ -99,6 +99,8 @@ type diskHistory struct {
 	moveFenceSeenAt time.Duration
 	// These have the time of each order's latest handout to the default consumer, and of its latest repetition by such a fence.
 	handedAt, repeatedAt map[string]time.Duration
+	// certificateCounts has, for each order of the zone, the number of certificates that can no longer excuse its repetition.
+	certificateCounts map[string]int
 	// joinedGroupAt is when the device returned from another group, or 0.
 	joinedGroupAt time.Duration
 	// imageCreatedAt is never unless the disk is a restored image.
@@ -180,7 +182,10 @@ type checker struct {
 	expiresAt  map[string]time.Duration
 	copies     map[copyKey]*copyHistory
 	// isOffered is filled in advance, since a consumer can get an order before its publisher has the response.
-	isOffered     map[copyKey]bool
+	isOffered map[copyKey]bool
+	// publishedAt has the result of collectPublications.
+	publishedAt   map[string]time.Duration
+	hasOldDevices bool
 	confirmations []event
 	surveyed      []entry // the orders of the latest survey
 	peers         map[int]*peerHistory
@@ -206,7 +211,9 @@ func checkHistory(events []event) verdict {
 		if observed.Kind == kindPublished || observed.Kind == kindReplayed {
 			c.isOffered[copyKey{observed.Entry.ID, observed.Peer}] = true
 		}
+		c.hasOldDevices = c.hasOldDevices || observed.Kind == kindOldLog
 	}
+	c.collectPublications(events)
 	c.collectWitnessLists(events)
 	for _, observed := range events {
 		c.checkEvent(observed)
@@ -248,7 +255,7 @@ func (c *checker) getHistories(observed event) (*peerHistory, *diskHistory) {
 			startedAt: never, resumedAt: never, recoveredAt: never, replacedAt: never, actuatedAt: map[string]time.Duration{},
 			imageCreatedAt: never, interruptedAt: map[string]time.Duration{}, decidedAfter: map[string]time.Duration{},
 			dishonestSeenAt: map[string]time.Duration{}, confirmedAt: never, isReportedApplied: map[string]bool{},
-			handedAt: map[string]time.Duration{}, repeatedAt: map[string]time.Duration{},
+			handedAt: map[string]time.Duration{}, repeatedAt: map[string]time.Duration{}, certificateCounts: map[string]int{},
 		}
 		for _, name := range []string{archiveConsumer, actuatorConsumer} {
 			c.disks[key].consumers[name] = &consumerHistory{map[string]int{}, map[string]bool{}, map[string]bool{}}
@@ -415,7 +422,7 @@ func (c *checker) checkVersion(observed event) {
 	_, reference := c.getHistories(observed)
 	for id, seenAt := range reference.seenAt {
 		held := c.copies[copyKey{id, observed.Peer}] // Drafting cannot verify a damaged entry of the second desk.
-		isDamaged := observed.Peer != controlRoomIndex && held != nil && (held.isUnavailable || reference.isRecovering(observed.Time))
+		isDamaged := observed.Peer != controlRoomIndex && held != nil && (held.isUnavailable || !reference.isEmpty && reference.isRecovering(observed.Time))
 		if seenAt < observed.RequestedAt && !c.isUnsealed[id] && !isDamaged && isHigherOfSubject(c.orders[id], order) {
 			c.reportViolation(ruleRank, observed, "order %.8s was drafted below order %.8s, which its desk held", order.ID, id)
 		}
@@ -546,7 +553,13 @@ func (c *checker) checkHandedOrder(observed event, peer *peerHistory, disk *disk
 	order, name, consumer := observed.Entry, observed.Detail, disk.consumers[observed.Detail]
 	c.checkAuthentic(observed, order)
 	isRepeated := consumer.acknowledged[order.ID] || order.Attempt <= consumer.attempts[order.ID] && !consumer.isReturned[order.ID]
-	mayReturn := isZoneOrder(order) && !order.OneShot && len(peer.zone.certificateIDs) > 2 // Joining again is a fence.
+	mayReturn := false
+	if isZoneOrder(order) && name == actuatorConsumer {
+		if mayReturn = isRepeated && !order.OneShot && order.Attempt > 1 && peer.zone.consumeRejoin(order.ID, disk); mayReturn {
+			consumer.acknowledged[order.ID], isRepeated = false, false
+		}
+		disk.certificateCounts[order.ID] = max(disk.certificateCounts[order.ID], peer.zone.appliedCount, 1)
+	}
 	if isRepeated && name == actuatorConsumer && !order.OneShot && order.Attempt > 1 {
 		fencedAt := disk.moveFencedAt
 		if c.mayFenceForMove(disk, observed.Time) { // The handout can precede the status with the new fence.

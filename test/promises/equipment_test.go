@@ -5,20 +5,20 @@ import (
 	"slices"
 )
 
-// checkAction checks what a bridge's handler or subscriber did. Its decision is at most overtakingMargin old, unless a fault delayed it.
+// checkAction checks what a bridge's handler or subscriber did. Each asks its peer directly before the effect,
+// so its decision is at most overtakingMargin old during any fault.
 func (c *checker) checkAction(observed event, peer *peerHistory, disk *diskHistory) {
 	order, isSigned := c.orders[observed.Entry.ID]
 	if !isSigned || observed.Entry.PayloadHash != order.PayloadHash || !c.mayBeTargeted(observed, disk) || order.Tombstone {
 		c.reportViolation(ruleAuthentic, observed, "acted on %+v, expected a targeted order with the payload of %+v", observed.Entry, order)
 	}
-	if decidedAt := observed.Time - overtakingMargin; disk.isOnline(decidedAt, observed.Time) {
-		if decidedAt > c.expiresAt[order.ID] {
-			c.reportViolation(ruleExpired, observed, "acted on order %.8s, which expired at %.3f s", order.ID, c.expiresAt[order.ID].Seconds())
-		}
-		for id, seenAt := range disk.seenAt {
-			if seenAt < decidedAt && !c.mayBeOmitted(id, observed, disk) && isSuccessor(c.orders[id], order, observed.Peer) {
-				c.reportViolation(ruleStale, observed, "acted on order %.8s, whose successor %.8s the peer held", order.ID, id)
-			}
+	decidedAt := observed.Time - overtakingMargin
+	if decidedAt > c.expiresAt[order.ID] {
+		c.reportViolation(ruleExpired, observed, "acted on order %.8s, which expired at %.3f s", order.ID, c.expiresAt[order.ID].Seconds())
+	}
+	for id, seenAt := range disk.seenAt {
+		if seenAt < decidedAt && !c.mayBeOmitted(id, observed, disk) && isSuccessor(c.orders[id], order, observed.Peer) {
+			c.reportViolation(ruleStale, observed, "acted on order %.8s, whose successor %.8s the peer held", order.ID, id)
 		}
 	}
 	observed.RequestedAt, observed.Entry.OneShot = observed.Time, order.OneShot

@@ -63,6 +63,17 @@ func (m *membership) isProvenMember(start, end time.Duration) bool {
 	return slices.ContainsFunc(m.provenPeriods, func(period onlineInterval) bool { return period.start <= start && end <= period.end })
 }
 
+// consumeRejoin reports whether the device may have joined again since the setpoint id was last handed out on disk.
+// Each such certificate is a fence, and excuses one repetition.
+func (m *membership) consumeRejoin(id string, disk *diskHistory) bool {
+	joinNumber := (disk.certificateCounts[id] + 1) | 1 // Odd numbers are those of joins.
+	if joinNumber > len(m.certificateIDs) {
+		return false
+	}
+	disk.certificateCounts[id] = joinNumber
+	return true
+}
+
 // recordImage follows the restore of a whole data directory, which may have any earlier certificate.
 func (m *membership) recordImage(at time.Duration) {
 	if m.appliedCount = 0; len(m.certificateIDs) > 0 {

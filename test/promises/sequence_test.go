@@ -107,6 +107,14 @@ func (h *stationHistory) handOut(seconds int64, order entry) {
 	h.addEvent(seconds, event{Kind: kindHanded, Entry: order, Detail: actuatorConsumer, RequestedAt: time.Duration(seconds) * time.Second})
 }
 
+// replaceDisk starts the station on a disk with the given loss. An image is from 5 s.
+func (h *stationHistory) replaceDisk(seconds int64, loss string) {
+	h.disk, h.log = h.disk+1, nil
+	for _, kind := range []eventKind{kindDiskReplaced, kindCursorRefused, kindStarted, kindResumed, kindOnline} {
+		h.addEvent(seconds, event{Kind: kind, Detail: loss, RequestedAt: 5 * time.Second})
+	}
+}
+
 // interruptWitnesses takes two of the three witnesses offline.
 func (h *stationHistory) interruptWitnesses(seconds time.Duration) {
 	for witness := 1; witness < witnessCount; witness++ {
@@ -183,21 +191,45 @@ func TestCommandOvertakesAnOrderInTheLogOnlyIfThatWaits(t *testing.T) {
 }
 
 // An image from 5 s is restored at 50 s, after which the station gets a lower order than before.
-func TestImageExcusesOnlyASetpointAndOnlyWithoutWitnesses(t *testing.T) {
-	for _, testCase := range []struct{ isOneShot, areWitnessesAway, isExcused bool }{{false, false, false}, {false, true, true}, {true, true, false}} {
+func TestImageExcusesOnlyASetpointAndOnlyWithoutAnInformedWitness(t *testing.T) {
+	type outage struct {
+		peer                     int
+		startSeconds, endSeconds time.Duration
+	}
+	const station = witnessCount
+	twoAway := []outage{{1, 40, 900}, {2, 40, 900}}
+	for _, testCase := range []struct {
+		name                             string
+		isOneShot                        bool
+		outages                          []outage
+		confirmedSeconds, handoutSeconds int64
+		isExcused                        bool
+	}{
+		{"all witnesses serve", false, nil, 900, 65, false},
+		{"one witness serves", false, twoAway, 900, 65, false},
+		{"that witness has missed the replaced start", false, append(twoAway, outage{0, 6, 45}), 900, 65, true},
+		{"all witnesses are away", false, append(twoAway, outage{0, 40, 900}), 900, 65, true},
+		{"one of them returns in time", false, append(twoAway, outage{0, 40, 55}), 900, 65, false},
+		{"the station is cut off", false, []outage{{station, 51, 900}}, 900, 65, true},
+		{"a command at that station", true, []outage{{station, 51, 900}}, 900, 65, false},
+		{"before the end of the wait", false, []outage{{station, 51, 900}}, 900, 59, false},
+		{"cut off after the confirmation", false, []outage{{station, 53, 900}}, 52, 65, false},
+		{"cut off after the wait", false, []outage{{station, 60, 900}}, 900, 65, false},
+		{"cut off for a second", false, []outage{{station, 53, 54}}, 900, 65, false},
+	} {
 		lower, higher := createCommand("lower", 9), createCommand("higher", 10)
 		lower.OneShot = testCase.isOneShot
 		h := newStationHistory(lower, higher)
 		h.handOut(11, higher)
-		if h.disk++; testCase.areWitnessesAway {
-			h.interruptWitnesses(40)
+		h.replaceDisk(50, diskImage)
+		for _, away := range testCase.outages {
+			h.events = append(h.events, event{Kind: kindOffline, Peer: away.peer, Disk: away.peer / station, Time: away.startSeconds * time.Second},
+				event{Kind: kindOnline, Peer: away.peer, Disk: away.peer / station, Time: away.endSeconds * time.Second})
 		}
-		for _, kind := range []eventKind{kindDiskReplaced, kindStarted, kindResumed, kindOnline} {
-			h.addEvent(50, event{Kind: kind, Detail: diskImage, RequestedAt: 5 * time.Second})
-		}
-		h.handOut(65, lower)
+		h.addEvent(testCase.confirmedSeconds, event{Kind: kindStatus})
+		h.handOut(testCase.handoutSeconds, lower)
 		if count := h.countViolations(ruleReverted); (count == 0) != testCase.isExcused {
-			t.Errorf("%+v: %d reverted orders", testCase, count)
+			t.Errorf("%s: %d reverted orders, expected none: %t", testCase.name, count, testCase.isExcused)
 		}
 	}
 }

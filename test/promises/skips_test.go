@@ -30,6 +30,29 @@ type excuse struct {
 	at     time.Duration
 }
 
+// collectPublications records the first offer or delivery of each order that some peer has delivered.
+func (c *checker) collectPublications(events []event) {
+	offeredAt := map[string]time.Duration{}
+	c.publishedAt = map[string]time.Duration{}
+	recordEarliest := func(times map[string]time.Duration, id string, at time.Duration) {
+		if earlier, isKnown := times[id]; !isKnown || at < earlier {
+			times[id] = at
+		}
+	}
+	for _, observed := range events {
+		if observed.Kind == kindPublished {
+			recordEarliest(offeredAt, observed.Entry.ID, observed.RequestedAt)
+		} else if observed.Kind == kindFollowed {
+			recordEarliest(c.publishedAt, observed.Entry.ID, observed.Time)
+		}
+	}
+	for id, at := range offeredAt {
+		if _, isDelivered := c.publishedAt[id]; isDelivered {
+			recordEarliest(c.publishedAt, id, at)
+		}
+	}
+}
+
 // findExcuse returns the earliest excuse for the default consumer on disk, or one at never. It uses none of the peer's flags.
 func (c *checker) findExcuse(id string, disk *diskHistory) excuse {
 	order := c.orders[id]
@@ -52,7 +75,9 @@ func (c *checker) findExcuse(id string, disk *diskHistory) excuse {
 		switch {
 		case !isHigherOfSubject(other, order) || !isTargeted(other, disk.peer):
 		case !other.OneShot:
-			consider(skipObsolete, c.signedAt[other.ID])
+			if publishedAt, isPublished := c.publishedAt[other.ID]; isPublished {
+				consider(skipObsolete, max(c.signedAt[other.ID], publishedAt))
+			}
 		case hasRunHere:
 			if c.isRightlyOvertaken(other.ID, id, disk) {
 				consider(skipOvertaken, actuatedAt)
@@ -72,20 +97,54 @@ func (c *checker) isFenceable(id string, disk *diskHistory) bool {
 	return c.orders[id].OneShot && disk.resumedAt != never && c.issuedAt[id]-startMargin < max(disk.resumedAt, disk.datingStart)
 }
 
-// isRightlyOvertaken reports whether the actuator could get a command before a lower order. The check cannot see which orders
-// a source has named, so it accepts every order that was not in the log yet. Any other must have had to wait itself.
+// isRightlyOvertaken reports whether the actuator could get a command before a lower order. One that was not in the log yet
+// ends the wait only by its timeout if every source had to name it. One in the log must also have had to wait itself.
 func (c *checker) isRightlyOvertaken(commandID, id string, disk *diskHistory) bool {
-	seenAt, isInLog := disk.seenAt[id]
-	decidedAt := disk.decidedAfter[commandID]
-	if !isInLog || seenAt >= decidedAt || c.isUnsealed[id] {
+	if c.isUnsealed[id] {
 		return true
 	}
+	seenAt, isInLog := disk.seenAt[id]
+	decidedAt := disk.decidedAfter[commandID]
 	waitEnd := min(disk.seenAt[commandID]-overtakingMargin+lowerOrderTimeout, c.expiresAt[commandID]-lowerOrderTimeout-overtakingMargin)
+	if !isInLog || seenAt >= decidedAt {
+		return disk.actuatedAt[commandID] >= waitEnd || !c.isNamedByEverySource(commandID, id, disk)
+	}
 	isPostdated := c.orders[id].OneShot && c.issuedAt[id] > decidedAt-overtakingMargin
 	startedAt := disk.findLastStart(decidedAt)
 	isCutOff := !disk.isOnline(startedAt+overtakingMargin, decidedAt) || !c.hasServingMajority(disk.peer, startedAt, decidedAt)
 	wasAwaiting := slices.ContainsFunc(disk.awaitingTimes, func(at time.Duration) bool { return (at - decidedAt).Abs() <= overtakingMargin })
 	return disk.actuatedAt[commandID] >= waitEnd && (isPostdated || (isCutOff || wasAwaiting) && c.mayAwaitWitnesses(id, disk, decidedAt))
+}
+
+// isNamedByEverySource reports whether each device that can have sent a command to disk held the lower order id before that command
+// was signed, as one of the maxNamedCount highest below it, and the receiver ran without a fault from then until the handout.
+func (c *checker) isNamedByEverySource(commandID, id string, disk *diskHistory) bool {
+	const maxNamedCount = 3
+	signedAt, handedAt := c.signedAt[commandID], disk.actuatedAt[commandID]
+	if c.hasOldDevices || c.isOffered[copyKey{commandID, disk.peer}] || c.peers[disk.peer].hasNarrowPath || c.expiresAt[id] < handedAt+startMargin ||
+		!disk.isOnline(disk.seenAt[commandID]-overtakingMargin, handedAt) || isZoneOrder(c.orders[id]) {
+		return false
+	}
+	higherCount := 0
+	for _, other := range c.orders {
+		if isHigherOfSubject(other, c.orders[id]) && isHigherOfSubject(c.orders[commandID], other) {
+			higherCount++
+		}
+	}
+	sourceCount := 0
+	for _, source := range c.disks {
+		// A peer forwards an order before its own follower has it, so each that ever gets the command counts.
+		if source.peer == disk.peer || !c.isInUse(source, signedAt, handedAt) || c.copies[copyKey{commandID, source.peer}] == nil {
+			continue
+		}
+		dishonestAt, isDishonest := source.dishonestSeenAt[id]
+		held := c.copies[copyKey{id, source.peer}]
+		if !source.holdsOrder(id, signedAt) && (!isDishonest || dishonestAt > signedAt) || held == nil || len(held.gaps) > 0 || c.peers[source.peer].hasDiskCap {
+			return false
+		}
+		sourceCount++
+	}
+	return sourceCount > 0 && higherCount < maxNamedCount
 }
 
 // findInterruption returns the end of the process that left a command without a handout, or never.

@@ -104,16 +104,37 @@ func (c *checker) hasServingMajority(askingIndex int, start, end time.Duration) 
 	return !slices.ContainsFunc(c.countServingWitnesses(askingIndex, start, end), witnessTally.lacksMajority)
 }
 
-// isImageUndetectable reports whether disk is an image, and no majority of the witnesses could reveal the work of disk number
-// heldDisk: they had lost their tokens, or did not answer in time for a setpoint.
+// isImageUndetectable reports whether disk is an image, and no answering witness had a record of the work of disk number
+// heldDisk: most had lost their tokens or, for a setpoint, the start's bounded wait ended without any that had one.
 func (c *checker) isImageUndetectable(observed event, disk *diskHistory, heldDisk int) bool {
 	if disk.imageCreatedAt == never || heldDisk >= disk.disk {
 		return false
 	}
-	// A station that has had its witnesses for catchUpDeadline has read its token, so a later fault excuses nothing.
-	end := min(observed.Time-catchUpDeadline, disk.resumedAt) + catchUpDeadline
-	isCutOff := !disk.isOnline(disk.resumedAt+overtakingMargin, end) || !c.hasServingMajority(disk.peer, disk.startedAt, end)
-	return c.haveWitnessesLostTokens(disk.peer, disk.imageCreatedAt, min(disk.confirmedAt, observed.Time)) || isCutOff && !observed.Entry.OneShot
+	if c.haveWitnessesLostTokens(disk.peer, disk.imageCreatedAt, min(disk.confirmedAt, observed.Time)) {
+		return true
+	}
+	return !observed.Entry.OneShot && observed.Time-overtakingMargin < disk.confirmedAt && c.hasStartTimedOut(disk, observed.Time, func(start, end time.Duration) bool {
+		// Any one witness exposes the image. One that had a fault when the replaced disk started may lack its token.
+		informed := c.countWitnesses(disk.peer, disk.imageCreatedAt, end, func(witness *diskHistory) bool {
+			return witness.isServing(disk.imageCreatedAt, min(disk.imageCreatedAt+liveDeadline, disk.startedAt)) && witness.isServing(start, end)
+		})
+		return !slices.ContainsFunc(informed, witnessTally.lacksMatch)
+	})
+}
+
+// hasStartTimedOut reports whether the bounded wait of disk can have ended by at, and the peer has never been online for the
+// length of that wait with witnesses that satisfy canAnswer.
+func (c *checker) hasStartTimedOut(disk *diskHistory, at time.Duration, canAnswer func(start, end time.Duration) bool) bool {
+	const answerTime = minStartWait - overtakingMargin
+	starts := []time.Duration{disk.resumedAt}
+	for _, other := range c.disks {
+		for _, interval := range other.intervals {
+			starts = append(starts, interval.start)
+		}
+	}
+	return at >= disk.startedAt+minStartWait && !slices.ContainsFunc(starts, func(start time.Duration) bool {
+		return disk.startedAt <= start && start <= at-answerTime && disk.isOnline(start, start+answerTime) && canAnswer(start, start+answerTime)
+	})
 }
 
 // haveWitnessesLostTokens reports whether a witness lost its disk between start and end, and most witnesses of a peer then had

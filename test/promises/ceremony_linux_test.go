@@ -106,8 +106,6 @@ func (r *run) addDevice(isBehindNAT bool, link *slowLink) *peer {
 	return device
 }
 
-func getDeviceName(index int) string { return fmt.Sprintf("peer-%d", index) }
-
 // publishRecords publishes signed rotations, revocations or supplements in the control room until they are confirmed.
 // Orders are issued throughout, so those that a rotation omits are adopted afterwards.
 func (r *run) publishRecords(paths ...string) {

@@ -35,6 +35,8 @@ const (
 	ruleSkipped      = "skipped"
 	ruleReported     = "reported"
 	ruleCoverage     = "coverage"
+	ruleEffect       = "effect"
+	ruleRecalled     = "recalled"
 	ruleRunning      = "running"
 	ruleInForce      = "in_force"
 	ruleUpgrade      = "upgrade"
@@ -44,6 +46,9 @@ const (
 
 type violation struct {
 	rule, message string
+	peer          int
+	// delay is how long an order took that arrived after its deadline, or 0.
+	delay time.Duration
 }
 
 // verdict is the result of checking a history.
@@ -79,6 +84,8 @@ type diskHistory struct {
 	actuatedAt                                    map[string]time.Duration // by order ID, when the actuator first had it
 	// decidedAfter has the results of findEarliestDecision, and interruptedAt those of recordInterruption.
 	decidedAfter, interruptedAt map[string]time.Duration
+	// handoutLosses has the wall time of each end of a process, and of each event of kindRequestLost.
+	handoutLosses []time.Time
 	// lostRequests holds the events of kindRequestLost that have not excused a command yet.
 	lostRequests []event
 	// starts has the time of each start of the daemon, and of each end of a pause.
@@ -222,6 +229,8 @@ func checkHistory(events []event) verdict {
 	c.countOutcomes()
 	c.checkConfirmations()
 	c.checkNotCurrent(events)
+	c.checkEffects(events)
+	c.checkConsoleAnswers(events)
 	// These rules need the whole histories of the other peers.
 	for _, observed := range events {
 		if observed.Kind == kindStatus {
@@ -241,7 +250,7 @@ func (c *checker) reportViolation(rule string, at event, format string, argument
 
 func newViolation(rule string, at event, format string, arguments ...any) violation {
 	location := fmt.Sprintf("%.3f s, peer %d, disk %d: ", at.Time.Seconds(), at.Peer, at.Disk)
-	return violation{rule, location + fmt.Sprintf(format, arguments...)}
+	return violation{rule: rule, message: location + fmt.Sprintf(format, arguments...), peer: at.Peer}
 }
 
 func (c *checker) getHistories(observed event) (*peerHistory, *diskHistory) {
@@ -310,6 +319,7 @@ func (c *checker) checkEvent(observed event) {
 		}
 	case kindStopped:
 		disk.downtimes = append(disk.downtimes, downtime{observed.Time, never})
+		disk.handoutLosses = append(disk.handoutLosses, observed.WallTime)
 	case kindDiskCap:
 		peer.hasDiskCap, peer.isCapBelowHeads = true, observed.Detail == capBelowHeads
 	case kindDiskReplaced:
@@ -387,7 +397,7 @@ func (c *checker) checkEvent(observed event) {
 	case kindOldLog:
 		c.checkOldLog(observed)
 	case kindRequestLost:
-		disk.lostRequests = append(disk.lostRequests, observed)
+		disk.lostRequests, disk.handoutLosses = append(disk.lostRequests, observed), append(disk.handoutLosses, observed.WallTime)
 	case kindSurveying:
 		c.surveyed = nil
 		for _, id := range observed.OrderIDs {
@@ -398,6 +408,10 @@ func (c *checker) checkEvent(observed event) {
 	case kindSurveyed:
 		c.recordInterruption(observed, disk)
 		c.checkCoverage(observed, disk)
+	case kindAnswered:
+		if observed.IsSettled && hasFixedTargets(c.orders[id]) {
+			c.checkCoverage(observed, disk)
+		}
 	case kindLog:
 		if c.checkLog(observed, peer, disk); peer.isRevoked {
 			c.checkSkips(observed, disk)
@@ -538,7 +552,8 @@ func isHigherOfSubject(higher, order entry) bool {
 }
 
 func isTargeted(order entry, peerIndex int) bool {
-	return !isSystemOrder(order) && (len(order.TargetGroups) == 0 || slices.Contains(order.TargetGroups, getDeviceGroup(peerIndex)))
+	return !isSystemOrder(order) && (len(order.TargetGroups) == 0 || slices.Contains(order.TargetGroups, getDeviceGroup(peerIndex)) ||
+		slices.Contains(order.TargetGroups, deviceTargetPrefix+getDeviceName(peerIndex)))
 }
 
 func isSuccessor(later, order entry, peerIndex int) bool {

@@ -31,6 +31,8 @@ type console struct {
 	// firstCursor precedes the events of all orders.
 	firstCursor string
 	mutex       sync.Mutex // held during a restart
+	// pollMutex keeps the answers in the history in the sequence in which the console gave them.
+	pollMutex sync.Mutex
 }
 
 type proposal struct {
@@ -62,16 +64,17 @@ func (c *console) restartProcess(random *rand.Rand) {
 	c.run.peers[controlRoomIndex].startService(c.service)
 }
 
-func (c *console) sendRequest(ctx context.Context, path string) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.url+"/v1/"+path, nil)
+func (c *console) sendRequest(ctx context.Context, method, path, body string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.url+"/v1/"+path, strings.NewReader(body))
 	c.run.requireSuccess(err)
 	request.Header.Set("Authorization", "Bearer "+c.token)
+	request.Header.Set("Content-Type", "application/json")
 	return http.DefaultClient.Do(request)
 }
 
 // getJSON returns the response's status, or 0 if there was no complete response.
 func (c *console) getJSON(path string, result any) int {
-	response, err := c.sendRequest(c.run.ctx, path)
+	response, err := c.sendRequest(c.run.ctx, http.MethodGet, path, "")
 	if err != nil {
 		return 0
 	}
@@ -179,7 +182,7 @@ func (c *console) checkEvents() {
 	var response *http.Response
 	r.waitUntil("the console answers", liveDeadline, func() bool {
 		var err error
-		response, err = c.sendRequest(ctx, "events?type=order.delivered&after="+c.firstCursor) //nolint:bodyclose // cancel closes it.
+		response, err = c.sendRequest(ctx, http.MethodGet, "events?type=order.delivered&after="+c.firstCursor, "") //nolint:bodyclose // cancel closes it.
 		return err == nil
 	})
 	lines, expected := bufio.NewScanner(response.Body), r.peers[controlRoomIndex].getFollowedIDs()

@@ -44,31 +44,39 @@ func (report *coverageReport) findState(serial int, id string) (state, reason st
 	return "", ""
 }
 
+func (r *run) getSurveyDesk() *peer {
+	if r.console != nil { // Its surveys use up the rate limit of its peer, so each further one would wait 20 s.
+		return r.peers[secondDeskIndex]
+	}
+	return r.peers[controlRoomIndex]
+}
+
 // runCoverage waits for the receipts of devices.
 func (r *run) runCoverage(ids []string, devices []*peer) (report coverageReport, exitStatus int) {
-	desk := r.peers[controlRoomIndex]
-	if r.console != nil { // Its surveys use up the rate limit of its peer, so each further one would wait 20 s.
-		desk = r.peers[secondDeskIndex]
-	}
-	report, exitStatus, err := r.tryCoverage(desk, append([]string{"--wait"}, ids...), devices)
+	report, exitStatus, err := r.tryCoverage(r.getSurveyDesk(), append([]string{"--wait"}, ids...), devices)
 	r.requireSuccess(err)
 	return report, exitStatus
 }
 
 // tryCoverage runs the coverage command at desk, with the rows of devices. It returns an error if that prints no report.
 func (r *run) tryCoverage(desk *peer, arguments []string, devices []*peer) (report coverageReport, exitStatus int, err error) {
+	output, failure := r.tryCommand(append([]string{"coverage", "--json", "--data", desk.directory, "--roster", r.writeRoster(devices)}, arguments...)...)
+	if err := json.Unmarshal(output, &report); err != nil {
+		return report, 0, errors.Join(failure, err)
+	}
+	return report, getExitStatus(failure), nil
+}
+
+// writeRoster returns the path of a roster with the rows of devices.
+func (r *run) writeRoster(devices []*peer) string {
 	rows := slices.Collect(bytes.Lines(r.readFile("roster.csv"))) // the header, and then the devices in the order of enrollment
 	selected := slices.Clone(rows[0])
 	for _, device := range devices {
 		selected = append(selected, rows[1+device.index]...)
 	}
-	rosterPath := fmt.Sprintf("roster-%d.csv", r.fileCount.Add(1))
-	r.writeFile(rosterPath, selected)
-	output, failure := r.tryCommand(append([]string{"coverage", "--json", "--data", desk.directory, "--roster", rosterPath}, arguments...)...)
-	if err := json.Unmarshal(output, &report); err != nil {
-		return report, 0, errors.Join(failure, err)
-	}
-	return report, getExitStatus(failure), nil
+	path := fmt.Sprintf("roster-%d.csv", r.fileCount.Add(1))
+	r.writeFile(path, selected)
+	return path
 }
 
 // surveyWithoutConsumers deletes every consumer, and surveys every order again. Most witnesses and relays have none.
@@ -88,9 +96,11 @@ func (r *run) surveyWithoutConsumers() {
 		for _, p := range r.peers {
 			for _, id := range ids {
 				if issued, isSigned := r.orders.Load(id); isSigned && isTargeted(issued.(order).entry, p.index) {
-					if state, reason := report.findState(p.index, id); !slices.Contains(expected, state) {
+					state, reason := report.findState(p.index, id)
+					if !slices.Contains(expected, state) {
 						r.requireSuccess(fmt.Errorf("%s has no consumer, and reports order %.8s as %q (%s), expected one of %q", getDeviceName(p.index), id, state, reason, expected))
 					}
+					p.recordEvent(event{Kind: kindAnswered, Source: sourceCoverage, Entry: entry{ID: id}, Detail: state, Reason: reason})
 				}
 			}
 		}

@@ -127,6 +127,9 @@ func (c *checker) checkObligation(rule string, due obligation, disk *diskHistory
 	if !isMet {
 		c.reportViolation(rule, event{Time: deadline, Peer: disk.peer, Disk: disk.disk},
 			"order %.8s is missing %s after %.3f s; %s", due.id, deadline-due.start, due.start.Seconds(), outcome)
+		if hasArrived {
+			c.violations[len(c.violations)-1].delay = arrivedAt - due.start
+		}
 	}
 	return isMet
 }

@@ -27,8 +27,10 @@ var (
 
 const (
 	// secondDeskIndex is the operator's peer at which half of the orders of a deployment are drafted.
-	secondDeskIndex        = witnessCount
-	deploymentSubjectCount = 60
+	secondDeskIndex                          = witnessCount
+	deploymentSubjectCount, busySubjectCount = 60, 2
+	// deviceOrderIntervalFactor is a multiple of -order-interval.
+	deviceOrderIntervalFactor = 5
 	// Of the stations, every cappedStride-th has a disk cap, and there is a device of the old release for every oldDeviceStride peers.
 	cappedStride, oldDeviceStride = 5, 4
 	// Every tunneledStride-th peer has no UDP.
@@ -165,6 +167,10 @@ func (r *run) executeDeployment(random *rand.Rand) {
 	if r.deployment.isMigrating {
 		actors = append(actors, r.replaceWitnesses)
 	}
+	if !r.isFlood() {
+		actors = append(actors, repeat(r.faultInterval*consolePollIntervalFactor, r.console.pollAnswers),
+			repeat(*orderInterval*deviceOrderIntervalFactor, r.publishDeviceOrder))
+	}
 	r.runActors(random, actors)
 	if r.deployment.isHarsh {
 		r.finishTimeline(random)
@@ -250,7 +256,7 @@ func (r *run) recordOrdersInForce() {
 func (r *run) chooseSubject(random *rand.Rand) string {
 	count := subjectCount
 	if r.deployment != nil {
-		count = []int{2, deploymentSubjectCount, deploymentSubjectCount}[random.IntN(3)]
+		count = []int{busySubjectCount, deploymentSubjectCount, deploymentSubjectCount}[random.IntN(3)]
 	}
 	return fmt.Sprintf("intake/%d", random.IntN(count))
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"net/netip"
 	"os"
 	"slices"
@@ -46,6 +47,7 @@ const (
 	kindFinalLog      eventKind = "final_log"      // the whole log, at the end
 	kindSurveying     eventKind = "surveying"      // a survey of OrderIDs begins
 	kindSurveyed      eventKind = "surveyed"       // the coverage report for Entry has the state in Detail, and Reason
+	kindAnswered      eventKind = "answered"       // like kindSurveyed, but from Source, at any time, and by a receipt of any age
 	kindAborted       eventKind = "aborted"        // the run ended early, so later deadlines are not judged
 	kindRevoking      eventKind = "revoking"       // this peer's revocation is about to be published
 	kindDraftRefused  eventKind = "draft_refused"  // drafting with the console or the second desk's directory failed with Detail
@@ -69,6 +71,15 @@ const (
 	diskOld       = "old"
 	diskImage     = "image" // an old disk that the peer's own checks cannot detect
 	diskTruncated = "truncated"
+)
+
+// The values of event.Source.
+const (
+	sourceCoverage = "coverage"
+	sourceState    = "state"
+	sourceConsole  = "console"
+	// sourceResultEvent and sourceFailureEvent are types of the console's events.
+	sourceResultEvent, sourceFailureEvent = "result.reported", "order.failed"
 )
 
 // The consumers that run at every peer.
@@ -173,6 +184,11 @@ type event struct {
 	ExitStatus   int        `json:"exit_status,omitzero"`
 	OrderIDs     []string   `json:"order_ids,omitzero"`
 	Witnesses    []int      `json:"witnesses,omitzero"`
+	// Source is that of kindAnswered. With IsSettled, its receipt is from after every fault and action.
+	Source    string `json:"source,omitzero"`
+	IsSettled bool   `json:"settled,omitzero"`
+	// RecallsApplied means that the answer names an earlier receipt with the state applied.
+	RecallsApplied bool `json:"recalls_applied,omitzero"`
 	// RequestedAt is the Time at which a client asked for Entry or Status.
 	RequestedAt time.Duration `json:"requested_at,omitzero"`
 }
@@ -182,6 +198,8 @@ const (
 	resultApplied = "applied"
 	// publishedByConsole is a Detail of kindPublished.
 	publishedByConsole = "console"
+	// deviceTargetPrefix precedes the name of a device in entry.TargetGroups.
+	deviceTargetPrefix = "DEVICE:"
 	// capBelowHeads marks a disk cap that the orders in force can exceed.
 	capBelowHeads = "below the heads"
 	// unavailablePruned is a value of entry.Unavailable.
@@ -193,6 +211,8 @@ const (
 	// faultPartition is a part of the Detail of each fault that cuts a peer off.
 	faultPartition = "partition"
 )
+
+func getDeviceName(index int) string { return fmt.Sprintf("peer-%d", index) }
 
 // getDeviceGroup returns the fixed group in the certificate of a peer.
 func getDeviceGroup(peerIndex int) string { return []string{"intakes", "pumps"}[peerIndex%2] }

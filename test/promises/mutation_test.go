@@ -135,7 +135,7 @@ func TestCheckerAcceptsValidHistoryAndDetectsEachViolation(t *testing.T) {
 			e.Entry = entry{ID: "open", Subject: "intake", Attempt: 1}
 		}},
 		{"pruned without a cap", ruleDurable, kindFinalLog, 1, 1, "", func(e *event) { e.Log[0].Unavailable = unavailablePruned }},
-		{"executed command reported as skipped", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Detail = "skipped" }},
+		{"executed command reported as skipped", ruleEffect, kindSurveyed, 1, 1, "siren", func(e *event) { e.Detail = "skipped" }},
 		{"skip reported as stored", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Detail = "stored" }},
 		{"superseded without a successor in the survey", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Entry.ID, e.Detail = "open", "superseded" }},
 		{"cancelled without a tombstone", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Detail = "cancelled" }},

@@ -91,8 +91,12 @@ func (r *run) draftOrder(random *rand.Rand, authority generation, overrides ...f
 		"order", "create", "--chain", authority.chainPath, "--subject", drafted.Subject, "--payload", drafted.path + ".payload",
 		"--issued-at", drafted.IssuedAt.Format(time.RFC3339Nano), "--out", drafted.path, fmt.Sprintf("--one-shot=%t", drafted.OneShot),
 	}
-	if len(drafted.TargetGroups) > 0 {
-		arguments = append(arguments, "--group", drafted.TargetGroups[0])
+	for _, target := range drafted.TargetGroups {
+		if name, isDevice := strings.CutPrefix(target, deviceTargetPrefix); isDevice {
+			arguments = append(arguments, "--device", name)
+		} else {
+			arguments = append(arguments, "--group", target)
+		}
 	}
 	if !drafted.ExpiresAt.IsZero() {
 		arguments = append(arguments, "--expires-at", drafted.ExpiresAt.Format(time.RFC3339Nano))
@@ -164,6 +168,12 @@ func (r *run) publishRivalOrders(random *rand.Rand) {
 		}
 	}
 	publishRivals()
+}
+
+// publishDeviceOrder targets one station, in a subject that also has many orders for its group and for every device.
+func (r *run) publishDeviceOrder(random *rand.Rand) {
+	subject, target := fmt.Sprintf("intake/%d", random.IntN(busySubjectCount)), deviceTargetPrefix+getDeviceName(r.choosePeer(random).index)
+	r.publishOrder(random, r.issueOrder(random, func(drafted *entry) { drafted.Subject, drafted.TargetGroups = subject, []string{target} }))
 }
 
 // cancelOrder signs an order and a tombstone for it. It publishes the tombstone first in half of the cases.

@@ -60,7 +60,7 @@ func TestRecoveringSlowPeersGetNewCommands(t *testing.T) {
 	t.Parallel()
 	slowRun := &run{executable: prepareExecutable(t), peerCount: witnessCount + 2, slowPeerCount: 2, duration: 12 * time.Second}
 	slowRun.filterVerdict = func(result *verdict) {
-		knownbug.AllowFailure(t, "K50", result.extractViolations(ruleDeadline, ruleArrival))
+		knownbug.AllowFailure(t, "K50", result.extractLateOrders(witnessCount))
 	}
 	checkRun(t, slowRun, *firstSeed, func(r *run, random *rand.Rand) {
 		r.recoverSlowPeers(random, 10, 5*time.Second, 3*time.Second, makeNewCommand)

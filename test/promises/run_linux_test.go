@@ -281,6 +281,10 @@ func (r *run) recordFinalState() {
 			return reported.isTransient() && (reported.Code != problemDiskCapExceeded || !p.isCapBelowHeads)
 		})
 	})
+	settledAt := time.Now()
+	if r.console != nil {
+		r.console.requestSurvey()
+	}
 	for ids := range slices.Chunk(r.peers[controlRoomIndex].getFollowedIDs(), maxSurveyOrderCount) {
 		r.surveyOrders(ids, r.peers)
 	}
@@ -291,6 +295,7 @@ func (r *run) recordFinalState() {
 			break
 		}
 	}
+	r.surveyStates()
 	if r.deployment != nil {
 		r.recordOrdersInForce()
 		r.recordOldLogs()
@@ -300,6 +305,7 @@ func (r *run) recordFinalState() {
 	}
 	if r.console != nil {
 		r.console.checkEvents()
+		r.console.recordFinalAnswers(settledAt)
 	}
 	r.surveyWithoutConsumers()
 	// The final logs are read from the files, after a kill.
@@ -392,7 +398,7 @@ func reportVerdict(t *testing.T, events []event, result verdict) {
 	for _, found := range result.outsideAssumption {
 		t.Logf("outside the assumption of recovery: %s: %s", found.rule, found.message)
 	}
-	faultCounts, receiptCounts := map[string]int{}, map[string]int{}
+	faultCounts, receiptCounts, answerCounts := map[string]int{}, map[string]int{}, map[string]int{}
 	proposalCount, compressedCount := 0, 0
 	for _, observed := range events {
 		switch eventCounts[observed.Kind]++; observed.Kind {
@@ -406,6 +412,8 @@ func reportVerdict(t *testing.T, events []event, result verdict) {
 			}
 		case kindOffline:
 			faultCounts[observed.Detail]++
+		case kindAnswered:
+			answerCounts[observed.Source]++
 		case kindSurveyed:
 			if receiptCounts[observed.Detail]++; observed.Detail == "skipped" || observed.Detail == "uncertain" {
 				receiptCounts[observed.Detail+"/"+observed.Reason]++
@@ -415,7 +423,7 @@ func reportVerdict(t *testing.T, events []event, result verdict) {
 	t.Logf("faults %v", faultCounts)
 	t.Logf("%d orders published by the console, %d kills of it; %d changes of groups; %d lists of witnesses; %d compressed orders",
 		proposalCount, eventCounts[kindConsoleKilled], eventCounts[kindRegrouping], eventCounts[kindListSigned], compressedCount)
-	t.Logf("states in receipts %v; actions behind bridges %v", receiptCounts, result.actionCounts)
+	t.Logf("states in receipts %v; further answers %v; actions behind bridges %v", receiptCounts, answerCounts, result.actionCounts)
 	t.Logf("%d orders (%d adopted), %d faults, %d forgeries, %d replays, %d handed to consumers, %d outside the assumption; violations %v",
 		eventCounts[kindSigned], eventCounts[kindAdopted], eventCounts[kindOffline], eventCounts[kindForged], eventCounts[kindReplayed],
 		eventCounts[kindHanded], len(result.outsideAssumption), violationCounts)

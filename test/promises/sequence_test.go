@@ -194,7 +194,7 @@ func TestCommandOvertakesAnOrderInTheLogOnlyIfThatWaits(t *testing.T) {
 func TestImageExcusesOnlyASetpointAndOnlyWithoutAnInformedWitness(t *testing.T) {
 	type outage struct {
 		peer                     int
-		startSeconds, endSeconds time.Duration
+		startSeconds, endSeconds int64
 	}
 	const station = witnessCount
 	twoAway := []outage{{1, 40, 900}, {2, 40, 900}}
@@ -223,8 +223,8 @@ func TestImageExcusesOnlyASetpointAndOnlyWithoutAnInformedWitness(t *testing.T) 
 		h.handOut(11, higher)
 		h.replaceDisk(50, diskImage)
 		for _, away := range testCase.outages {
-			h.events = append(h.events, event{Kind: kindOffline, Peer: away.peer, Disk: away.peer / station, Time: away.startSeconds * time.Second},
-				event{Kind: kindOnline, Peer: away.peer, Disk: away.peer / station, Time: away.endSeconds * time.Second})
+			h.events = append(h.events, event{Kind: kindOffline, Peer: away.peer, Disk: away.peer / station, Time: time.Duration(away.startSeconds) * time.Second},
+				event{Kind: kindOnline, Peer: away.peer, Disk: away.peer / station, Time: time.Duration(away.endSeconds) * time.Second})
 		}
 		h.addEvent(testCase.confirmedSeconds, event{Kind: kindStatus})
 		h.handOut(testCase.handoutSeconds, lower)

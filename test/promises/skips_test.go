@@ -40,9 +40,10 @@ func (c *checker) collectPublications(events []event) {
 		}
 	}
 	for _, observed := range events {
-		if observed.Kind == kindPublished {
+		switch observed.Kind {
+		case kindPublished:
 			recordEarliest(offeredAt, observed.Entry.ID, observed.RequestedAt)
-		} else if observed.Kind == kindFollowed {
+		case kindFollowed:
 			recordEarliest(c.publishedAt, observed.Entry.ID, observed.Time)
 		}
 	}
@@ -270,17 +271,21 @@ func (c *checker) checkCoverage(observed event, disk *diskHistory) {
 	default:
 		rule, expected = ruleReported, []string{"skipped"}
 	}
-	if slices.Contains(expected, "skipped") && isSuperseded(c.orders[id], c.surveyed, observed.Peer) {
+	surveyed := c.surveyed
+	if observed.Kind == kindAnswered { // Its reader judges an order by the whole log.
+		surveyed = c.listHeldOrders(disk)
+	}
+	if slices.Contains(expected, "skipped") && isSuperseded(c.orders[id], surveyed, observed.Peer) {
 		expected = append(expected, "superseded")
-		tombstones := slices.DeleteFunc(slices.Clone(c.surveyed), func(other entry) bool { return !other.Tombstone })
+		tombstones := slices.DeleteFunc(slices.Clone(surveyed), func(other entry) bool { return !other.Tombstone })
 		if isSuperseded(c.orders[id], tombstones, observed.Peer) {
 			expected = append(expected, "cancelled")
 		}
 	}
-	if expected = c.qualifySkips(expected, observed, disk); !slices.Contains(expected, observed.Detail) {
-		c.reportViolation(rule, observed, "order %.8s is reported as %q (%s), expected one of %q", id, observed.Detail, observed.Reason, expected)
+	if expected = c.addUncertainStates(expected, surveyed, observed, disk); !slices.Contains(expected, observed.Detail) {
+		c.reportViolation(rule, observed, "%s reports order %.8s as %q (%s), expected one of %q", observed.getSource(), id, observed.Detail, observed.Reason, expected)
 	}
-	if slices.Contains([]string{"skipped", "uncertain", "failed"}, observed.Detail) && (observed.Reason == "" || observed.ExitStatus == 0) {
+	if slices.Contains(failureStates, observed.Detail) && (observed.Reason == "" || observed.Kind == kindSurveyed && observed.ExitStatus == 0) {
 		c.reportViolation(ruleReported, observed, "order %.8s is %s with reason %q and exit status %d",
 			id, observed.Detail, observed.Reason, observed.ExitStatus)
 	}

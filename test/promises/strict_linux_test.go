@@ -15,10 +15,11 @@ import (
 
 // These timelines have the cases that the default random run leaves out.
 
-// extractViolations removes the violations of rules from v, and returns them as an error.
-func (v *verdict) extractViolations(rules ...string) (err error) {
+// extractLateOrders removes the violations for orders that took at most catchUpDeadline to a peer from firstPeer on,
+// and returns them as an error.
+func (v *verdict) extractLateOrders(firstPeer int) (err error) {
 	v.violations = slices.DeleteFunc(v.violations, func(found violation) bool {
-		isMatch := slices.Contains(rules, found.rule)
+		isMatch := found.peer >= firstPeer && 0 < found.delay && found.delay <= catchUpDeadline
 		if isMatch {
 			err = errors.Join(err, fmt.Errorf("%s: %s", found.rule, found.message))
 		}
@@ -72,7 +73,8 @@ func TestSlowPeersPublishAndReturnWithinTheDeadlines(t *testing.T) {
 	t.Parallel()
 	slowRun := &run{executable: prepareExecutable(t), peerCount: witnessCount + 2, slowPeerCount: 2}
 	slowRun.filterVerdict = func(result *verdict) {
-		knownbug.AllowFailure(t, "K50", result.extractViolations(ruleDeadline, ruleArrival))
+		knownbug.AllowFailure(t, "K50", result.extractLateOrders(witnessCount))
+		knownbug.AllowFailure(t, "K51", result.extractLateOrders(0))
 	}
 	checkRun(t, slowRun, *firstSeed, func(r *run, random *rand.Rand) {
 		r.startNetwork()

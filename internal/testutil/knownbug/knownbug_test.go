@@ -30,3 +30,16 @@ func TestOnlyAnUnexpectedPassFails(t *testing.T) {
 		}
 	}
 }
+
+func TestViolationOfAnotherKindFails(t *testing.T) {
+	late, lost := errors.New("order 1 is late"), errors.New("order 2 is lost")
+	for name, test := range map[string]struct {
+		violation      error
+		expectsFailure bool
+	}{"none": {nil, false}, "expected": {late, false}, "other": {lost, true}, "both": {errors.Join(late, lost), true}} {
+		recorder := &failureRecorder{TB: t}
+		if returned := MatchViolation(recorder, "is late$", test.violation); !errors.Is(returned, test.violation) || recorder.hasFailed != test.expectsFailure {
+			t.Errorf("%s: returned %v and failed %t, expected %v and %t", name, returned, recorder.hasFailed, test.violation, test.expectsFailure)
+		}
+	}
+}

@@ -38,6 +38,17 @@ func (c *checker) checkActuation(observed event, peer *peerHistory, disk *diskHi
 	peer.actuations = append(peer.actuations, actuation{order, observed.Disk})
 }
 
+// recordRename follows a fence for the default consumer, after which it may get each setpoint once more.
+func (c *checker) recordRename(observed event, disk *diskHistory) {
+	disk.renamedAt = observed.Time
+	consumer := disk.consumers[actuatorConsumer]
+	for id := range consumer.attempts {
+		if !c.orders[id].OneShot {
+			consumer.acknowledged[id], consumer.isReturned[id] = false, true
+		}
+	}
+}
+
 func (c *checker) checkEarlierActuations(observed event, actuations []actuation) {
 	order := c.orders[observed.Entry.ID]
 	c.reportEarlierActuation(ruleReverted, observed, actuations, func(earlier entry) bool { return isHigherOfSubject(earlier, order) })

@@ -108,6 +108,8 @@ type diskHistory struct {
 	handedAt, repeatedAt map[string]time.Duration
 	// certificateCounts has, for each order of the zone, the number of certificates that can no longer excuse its repetition.
 	certificateCounts map[string]int
+	// renamedAt is the time of the latest kindRenamed, or 0.
+	renamedAt time.Duration
 	// joinedGroupAt is when the device returned from another group, or 0.
 	joinedGroupAt time.Duration
 	// imageCreatedAt is never unless the disk is a restored image.
@@ -386,6 +388,8 @@ func (c *checker) checkEvent(observed event) {
 		disk.isReportedApplied[id] = disk.isReportedApplied[id] || observed.Reason == resultApplied
 	case kindResultStored:
 		disk.isReportedApplied[id] = true
+	case kindRenamed:
+		c.recordRename(observed, disk)
 	case kindBridged:
 		peer.bridgeKind = observed.Detail
 	case kindReturned:

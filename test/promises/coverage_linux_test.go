@@ -85,7 +85,7 @@ func (r *run) surveyWithoutConsumers() {
 		p.areConsumersDeleted.Store(true)
 		p.stopBridge()
 		for _, name := range []string{actuatorConsumer, archiveConsumer} {
-			p.sendRequest(r.ctx, http.MethodDelete, "consumers/"+name, nil)
+			p.sendRequest(r.ctx, http.MethodDelete, "consumers/"+p.getConsumerName(name), nil)
 		}
 		var consumers []struct{}
 		return p.getJSON(r.ctx, "consumers", &consumers) && len(consumers) == 0

@@ -111,3 +111,23 @@ func TestSkippedOrderMayRunOnlyAfterASealHasOmittedItsSuccessor(t *testing.T) {
 		}
 	}
 }
+
+// The station runs an order at 12 s, and its consumer is renamed at 20 s.
+func TestRenameExcusesOneRepetitionOfASetpoint(t *testing.T) {
+	for _, testCase := range []struct {
+		isOneShot                       bool
+		repetitionCount, violationCount int
+	}{{false, 1, 0}, {false, 2, 1}, {true, 1, 1}} {
+		order := createCommand("order", 10)
+		order.OneShot = testCase.isOneShot
+		h := newStationHistory(order)
+		h.handOut(12, order)
+		h.addEvent(20, event{Kind: kindRenamed})
+		for range testCase.repetitionCount {
+			h.handOut(21, order)
+		}
+		if count := h.countViolations(ruleConsumer); count != testCase.violationCount {
+			t.Errorf("%+v: %d violations of rule %q", testCase, count, ruleConsumer)
+		}
+	}
+}

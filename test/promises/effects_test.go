@@ -45,7 +45,8 @@ func (c *checker) hasCause(reason string, order entry, disk *diskHistory, at tim
 		}
 		// A later start than the first can be the one that detects an image.
 		lostAt := max(disk.resumedAt, disk.datingStart, disk.findLastStart(min(disk.confirmedAt, at)))
-		return disk.disk > 0 && earliestHandout < lostAt || disk.moveFencedAt > 0 && earliestHandout < disk.moveFencedAt
+		fencedAt := max(disk.moveFencedAt, disk.renamedAt)
+		return disk.disk > 0 && earliestHandout < lostAt || fencedAt > 0 && earliestHandout < fencedAt
 	case strings.HasSuffix(reason, "attempt interrupted"):
 		return c.hasReceived(disk, actuatorConsumer, order.ID) || c.mayHaveLostHandout(order, disk)
 	case strings.HasSuffix(reason, "a consumer has applied it"):

@@ -51,6 +51,7 @@ const (
 	kindAborted       eventKind = "aborted"        // the run ended early, so later deadlines are not judged
 	kindRevoking      eventKind = "revoking"       // this peer's revocation is about to be published
 	kindDraftRefused  eventKind = "draft_refused"  // drafting with the console or the second desk's directory failed with Detail
+	kindRenamed       eventKind = "renamed"        // the default consumer is about to be deleted, and opened under another name
 	kindBridged       eventKind = "bridged"        // the bridge of the kind in Detail is this peer's default consumer
 	kindReturned      eventKind = "returned"       // the bridge or its subscriber reports that the handout of Entry had no effect
 	kindResultStored  eventKind = "result_stored"  // the peer confirmed a subscriber's result for Entry, which is in Reason

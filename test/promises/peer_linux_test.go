@@ -64,6 +64,8 @@ type peer struct {
 	keepsConsumersOpen atomic.Bool
 	// With areConsumersDeleted, the consumers do not open their names again either.
 	areConsumersDeleted atomic.Bool
+	// With isRenamed, the default consumer has the name renamedConsumer in the API.
+	isRenamed atomic.Bool
 
 	// groupMutex is held during a change of the peer's groups, and protects isInZone.
 	groupMutex sync.Mutex
@@ -165,7 +167,7 @@ func (p *peer) recordUnresolvedOrders(ctx context.Context, recordedIDs map[strin
 	p.getJSON(ctx, "consumers", &consumers)
 	for _, consumer := range consumers {
 		for _, order := range consumer.Unresolved {
-			if consumer.Name == actuatorConsumer && !recordedIDs[order.ID] {
+			if consumer.Name == p.getConsumerName(actuatorConsumer) && !recordedIDs[order.ID] {
 				recordedIDs[order.ID] = true
 				p.recordEvent(event{Kind: kindUnresolved, Entry: entry{ID: order.ID}, Detail: order.Outcome, Reason: order.Reason})
 			}
@@ -257,7 +259,7 @@ func (p *peer) getFollowedIDs() []string {
 
 // consumeOrders opens a consumer and acknowledges its orders until a request fails.
 func (p *peer) consumeOrders(ctx context.Context, name, options, result string) {
-	path := "consumers/" + name
+	path := "consumers/" + p.getConsumerName(name)
 	if !p.keepsConsumersOpen.Load() && !p.areConsumersDeleted.Load() {
 		if code, _ := p.sendRequest(ctx, http.MethodPut, path, []byte(options)); code != http.StatusOK {
 			return
@@ -291,7 +293,7 @@ func (p *peer) consumeOrders(ctx context.Context, name, options, result string) 
 
 // acknowledgeOrder returns true if the peer has stored result.
 func (p *peer) acknowledgeOrder(ctx context.Context, consumerName, id, result string) bool {
-	code, _ := p.sendRequest(ctx, http.MethodPost, "consumers/"+consumerName+"/ack", fmt.Appendf(nil, `{"id":%q,"result":%q}`, id, result))
+	code, _ := p.sendRequest(ctx, http.MethodPost, "consumers/"+p.getConsumerName(consumerName)+"/ack", fmt.Appendf(nil, `{"id":%q,"result":%q}`, id, result))
 	if code == http.StatusNoContent && result != resultRunning {
 		p.recordEvent(event{Kind: kindAcknowledged, Entry: entry{ID: id}, Detail: consumerName})
 	}

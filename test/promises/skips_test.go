@@ -95,7 +95,7 @@ func (c *checker) findExcuse(id string, disk *diskHistory) excuse {
 // isFenceable reports whether an order is a command that claims to be older than disk. The first start of a device is a
 // fence too. A process that ends before it knows the time leaves the date to the next one.
 func (c *checker) isFenceable(id string, disk *diskHistory) bool {
-	return c.orders[id].OneShot && disk.resumedAt != never && c.issuedAt[id]-startMargin < max(disk.resumedAt, disk.datingStart)
+	return c.orders[id].OneShot && disk.resumedAt != never && c.issuedAt[id]-startMargin < max(disk.resumedAt, disk.datingStart, disk.renamedAt)
 }
 
 // isRightlyOvertaken reports whether the actuator could get a command before a lower order. One that was not in the log yet
@@ -256,6 +256,8 @@ func (c *checker) checkCoverage(observed event, disk *diskHistory) {
 		if expected = []string{"cancelled"}; isSuperseded(c.orders[id], c.listHeldOrders(disk), observed.Peer) {
 			expected = []string{"skipped"}
 		}
+	case isActuated && disk.handedAt[id] < disk.renamedAt: // Its result was deleted with the former name.
+		expected = []string{"skipped"}
 	case c.peers[observed.Peer].bridgeKind != "" && (c.hasReceived(disk, actuatorConsumer, id) || disk.isReportedApplied[id]):
 		expected = c.listBridgedStates(id, disk)
 	case disk.consumers[actuatorConsumer].acknowledged[id]:

@@ -63,6 +63,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 
 ## Records, trust and witnesses
 
+- [Nothing is signed unseen](signed-fields.md)
 - [Chain synchronization](chain-synchronization.md)
 - [Checkpoints](checkpoints.md)
 - [Compressed payloads](compressed-bodies.md)

@@ -31,6 +31,19 @@ build_program() { # OUTPUT_FILE 'VARIABLE=VALUE...'
 	env $2 go build -trimpath -ldflags "-s -w -X marrowbasin.example/quorumcast/internal/version.release=$version" -o "$1" ./cmd/quorumcast
 }
 
+# Installs what the manual links to outside itself, such as the reference of the settings.
+install_link_targets() { # MANUAL_DIRECTORY
+	{
+		grep -oh ']([^):#]*' README.md CHANGELOG.md | cut -c3-
+		grep -oh '](\.\./[^):#]*' docs/*.md | cut -c6-
+	} | sort -u | while read -r link_target; do
+		[ -e "$link_target" ] || continue # The start of a URL, or an anchor.
+		find "$link_target" -type f ! -name '*_test.go' | while read -r path; do
+			[ -e "$1/$path" ] || install -D -m 644 "$path" "$1/$path"
+		done
+	done
+}
+
 build_package() { # PROGRAM DEBIAN_ARCHITECTURE
 	root=$staging_directory/$2
 	install -D -m 755 "$1" "$root/usr/bin/quorumcast"
@@ -40,6 +53,8 @@ build_package() { # PROGRAM DEBIAN_ARCHITECTURE
 	install -D -m 644 -t "$manual" README.md CHANGELOG.md
 	find docs -maxdepth 1 \( -name '*.md' -o -name '*.png' \) -exec install -D -m 644 -t "$manual/docs" {} +
 	find examples -maxdepth 1 -type f -exec install -D -m 644 -t "$manual/examples" {} +
+	find examples -maxdepth 1 -type f -perm -u+x -exec chmod 755 "$manual/{}" \;
+	install_link_targets "$manual"
 	install -D -m 644 "$staging_directory/bash" "$root/usr/share/bash-completion/completions/quorumcast"
 	install -D -m 644 "$staging_directory/zsh" "$root/usr/share/zsh/vendor-completions/_quorumcast"
 	install -D -m 644 "$staging_directory/fish" "$root/usr/share/fish/vendor_completions.d/quorumcast.fish"

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -117,12 +118,32 @@ func checkPackage(t *testing.T, output string) {
 			t.Errorf("%s is missing or empty in the package: %v", path, err)
 		}
 	}
+	checkManual(t, filepath.Join(root, "usr/share/doc/quorumcast"))
 	installed := program{[]string{filepath.Join(root, "usr/bin/quorumcast")}, t.TempDir()}
 	packageVersion := strings.Split(filepath.Base(packages[0]), "_")[1]
 	if output := strings.TrimSpace(installed.run(t, "--version")); output != "quorumcast version "+packageVersion {
 		t.Errorf("--version prints %q, expected the package's version %s", output, packageVersion)
 	}
 	installed.run(t, "demo --peers 8")
+}
+
+// checkManual requires executable examples, and a target for each relative link of the manual in directory.
+func checkManual(t *testing.T, directory string) {
+	if file, err := os.Stat(filepath.Join(directory, "examples/simulated_plc.py")); err != nil || file.Mode().Perm() != 0o755 {
+		t.Errorf("examples/simulated_plc.py is not executable in the package: %v", err)
+	}
+	pages, _ := filepath.Glob(filepath.Join(directory, "docs/*.md"))
+	for _, page := range append(pages, filepath.Join(directory, "README.md"), filepath.Join(directory, "CHANGELOG.md")) {
+		text, err := os.ReadFile(page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, match := range regexp.MustCompile(`\]\(([^):#]+)[)#]`).FindAllStringSubmatch(string(text), -1) {
+			if _, err := os.Stat(filepath.Join(filepath.Dir(page), match[1])); err != nil {
+				t.Errorf("%s has a broken link in the package: %v", filepath.Base(page), err)
+			}
+		}
+	}
 }
 
 // checkExchange has each architecture sign, publish and receive the largest

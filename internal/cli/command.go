@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/display"
 )
 
 // newParentCommand returns a command that only holds subcommands. Unlike the
@@ -49,7 +49,7 @@ func addRequiredFlag(command *cobra.Command, value *string, name, usage string) 
 
 // writeJSON writes value as one indented JSON document.
 func writeJSON(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
+	encoder := display.NewJSONEncoder(output)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
 }

@@ -70,6 +70,9 @@ func packBundle(command *cobra.Command, options *stateOptions, _ []string) error
 		if deviceTargets, err = findDeviceTargets(options, devices); err != nil {
 			return err
 		}
+		if isStationExcluded(options, devices) {
+			return fmt.Errorf("--device: %q is revoked or excluded, and gets no further order; enroll it again with a new key", options.deviceName)
+		}
 		deviceTargets = append(deviceTargets, listFormerTargets(devices, options.deviceName)...)
 	}
 	isSelected := func(targets []string) bool {
@@ -98,6 +101,15 @@ func packBundle(command *cobra.Command, options *stateOptions, _ []string) error
 		fmt.Fprintf(command.OutOrStdout(), "%s: %s for %s\n", display.Escape(options.exportPath), formatCount(len(bundle.Orders), "order"), display.Escape(cmp.Or(bundle.Device, "any station")))
 	}
 	return err
+}
+
+// isStationExcluded checks the station of --device, which findDeviceTargets has found. devices may be nil.
+func isStationExcluded(options *stateOptions, devices *roster.Roster) bool {
+	certificate := options.log.GetCertificate()
+	if devices != nil {
+		certificate = devices.Devices()[devices.ListTargeted([]string{record.FormatDeviceTarget(options.deviceName)})[0]].GetEffectiveCertificate()
+	}
+	return options.log.IsExcluded(certificate)
 }
 
 // listFormerTargets returns the targets of the earlier certificates of a station, which obeys one until it gets the newest.

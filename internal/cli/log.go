@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -110,7 +109,7 @@ func readOrders(ctx context.Context, dataDirectory, afterCursor string) iter.Seq
 }
 
 func writeOrders(output io.Writer, orders iter.Seq2[client.Order, error], isJSON bool) error {
-	encoder := json.NewEncoder(output)
+	encoder := display.NewJSONEncoder(output)
 	for order, err := range orders {
 		if err == nil && isJSON {
 			err = encoder.Encode(order)

@@ -3,11 +3,14 @@ package cli
 import (
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -35,7 +38,7 @@ func saveDocumentDraft(output io.Writer, chain *record.Chain, chainPath string, 
 	}
 	quorums, err := chain.ListQuorums(firstItem.file)
 	if err == nil {
-		printNextStep(output, chainPath, []recordItem{firstItem}, [][]record.Quorum{quorums})
+		printNextStep(output, chain, chainPath, []recordItem{firstItem}, [][]record.Quorum{quorums})
 	}
 	return err
 }
@@ -75,12 +78,12 @@ func reportProgress(output io.Writer, chain *record.Chain, chainPath string, ite
 			fmt.Fprintf(output, "%s: %s\n", display.Escape(items[start].path), line)
 		}
 	}
-	printNextStep(output, chainPath, items, quorums)
+	printNextStep(output, chain, chainPath, items, quorums)
 	return nil
 }
 
 // printNextStep takes the result of ListQuorums for each item of items.
-func printNextStep(output io.Writer, chainPath string, items []recordItem, quorums [][]record.Quorum) {
+func printNextStep(output io.Writer, chain *record.Chain, chainPath string, items []recordItem, quorums [][]record.Quorum) {
 	var completePaths, incompletePaths []string
 	keyName, hasCompleteRotation := "FILE", false
 	for index, item := range items {
@@ -97,6 +100,9 @@ func printNextStep(output io.Writer, chainPath string, items []recordItem, quoru
 	if len(incompletePaths) > 0 {
 		fmt.Fprintf(output, "Next: quorumcast sign --chain %s --key %s %s\n", quoteArguments(chainPath), keyName, quoteArguments(slices.Compact(incompletePaths)...))
 	}
+	if isSigningChain := slices.ContainsFunc(completePaths, func(path string) bool { return filepath.Clean(chainPath) == filepath.Clean(path+signingChainSuffix) }); isSigningChain {
+		completePaths = slices.Insert(completePaths, 0, locateRotation(filepath.Dir(chainPath), chain.HeadHash()))
+	}
 	if len(completePaths) > 0 {
 		fmt.Fprintf(output, "Next: quorumcast publish --data DIR %s\n", quoteArguments(slices.Compact(completePaths)...))
 	}
@@ -104,4 +110,20 @@ func printNextStep(output io.Writer, chainPath string, items []recordItem, quoru
 		fmt.Fprintf(output, "Then: quorumcast chain export --data DIR --out %s\n"+
 			"Keep the old keys until 'quorumcast rotation erase' accepts the fleet's confirmations.\n", quoteArguments(chainPath))
 	}
+}
+
+// locateRotation returns the path of the copy in directory of the rotation with hash that has the most signatures, or a placeholder.
+func locateRotation(directory string, hash record.Hash) string {
+	selectedPath, maxSignatureCount := "ROTATION", 0
+	entries, _ := os.ReadDir(directory) // The placeholder stands for a file that is not found.
+	for _, entry := range entries {
+		path := filepath.Join(directory, entry.Name())
+		if !entry.Type().IsRegular() {
+			continue
+		}
+		if file, err := safefile.Parse(path, record.MaxFileSize, record.ParseFile); err == nil && file.ID() == hash && len(file.Signatures()) > maxSignatureCount {
+			selectedPath, maxSignatureCount = path, len(file.Signatures())
+		}
+	}
+	return selectedPath
 }

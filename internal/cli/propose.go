@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -207,7 +206,7 @@ func (o *proposeOptions) sendRequest(command *cobra.Command, clients []*console.
 
 func (o *proposeOptions) printProposal(output io.Writer, consoleURL string, proposal console.Proposal) {
 	if proposal.Warnings = summarizeLines(append(proposal.Warnings, o.draftWarnings...), 0); o.isJSON {
-		_ = json.NewEncoder(output).Encode(proposal) // Execute reports lost output.
+		_ = display.NewJSONEncoder(output).Encode(proposal) // Execute reports lost output.
 		return
 	}
 	for _, order := range proposal.Orders {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -229,7 +228,7 @@ func confirmPublications(command *cobra.Command, peer *client.Client, publicatio
 
 func (p *publication) write(command *cobra.Command, isJSON bool) error {
 	if isJSON {
-		return json.NewEncoder(command.OutOrStdout()).Encode(p)
+		return display.NewJSONEncoder(command.OutOrStdout()).Encode(p)
 	}
 	outcome, suffix := "published", ""
 	if p.Duplicate {

@@ -3,7 +3,6 @@ package cli
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -183,7 +182,7 @@ func writeStateLines(output io.Writer, heads []inforce.Head) error {
 	const chunkLength = 256
 	chunks := slices.Collect(slices.Chunk(heads, chunkLength))
 	return printInOrder(output, len(chunks), func(output io.Writer, index int) error {
-		encoder := json.NewEncoder(output)
+		encoder := display.NewJSONEncoder(output)
 		for _, head := range chunks[index] {
 			line := stateLine{
 				Subject: head.Subject, ID: head.Rank.ID, Payload: head.Payload, Rank: head.Rank.String(), Version: head.Rank.Version,

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -129,7 +128,7 @@ func runStateSurvey(command *cobra.Command, options *stateOptions) error {
 }
 
 func writeResultLines(ctx context.Context, output io.Writer, peer *client.Client, states iter.Seq[fleet.Station]) error {
-	encoder, payloads := json.NewEncoder(output), map[string][]byte{}
+	encoder, payloads := display.NewJSONEncoder(output), map[string][]byte{}
 	for station := range states {
 		results := station.Results
 		if station.Results = nil; len(results) == 0 {

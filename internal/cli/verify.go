@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -149,7 +150,7 @@ func (o *verifyOptions) verifyRecord(chain *record.Chain, evidence *audit.Eviden
 	if result.Standing, err = evidence.Verify(file); errors.Is(err, audit.ErrSealUnknown) {
 		err = fmt.Errorf("%w; give the rotation's file as --proof", err)
 	} else if err == nil && file.Header() != nil {
-		err = o.checkEffect(file.Header(), successor, o.getTime())
+		err = cmp.Or(file.CheckPayload(), o.checkEffect(file.Header(), successor, o.getTime()))
 	}
 	if result.IsValid = err == nil; err != nil {
 		err = fmt.Errorf("%s: %w", document.formatLocation(index), suggestNextStep(err))

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/display"
 )
 
 // CheckQuery refuses a name that is not in parameters, since a misspelled cursor would replay a whole log.
@@ -25,8 +26,36 @@ func CheckQuery(rawQuery string, parameters []string) error {
 	return nil
 }
 
+// A body may have baseElementCount elements, and one more for each minElementSize bytes. Decoding takes tens of bytes even for an empty one.
+const (
+	baseElementCount = 100_000
+	minElementSize   = 32
+)
+
+// CheckElementCount refuses JSON that would take far more memory than content, once it is decoded.
+func CheckElementCount(content []byte) error {
+	count, isInString := 0, false
+	for index := 0; index < len(content); index++ {
+		switch character := content[index]; {
+		case character == '"':
+			isInString = !isInString
+		case character == '\\':
+			index++
+		case character == ',' && !isInString:
+			count++
+		}
+	}
+	if limit := baseElementCount + len(content)/minElementSize; count > limit {
+		return client.NewError(client.CodeTooLarge, "the JSON has over %d elements, the limit for its %d bytes", limit, len(content))
+	}
+	return nil
+}
+
 // Decode refuses a second value, and an unknown field, since a misspelled one could change a filter or an order.
 func Decode(content []byte, value any) error {
+	if err := CheckElementCount(content); err != nil {
+		return err
+	}
 	decoder := json.NewDecoder(bytes.NewReader(content))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil {
@@ -46,6 +75,6 @@ func Write(writer http.ResponseWriter, status int, value any) error {
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(status)
-	_, _ = writer.Write(append(encoded, '\n')) // The client may have gone.
+	_, _ = writer.Write(append(display.EscapeJSON(encoded), '\n')) // The client may have gone.
 	return nil
 }

@@ -115,16 +115,13 @@ func GetCaller(request *http.Request) Caller {
 // Handle adds route behind the authentication and the limits. The only credential is a header, which
 // a browser never adds by itself, so neither a forged cross-site request nor DNS rebinding has any.
 func (s *Server) Handle(route Route, handler http.HandlerFunc) {
+	if s.options.IsReadOnly && route.Role != RoleViewer {
+		return
+	}
 	s.routes = append(s.routes, route)
 	parameters := slices.Sorted(maps.Keys(route.Query))
 	s.mux.HandleFunc(route.Pattern, func(writer http.ResponseWriter, request *http.Request) {
-		caller, err := Caller{getSourceName(request.RemoteAddr), roleAnonymous}, error(nil)
-		if route.Role != roleAnonymous {
-			caller, err = s.authenticate(request)
-		}
-		if err == nil && !caller.Role.includes(route.Role) {
-			err = client.NewError(CodeForbidden, "%s has the role %s, and this request needs %s", caller.Name, caller.Role, route.Role)
-		}
+		caller, err := s.authorize(request, route.Role)
 		limited := caller
 		if route.MediaType == eventStreamType { // Streams stay open, so they have a limit of their own.
 			limited.Name += " (event streams)"
@@ -142,6 +139,18 @@ func (s *Server) Handle(route Route, handler http.HandlerFunc) {
 	})
 }
 
+// authorize returns the sender of request, and an error unless that has role now.
+func (s *Server) authorize(request *http.Request, role Role) (Caller, error) {
+	if role == roleAnonymous {
+		return Caller{getSourceName(request.RemoteAddr), roleAnonymous}, nil
+	}
+	caller, err := s.authenticate(request)
+	if err == nil && !caller.Role.includes(role) {
+		err = client.NewError(CodeForbidden, "%s has the role %s, and this request needs %s", caller.Name, caller.Role, role)
+	}
+	return caller, err
+}
+
 // HandleJSON is Server.Handle for a function of the decoded body. A Request of struct{} means that there is no body.
 func HandleJSON[Request, Response any](s *Server, route Route, handle func(*http.Request, Request) (Response, error)) {
 	if route.Request, route.Response = *new(Request), *new(Response); route.Request == any(struct{}{}) {
@@ -151,6 +160,10 @@ func HandleJSON[Request, Response any](s *Server, route Route, handle func(*http
 		var body Request
 		if route.Request != nil {
 			if err := decodeBody(request.Body, &body); err != nil {
+				WriteError(writer, err)
+				return
+			}
+			if _, err := s.authorize(request, route.Role); err != nil { // The credential may have been revoked while the body arrived.
 				WriteError(writer, err)
 				return
 			}

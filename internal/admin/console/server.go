@@ -55,6 +55,8 @@ type Options struct {
 	WebhookURL string
 	// MapPath, unless it is empty, is the pointmap.Map that payloads must match. It is loaded again whenever it changes.
 	MapPath string
+	// IsReadOnly omits the logins, and every route that needs more than RoleViewer.
+	IsReadOnly bool
 	// GetRoster returns the current roster, which is never nil.
 	GetRoster func() *roster.Roster
 	Logger    *slog.Logger

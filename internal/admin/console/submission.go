@@ -112,6 +112,11 @@ func (s *Server) createProposal(ctx context.Context, document *record.Document, 
 	if c.Generation != chain.Generation() {
 		return client.NewError(CodeConflict, "the record is of generation %d, and the current one is %d; draft it again", c.Generation, chain.Generation())
 	}
+	for _, file := range document.Files() {
+		if err := cmp.Or(file.CheckPayload(), drafting.CheckSystemOrder(chain, file)); err != nil {
+			return newInvalidError("order %.12s: %v", file.ID(), err)
+		}
+	}
 	payloadWarnings, err := s.checkPayloads(document, func(index int) string { return fmt.Sprintf("order %.12s", document.Files()[index].ID()) })
 	if err != nil {
 		return newInvalidError("%v", err)

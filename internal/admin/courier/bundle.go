@@ -3,22 +3,21 @@ package courier
 
 import (
 	"bytes"
-	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/record"
 )
 
 const (
 	// MaxBundleSize limits a bundle before and after compression. It holds 2,900 of the largest orders, or 300,000 small ones.
 	MaxBundleSize = 256 << 20
+	// maxOrderCount is that of the largest seal.
+	maxOrderCount = record.MaxPageCount * record.MaxPageEntryCount
 	bundleFormat  = "quorumcast bundle 1"
 )
 
@@ -44,43 +43,14 @@ func (b *Bundle) CoversGroups(groups []string) bool {
 func (b *Bundle) Encode() ([]byte, error) {
 	b.Format = bundleFormat
 	text, err := json.Marshal(b)
-	if len(text) > MaxBundleSize {
-		return nil, fmt.Errorf("the bundle has %d bytes, limit %d; pack it for one station", len(text), MaxBundleSize)
+	if len(text) > MaxBundleSize || len(b.Orders) > maxOrderCount {
+		return nil, fmt.Errorf("the bundle has %d bytes and %d orders, limits %d and %d; pack it for one station", len(text), len(b.Orders), MaxBundleSize, maxOrderCount)
 	}
 	var content bytes.Buffer
 	writer := gzip.NewWriter(&content)
 	_, writeErr := writer.Write(text)
 	err = errors.Join(err, writeErr, writer.Close())
 	return content.Bytes(), err
-}
-
-// ParseBundle also returns the orders, which must be stored in the sequence of SortOrders.
-func ParseBundle(input io.Reader) (*Bundle, []*record.File, error) {
-	var bundle Bundle
-	var text []byte
-	reader, err := gzip.NewReader(input)
-	if err == nil {
-		text, err = io.ReadAll(io.LimitReader(reader, MaxBundleSize+1))
-	}
-	if len(text) > MaxBundleSize {
-		return nil, nil, fmt.Errorf("the bundle's content exceeds the limit of %d bytes; pack it for one station", MaxBundleSize)
-	}
-	if err = cmp.Or(err, json.Unmarshal(text, &bundle)); err == nil && (bundle.Format != bundleFormat || bundle.PackedAt.UnixMilli() <= 0) {
-		err = fmt.Errorf("its format is %.40q, expected %q with a time", bundle.Format, bundleFormat)
-	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("the file is damaged, or is not a bundle: %w; copy it again", err)
-	}
-	files := make([]*record.File, len(bundle.Orders))
-	if err := parallel.ForEach(len(files), func(index int) (err error) {
-		if files[index], err = record.DecodeFile(bundle.Orders[index]); err == nil && files[index].Header() == nil {
-			err = fmt.Errorf("the record is a %s, expected an order", files[index].Type())
-		}
-		return err
-	}); err != nil {
-		return nil, nil, fmt.Errorf("the bundle is damaged: %w", err)
-	}
-	return &bundle, files, nil
 }
 
 // SortOrders returns files in a sequence in which a station runs none that a later one supersedes, withholds or follows.

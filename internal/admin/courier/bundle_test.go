@@ -3,7 +3,9 @@ package courier
 import (
 	"bytes"
 	"compress/gzip"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
@@ -90,4 +92,44 @@ func TestSystemOrdersPrecedeHigherOrders(t *testing.T) {
 	if sorted := SortOrders(files, 0); sorted[0] != certificate {
 		t.Errorf("the first order has the subject %q, expected the certificate", sorted[0].Header().Subject)
 	}
+}
+
+func TestSmallFileWithManyElementsIsRefusedEarly(t *testing.T) {
+	const header = `{"format": "quorumcast bundle 1", "packed_at": "2027-01-01T00:00:00Z", `
+	elements := strings.Repeat(`"",`, 1<<20) + `""`
+	for _, rest := range []string{`"authority": {"pages": [` + elements + `]}}`, `"orders": [` + elements + `]}`, strings.Repeat(" ", 2*maxValueSize) + `"orders": []}`} {
+		var content bytes.Buffer
+		writer, _ := gzip.NewWriterLevel(&content, gzip.NoCompression)
+		_, _ = writer.Write([]byte(header + rest))
+		_ = writer.Close()
+		if _, _, err := ParseBundle(&content); err == nil || !strings.Contains(rest, "authority") && content.Len() == 0 {
+			t.Errorf("%.20q: error %v with %d bytes unread, expected a refusal before the end", rest, err, content.Len())
+		}
+	}
+}
+
+func TestBundleOfRelease29166018IsParsed(t *testing.T) {
+	content, err := os.ReadFile("testdata/29166018.bundle")
+	if err != nil {
+		t.Fatal(err)
+	}
+	bundle, files, err := ParseBundle(bytes.NewReader(content))
+	if err != nil || len(files) != 1 || len(bundle.Authority.Amendments) != 1 {
+		t.Fatalf("%d orders and error %v, expected one order and one revocation", len(files), err)
+	}
+	if encoded, err := bundle.Encode(); err != nil || !bytes.Equal(expandBundle(t, encoded), expandBundle(t, content)) {
+		t.Errorf("error %v, expected the same bundle after encoding", err)
+	}
+}
+
+func expandBundle(t *testing.T, content []byte) []byte {
+	var text bytes.Buffer
+	reader, err := gzip.NewReader(bytes.NewReader(content))
+	if err == nil {
+		_, err = text.ReadFrom(reader)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return text.Bytes()
 }

@@ -36,7 +36,7 @@ func (s *Station) formatGeneration() string {
 // WriteCSV writes one row for each result of each station, or one for a station without results.
 func (r *Report) WriteCSV(output io.Writer) error {
 	writer := csv.NewWriter(output)
-	formatCell := func(text string) string { return sheet.ProtectCell(display.Escape(text)) }
+	formatCell := sheet.FormatReportCell
 	_ = writer.Write([]string{ // See writer.Error.
 		"name", "serial", "region", "targeted", "state", "detail", "generation", "fork_alarm", "alarms", "version", "orders",
 		"lacks_ranks", "silent", "earlier_receipt_at", "survey_started_at", "survey_finished",
@@ -57,9 +57,9 @@ func (r *Report) WriteCSV(output io.Writer) error {
 				orders = strings.Join(slicesx.Map(result.Orders, func(index int) string { return r.Orders[index].formatCell() }), "; ")
 			}
 			_ = writer.Write([]string{
-				sheet.ProtectCell(station.Name), fmt.Sprint(station.Serial), sheet.ProtectCell(station.Region), strconv.FormatBool(station.Targeted),
+				formatCell(station.Name), fmt.Sprint(station.Serial), formatCell(station.Region), strconv.FormatBool(station.Targeted),
 				string(result.State), formatCell(result.appendAppliedAt(result.Detail)), station.formatGeneration(),
-				strconv.FormatBool(station.ForkAlarm), strings.Join(station.Alarms, " "), formatCell(station.Version), formatCell(orders),
+				strconv.FormatBool(station.ForkAlarm), formatCell(strings.Join(station.Alarms, " ")), formatCell(station.Version), formatCell(orders),
 				lacksRanks, strconv.FormatBool(station.Silent), formatTimestamp(result.EarlierReceiptAt), startedAt, strconv.FormatBool(r.Finished),
 			})
 		}

@@ -122,7 +122,7 @@ func runWithTemporaryToken(options *console.Options, serve func(token string) er
 	if err != nil {
 		return err
 	}
-	options.StateDirectory = directory
+	options.StateDirectory, options.IsReadOnly = directory, true
 	return serve(token)
 }
 

@@ -38,6 +38,11 @@ func (l *Log) Close() { l.snapshot.Close() }
 // GetCertificate returns the certificate of the log's device.
 func (l *Log) GetCertificate() *record.Certificate { return l.snapshot.Certificate }
 
+// IsExcluded reports whether the administrators have revoked or excluded certificate.
+func (l *Log) IsExcluded(certificate *record.Certificate) bool {
+	return l.snapshot.Authority.IsExcluded(certificate)
+}
+
 // CheckChain returns an error unless an order that is drafted with chain can outrank those of the log.
 func (l *Log) CheckChain(chain *record.Chain) error {
 	switch held := l.snapshot.Chain(); {

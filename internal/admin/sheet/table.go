@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"marrowbasin.example/quorumcast/internal/display"
 )
 
 const (
@@ -170,6 +173,19 @@ func ProtectCell(text string) string {
 		return "'" + text
 	}
 	return text
+}
+
+// innerFormulaPattern matches a formula after a separator other than the comma. Quotes around the whole cell do not hide it.
+var innerFormulaPattern = regexp.MustCompile(`([;|] *)("*[-=+@])`)
+
+// FormatReportCell returns untrusted text for a comma-separated report, in which no spreadsheet finds a formula, whatever
+// separator it assumes. Unlike ProtectCell, it is not reversible.
+func FormatReportCell(text string) string {
+	text = ProtectCell(display.Escape(text))
+	if !strings.ContainsAny(text, ";|") {
+		return text
+	}
+	return innerFormulaPattern.ReplaceAllString(text, "$1'$2")
 }
 
 func unprotectCell(cell string) string {

@@ -55,9 +55,13 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 	}
 	snapshot := newSnapshot(certificate, enrolled, orderStore, states)
 	snapshot.loadMigratedStates(states)
-	config, err := directory.LoadConfig()
-	snapshot.HasWitnesses = err != nil || len(directory.SelectBootstrap(config)) > 0
+	snapshot.HasWitnesses = mayHaveWitnesses(directory)
 	return snapshot, nil
+}
+
+func mayHaveWitnesses(directory datadir.Directory) bool {
+	config, err := directory.LoadConfig()
+	return err != nil || len(directory.SelectBootstrap(config)) > 0
 }
 
 func newSnapshot(certificate *record.Certificate, enrolled *record.Chain, orderStore *store.Store, states map[string][]byte) *Snapshot {

@@ -18,6 +18,9 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
+// maxPartCount exceeds the number of full parts that fit one request. Each part costs a signature, and an update of the record.
+const maxPartCount = 256
+
 // computeCourierNonce binds the signatures of carried to its times.
 func computeCourierNonce(carried *client.CourierReceipt) uint64 {
 	digest := sha256.Sum256(fmt.Appendf(nil, "quorumcast courier %d %d", carried.PackedAt.UnixMilli(), carried.SignedAt.UnixMilli()))
@@ -26,6 +29,9 @@ func computeCourierNonce(carried *client.CourierReceipt) uint64 {
 
 // listPartIDs returns the orders of each part of carried, and then those of a state survey.
 func listPartIDs(carried *client.CourierReceipt) (lists [][]record.OrderID, err error) {
+	if len(carried.Parts) > maxPartCount {
+		return nil, fmt.Errorf("%d parts, limit %d", len(carried.Parts), maxPartCount)
+	}
 	for _, part := range carried.Parts {
 		ids, err := slicesx.MapOrFail(part.OrderIDs, record.ParseOrderID)
 		if err != nil {

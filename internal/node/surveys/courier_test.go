@@ -105,3 +105,9 @@ func FuzzVerifyCarried(f *testing.F) {
 		}
 	})
 }
+
+func TestCarriedReceiptHasALimitOfParts(t *testing.T) {
+	if _, err := listPartIDs(&client.CourierReceipt{Parts: make([]client.ReceiptPart, maxPartCount+1)}); err == nil {
+		t.Errorf("%d parts are accepted", maxPartCount+1)
+	}
+}

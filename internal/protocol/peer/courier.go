@@ -1,11 +1,15 @@
 package peer
 
 import (
+	"errors"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/record"
 )
+
+// ErrExcluded means that an order was handed to a peer that the administrators have cut off.
+var ErrExcluded = errors.New("the administrators have revoked or excluded this device, so it takes no further order; enroll it again with a new key")
 
 // ImportChain is chain.Synchronizer.Import. Exactly one PublishResult with token follows.
 func (p *Peer) ImportChain(now time.Duration, token uint64, imported *chain.Import) {

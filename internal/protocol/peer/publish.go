@@ -115,6 +115,9 @@ func (p *Peer) acceptRecord(now time.Duration, waiting *publication) (duplicate 
 		options.Supplements = slices.DeleteFunc(slices.Clone(options.Supplements), p.recordCarriedAmendment)
 		return p.chain.Publish(now, file, options)
 	}
+	if p.chain.IsExcluded(p.config.Certificate) {
+		return false, ErrExcluded
+	}
 	order, err := p.Chain().VerifyOrderFile(file, p.config.VerifySignature)
 	if err != nil {
 		return false, err

@@ -31,9 +31,14 @@ func NewAdmission(share float64) Admission {
 	}
 }
 
+func getSourcePrefix(host netip.Addr) netip.Prefix {
+	source, _ := host.Prefix(min(host.BitLen(), sourcePrefixLength)) // The length is valid for either family.
+	return source
+}
+
 // Admit reports whether the rates allow a connection from host, and counts it if so.
 func (a *Admission) Admit(now time.Duration, host netip.Addr) bool {
-	source, _ := host.Prefix(min(host.BitLen(), sourcePrefixLength)) // The length is valid for either family.
+	source := getSourcePrefix(host)
 	budget, isKnown := a.sources[source]
 	if !isKnown {
 		budget = a.sourceLimits

@@ -122,6 +122,7 @@ type inbound struct {
 	usedAt           time.Duration
 	hasLink          bool
 	unusedGrantCount int
+	linklessBudget   wire.Budget
 }
 
 // Router holds the tunnels of one peer.
@@ -365,13 +366,13 @@ func (r *Router) HandleAccepted(now time.Duration, id ConnectionID) bool {
 	if r.HasTunnel(from) || r.outbound[from] != nil || r.IsContact(from) {
 		return false
 	}
-	if len(r.inbound) == maxInboundCount && !r.evictInbound(now) {
+	if r.limitLinklessTunnels(); len(r.inbound) == maxInboundCount && !r.evictInbound(now) {
 		return false
 	}
 	if r.inbound == nil {
 		r.inbound = map[netip.AddrPort]*inbound{}
 	}
-	r.inbound[from] = &inbound{usedAt: now}
+	r.inbound[from] = &inbound{usedAt: now, linklessBudget: wire.NewBudget(linklessMessageRate, linklessMessageBurst)}
 	r.inbound[from].resetConnection(id.Index, stateOpen)
 	return true
 }
@@ -412,6 +413,9 @@ func (r *Router) HandleOpened(now time.Duration, id ConnectionID) {
 func (r *Router) HandleTunneled(now time.Duration, id ConnectionID, message []byte) (datagram []byte) {
 	from := id.Address
 	if tunnel := r.inbound[from]; tunnel != nil {
+		if !r.admitMessage(now, from, tunnel) {
+			return nil
+		}
 		var requestedCount uint8
 		if datagram, requestedCount, tunnel.sendsReports = r.receiveMessage(now, id, &tunnel.bundle, message); tunnel.sendsReports {
 			r.grantConnections(now, from, tunnel, requestedCount)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/record"
@@ -110,6 +111,15 @@ func (s *Surveyor) Stop(now time.Duration, c *Collection) {
 		current := s.findSession(c.challenge.Nonce)
 		current.collection = &Collection{startedAt: c.startedAt, isFinished: true} // The session outlives the survey, but its receipts need not.
 		s.issueRound(now, current, current.number+1)
+	}
+}
+
+// HandleOwnCertificateChanged ends this peer's surveys if it has lost the operator flag. Their rounds carry the former certificate.
+func (s *Surveyor) HandleOwnCertificateChanged(now time.Duration) {
+	for _, current := range slices.Clone(s.sessions) {
+		if current.collection != nil && !s.config.Certificate.Operator {
+			s.Stop(now, current.collection)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@
 package credentials
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -224,4 +225,12 @@ func ListSealEntries(orders ...Order) []record.SetEntry {
 		entries[i] = record.NewSealEntry(order.ID, order.Verified.Header().IssuedAt)
 	}
 	return entries
+}
+
+// NewUnexpandableOrder returns a signed order whose compressed payload does not have the size that its header states.
+func (n *Network) NewUnexpandableOrder() *record.File {
+	file := must(record.NewCompressedOrderFile(n.Chain, record.Header{Subject: "table", IssuedAt: Epoch}, make([]byte, 1000)))
+	header := *file.Header()
+	header.ExpandedSize++
+	return n.Sign(must(record.DecodeFile(bytes.Replace(file.Encode(), file.Content(), header.Encode(), 1))))
 }

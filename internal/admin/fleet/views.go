@@ -18,7 +18,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/drafting"
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
 	"marrowbasin.example/quorumcast/internal/admin/sheet"
-	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -608,7 +607,7 @@ func WriteCSV(output io.Writer, stations iter.Seq[Station]) error {
 				strings.Join(s.Alarms, " "), r.Subject, r.ID, r.Text, string(r.State), r.Detail, r.Value, formatTime(r.AsOf), formatTime(r.AppliedAt),
 			}
 			for index, cell := range cells {
-				cells[index] = sheet.ProtectCell(display.Escape(cell))
+				cells[index] = sheet.FormatReportCell(cell)
 			}
 			_ = writer.Write(cells)
 		}

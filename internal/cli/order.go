@@ -141,6 +141,11 @@ func (d *orderDrafter) learnVersions(drafts []drafting.Draft) error {
 	}
 	for index := range drafts {
 		drafts[index].ClockOffset = d.clockOffset
+		if d.log == nil {
+			continue
+		} else if err := drafts[index].CheckWitnesses(d.fleet, d.log.IsExcluded); err != nil {
+			return err
+		}
 	}
 	fetched, claimedVersions, err := d.fetchKnownOrders(d.command, d.chain, drafts)
 	if err != nil {

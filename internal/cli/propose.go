@@ -149,7 +149,11 @@ func (o *proposeOptions) getDocument(command *cobra.Command, clients []*console.
 		return nil, err
 	}
 	o.draftWarnings = draft.Warnings
-	return console.ParseOrders(draft.Record)
+	document, err := console.ParseOrders(draft.Record)
+	if err == nil && o.draft.Order != nil {
+		err = compareDraft(document, o.draft.Order)
+	}
+	return document, err
 }
 
 // withdrawProposal succeeds once every console has recorded the withdrawal. That includes a console that lacks the

@@ -82,6 +82,20 @@ func parseWitnessList(chain *record.Chain, text string, fleet *roster.Roster) (l
 	return list, list.Validate()
 }
 
+// CheckWitnesses refuses a result of ResolveSystemDrafts that lists a witness whose certificate in fleet is excluded.
+func (d *Draft) CheckWitnesses(fleet *roster.Roster, isExcluded func(*record.Certificate) bool) error {
+	if !d.isSystem || d.isCancellation || d.getSubject() != record.WitnessesSubject {
+		return nil
+	}
+	list, err := system.DecodeWitnessList(d.Payload)
+	for _, w := range list {
+		if device := fleet.FindByName(w.Name); device != nil && isExcluded(device.Issued) {
+			return fmt.Errorf("the witness %q is revoked or excluded, so no station would accept it; enroll it again with a new key", w.Name)
+		}
+	}
+	return err
+}
+
 func checkIssued(chain *record.Chain, device *roster.Device) error {
 	if device.Issued == nil {
 		return fmt.Errorf("the roster has no certificate of %q; give the roster that 'device enroll' wrote", device.Name)

@@ -4,6 +4,6 @@
 
 **Cause.** They only hid the proposals in the page.
 
-**Fix.** Such a server registers only the viewers' routes.
+**Fix.** Such a server refuses every login, and its only token is a viewer's.
 
-**Test.** `TestReadOnlyServerHasNoLoginAndNoRouteThatWrites`.
+**Test.** `TestReadOnlyServerHasNoLogin`.

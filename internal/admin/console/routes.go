@@ -115,9 +115,6 @@ func GetCaller(request *http.Request) Caller {
 // Handle adds route behind the authentication and the limits. The only credential is a header, which
 // a browser never adds by itself, so neither a forged cross-site request nor DNS rebinding has any.
 func (s *Server) Handle(route Route, handler http.HandlerFunc) {
-	if s.options.IsReadOnly && route.Role != RoleViewer {
-		return
-	}
 	s.routes = append(s.routes, route)
 	parameters := slices.Sorted(maps.Keys(route.Query))
 	s.mux.HandleFunc(route.Pattern, func(writer http.ResponseWriter, request *http.Request) {
@@ -141,7 +138,9 @@ func (s *Server) Handle(route Route, handler http.HandlerFunc) {
 
 // authorize returns the sender of request, and an error unless that has role now.
 func (s *Server) authorize(request *http.Request, role Role) (Caller, error) {
-	if role == roleAnonymous {
+	if role == roleAnonymous && s.options.IsReadOnly {
+		return Caller{}, client.NewError(CodeForbidden, "this page is read-only, and has no login; use 'quorumcast console'")
+	} else if role == roleAnonymous {
 		return Caller{getSourceName(request.RemoteAddr), roleAnonymous}, nil
 	}
 	caller, err := s.authenticate(request)

@@ -55,7 +55,7 @@ type Options struct {
 	WebhookURL string
 	// MapPath, unless it is empty, is the pointmap.Map that payloads must match. It is loaded again whenever it changes.
 	MapPath string
-	// IsReadOnly omits the logins, and every route that needs more than RoleViewer.
+	// IsReadOnly refuses the administrators' logins. With only a viewer's token in StateDirectory, nobody can then write.
 	IsReadOnly bool
 	// GetRoster returns the current roster, which is never nil.
 	GetRoster func() *roster.Roster

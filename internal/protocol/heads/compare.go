@@ -122,13 +122,19 @@ func (c *Comparer) RequestComparison() {
 	c.wakeAt(wire.Past)
 }
 
-// RequestRepair is RequestComparison for a damaged head. Only repeated damage waits for minComparisonInterval.
-func (c *Comparer) RequestRepair(now time.Duration) {
-	if now >= c.damagedAt+minComparisonInterval {
+// RequestHead is RequestComparison for a head that this peer needs now. Only a repeated request waits for minComparisonInterval.
+func (c *Comparer) RequestHead(now time.Duration) {
+	if now >= c.headRequestedAt+minComparisonInterval {
 		c.startedAt = wire.Past
 	}
-	c.damagedAt, c.isDigestStale, c.universalLists = now, true, nil // A cached list still has the head.
+	c.headRequestedAt = now
 	c.RequestComparison()
+}
+
+// RequestRepair is RequestHead for a damaged head.
+func (c *Comparer) RequestRepair(now time.Duration) {
+	c.isDigestStale, c.universalLists = true, nil // A cached list still has the head.
+	c.RequestHead(now)
 }
 
 // IsDue reports whether this peer should compare its heads, which it does as soon as it has a link to a witness.

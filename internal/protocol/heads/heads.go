@@ -84,16 +84,16 @@ type Comparer struct {
 	startedAt time.Duration
 	// isRequested means that RequestComparison was called since, which a comparison in progress may not cover.
 	isRequested bool
-	// damagedAt is the time of the last RequestRepair. isDigestStale means that no digest has been built since.
-	damagedAt     time.Duration
-	isDigestStale bool
-	deadline      time.Duration
+	// headRequestedAt is the time of the last RequestHead. isDigestStale means that no digest has been built since a RequestRepair.
+	headRequestedAt time.Duration
+	isDigestStale   bool
+	deadline        time.Duration
 }
 
 // New returns a Comparer.
 func New(config Config) *Comparer {
 	return &Comparer{
-		config: config, server: newServer(), repairedAt: wire.Past, startedAt: wire.Past, damagedAt: wire.Past, deadline: wire.Never,
+		config: config, server: newServer(), repairedAt: wire.Past, startedAt: wire.Past, headRequestedAt: wire.Past, deadline: wire.Never,
 	}
 }
 

@@ -168,7 +168,7 @@ func (p *Peer) isCursorOrderInvalid(rank record.Rank) bool {
 func (p *Peer) fetchPrunedOrder(id record.OrderID) {
 	if entry, _ := p.orderSet.Index().Find(id); entry.Pruned && !entry.Damaged {
 		p.orderSet.RefetchPruned([]record.OrderID{id})
-		p.heads.RequestComparison()
+		p.heads.RequestHead(p.now)
 	}
 }
 

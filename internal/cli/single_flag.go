@@ -27,9 +27,11 @@ func (v *singleValue) Set(text string) error {
 }
 
 // refuseSecondValues applies singleValue to each flag of command and its subcommands that takes a value and is not repeatable.
+// A script may override --timeout, which changes no order and no file.
 func refuseSecondValues(command *cobra.Command) {
 	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
-		if _, isRepeatable := flag.Value.(pflag.SliceValue); isRepeatable || flag.Value.Type() == "bool" || flag.Value.Type() == "func" {
+		_, isRepeatable := flag.Value.(pflag.SliceValue)
+		if isRepeatable || flag.Name == "timeout" || flag.Value.Type() == "bool" || flag.Value.Type() == "func" {
 			return
 		}
 		if flag.Value = (&singleValue{Value: flag.Value, name: flag.Name}); flag.DefValue == "0s" {

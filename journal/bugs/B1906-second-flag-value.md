@@ -10,4 +10,4 @@
 
 **Test.** The script `order_ambiguous_input`.
 
-**Cost.** A script can no longer override an earlier flag.
+**Cost.** A script can no longer override an earlier flag, except `--timeout`, which two earlier reproductions override.

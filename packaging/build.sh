@@ -35,7 +35,7 @@ build_program() { # OUTPUT_FILE 'VARIABLE=VALUE...'
 install_link_targets() { # MANUAL_DIRECTORY
 	{
 		grep -oh ']([^):#]*' README.md CHANGELOG.md | cut -c3-
-		grep -oh '](\.\./[^):#]*' docs/*.md | cut -c6-
+		grep -roh --include='*.md' '](\.\./[^):#]*' docs | cut -c6-
 	} | sort -u | while read -r link_target; do
 		[ -e "$link_target" ] || continue # The start of a URL, or an anchor.
 		find "$link_target" -type f ! -name '*_test.go' | while read -r path; do

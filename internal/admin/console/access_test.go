@@ -89,6 +89,7 @@ func FuzzLoginNeedsAnAdministratorsSignature(f *testing.F) {
 
 func FuzzDecodedEventCanBeEncodedAgain(f *testing.F) {
 	f.Add([]byte(`{"cursor": "1-AAAAAAAA", "type": "proposal.created", "data": {"id": "00"}}`))
+	f.Add([]byte(`{}`))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		event, err := decodeEvent(encoded)
 		if err != nil {

@@ -191,7 +191,7 @@ type Event struct {
 
 // decodeEvent leaves Data encoded.
 func decodeEvent(encoded []byte) (Event, error) {
-	event := Event{Data: &json.RawMessage{}}
+	event := Event{Data: new(json.RawMessage("null"))} // An empty one has no encoding.
 	err := json.Unmarshal(encoded, &event)
 	return event, err
 }

@@ -11,6 +11,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
@@ -193,4 +194,41 @@ func TestLateLowerOrderDoesNotEndTheWaitOfLaterCommands(t *testing.T) {
 	publishWithDelay(90*time.Second, "dose 1", "dose 2")
 	publishWithDelay(3*time.Second, "dose 3", "dose 4")
 	f.requireActions(station, "dose 2", "dose 3", "dose 4")
+}
+
+// The station gets the command's envelope before the rotation whose keys have signed it, and the lower command a second after that.
+func TestCommandThatPrecedesItsRotationWaitsForItsLowerOrder(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	relay := f.addPeer(wiredClass)
+	station := f.addStation(cellularClass, relay)
+	f.settle()
+	var delayed []func()
+	var lowerPrefix uint64
+	isChainDelayed, isLowerDropped := true, false
+	relay.filterOutgoing = func(l *link.Link, message *link.Message) bool {
+		if isChainDelayed && message.Kind.Protocol() == wire.KindChain {
+			copied := *message
+			delayed = append(delayed, func() { l.Send(copied) })
+			return false
+		}
+		return !isLowerDropped || message.Key != lowerPrefix
+	}
+	f.rotateAt(relay)
+	lower := f.newAgedOrder(gateCommand, 0, "dose 1", 0)
+	lowerPrefix, isLowerDropped = lower.ID.Prefix(), true
+	f.publishAt(lower, relay)
+	f.Run(100 * time.Millisecond)
+	command := f.publishInTurn(relay, 0, "dose 2")[0]
+	isChainDelayed = false
+	for _, send := range delayed {
+		send()
+	}
+	f.requireDelivery(command, liveDeadline, station)
+	f.Run(time.Second)
+	f.requireActions(station)
+	f.publishAt(lower, station)
+	f.Run(time.Second)
+	f.requireActions(station, "dose 1", "dose 2")
 }

@@ -101,9 +101,18 @@ func (t *Tracker) endReorderingWindows(now time.Duration) {
 
 // addLowerOrders makes a command wait for the orders that l has named with it, unless its wait may have ended.
 func (t *Tracker) addLowerOrders(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64) {
+	if !t.IsHeaderKnown(commandPrefix) {
+		t.postponeName(now, l, commandPrefix, prefixes)
+	} else if awaited := t.awaitLowerOrders(now, l, commandPrefix, prefixes); len(awaited) > 0 {
+		t.config.FetchLowerOrders(now, l, commandPrefix, awaited)
+	}
+}
+
+// awaitLowerOrders is addLowerOrders for a known command. It returns the orders that must be fetched.
+func (t *Tracker) awaitLowerOrders(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64) []uint64 {
 	command := t.pending.byPrefix[commandPrefix]
 	if command == nil || !command.OneShot || !command.isOwn {
-		return
+		return nil
 	}
 	// The command also waits for the body of a known header, so that must not stay behind a backlog.
 	prefixes = slices.DeleteFunc(prefixes, func(prefix uint64) bool {
@@ -112,10 +121,10 @@ func (t *Tracker) addLowerOrders(now time.Duration, l *link.Link, commandPrefix 
 	})
 	state := t.links.Add(l)
 	if len(prefixes) == 0 || t.hasFalseName(now, state) {
-		return
+		return nil
 	} else if state.lowerCount >= maxLinkLowerCount {
 		t.extendReorderingWindow(commandPrefix, now+lowerOrderLifetime)
-		return
+		return nil
 	}
 	if t.lowerOrders == nil {
 		t.lowerOrders = map[uint64][]lowerOrder{}
@@ -127,7 +136,7 @@ func (t *Tracker) addLowerOrders(now time.Duration, l *link.Link, commandPrefix 
 		}
 	}
 	t.wakeAt(now + lowerOrderLifetime)
-	t.config.FetchLowerOrders(now, l, commandPrefix, prefixes)
+	return prefixes
 }
 
 // IsLowerOrderMissing reports whether the author or a source of a command has named a lower order whose header is unknown,

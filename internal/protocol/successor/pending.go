@@ -69,6 +69,7 @@ func (t *Tracker) addHeader(now time.Duration, order *record.VerifiedOrder) {
 	header.mayHaveRun = entry.Generation == t.config.OrderSet.Chain().Generation() || t.config.IsFenceOpen(now)
 	if t.insertHeader(header); header.isOwn && header.OneShot {
 		t.beginReorderingWindow(now, header)
+		t.applyPostponedNames(now, header.ID.Prefix())
 		t.recordCommand(now, &header.Entry, order.Header().Predecessor)
 	}
 	t.hasNewHeader = true

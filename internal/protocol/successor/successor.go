@@ -74,6 +74,8 @@ type Tracker struct {
 	hasReleasedState bool
 	// lowerOrders is indexed by the ID prefix of a command.
 	lowerOrders map[uint64][]lowerOrder
+	// postponedNames has the lower orders of commands whose envelopes could not be verified yet, oldest first.
+	postponedNames []postponedName
 	// reorderingWindows has the end of each open one, by the same index.
 	reorderingWindows map[uint64]time.Duration
 	// gaps has the own commands whose signed predecessors are unknown.
@@ -158,6 +160,7 @@ func (t *Tracker) HandleTimer(now time.Duration) {
 		}
 	}
 	t.advanceDelayedOrders(now)
+	t.fetchPostponedNames(now)
 	t.expireLowerOrders(now)
 	t.closeGaps(now)
 	t.endReorderingWindows(now)

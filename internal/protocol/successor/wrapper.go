@@ -123,6 +123,9 @@ func (t *Tracker) handleSuperseded(now time.Duration, l *link.Link, body []byte)
 }
 
 func (t *Tracker) dispatchMessage(now time.Duration, l *link.Link, message deferredMessage) error {
+	if len(message.lowerOrders) > 0 { // Its names replace those of an earlier part of the envelope.
+		t.removePostponedName(l, message.getOrderPrefix())
+	}
 	err := t.config.Dispatch(now, l, message.kind, message.body)
 	if err == nil && len(message.lowerOrders) > 0 {
 		t.addLowerOrders(now, l, message.getOrderPrefix(), message.lowerOrders)

@@ -532,3 +532,21 @@ func FuzzJournal(f *testing.F) {
 		_, _ = New(0, Config{Journal: journal, Targets: d.targets})
 	})
 }
+
+func TestFenceThatIsDatedDuringTheWaitOfItsStartRepeatsNoSetpointAgain(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	d.publish("gate", "open")
+	d.requireActions("a", "open")
+	d.restore(nil)
+	fence := d.evidence.Fence
+	d.isTimeUnknown, d.evidence.Fence.Time = true, decision.Undated
+	d.open("a", Options{})
+	d.advance(time.Second)
+	d.requireActions("a", "open#2")
+	d.isTimeUnknown, d.evidence.Fence, d.evidence.IsStartAwaited = false, fence, true
+	d.advance(time.Second)
+	d.requireActions("a")
+	d.evidence.IsStartAwaited = false
+	d.advance(time.Second)
+	d.requireActions("a")
+}

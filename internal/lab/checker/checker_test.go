@@ -98,13 +98,13 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 		"correct":  {scenario.DiskKept, func(f *fixture) { f.RecordRestart(stationPeer, restart, func([32]byte) bool { return true }) }, Violations{}},
 		"forged":   {scenario.DiskKept, func(f *fixture) { f.deliver(7, 3, stationPeer) }, Violations{Invalid: 1}},
 		"tampered": {scenario.DiskKept, func(f *fixture) { f.RecordDelivery(stationPeer, restart, getID(0), getID(7)) }, Violations{Invalid: 1}},
-		"repeated": {scenario.DiskKept, func(f *fixture) { f.deliver(0, 61, stationPeer) }, Violations{Duplicate: 1}},
+		"repeated": {scenario.DiskKept, func(f *fixture) { f.deliver(0, 61, stationPeer) }, Violations{Duplicate: 1, Repeated: 1}},
 		"lost":     {scenario.DiskKept, func(f *fixture) { f.RecordRestart(stationPeer, restart, func([32]byte) bool { return false }) }, Violations{Lost: 1}},
 		"once more on an empty disk": {scenario.DiskEmpty, func(f *fixture) {
 			f.RecordRestart(stationPeer, restart, func([32]byte) bool { return false })
 			f.deliver(0, 61, stationPeer)
 		}, Violations{}},
-		"twice more on an old disk": {scenario.DiskOld, func(f *fixture) { f.deliver(0, 61, stationPeer, stationPeer) }, Violations{Duplicate: 1}},
+		"twice more on an old disk": {scenario.DiskOld, func(f *fixture) { f.deliver(0, 61, stationPeer, stationPeer) }, Violations{Duplicate: 1, Repeated: 1}},
 	} {
 		f := newFixture(t, nil, newPublish(1, 100), newStop(50, "station"), newStart(60, "station", test.disk))
 		f.deliverUpstream()

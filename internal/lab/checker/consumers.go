@@ -30,10 +30,13 @@ const (
 	SkipInterrupted
 )
 
+// SkipWithoutEffect is a flag of a SkipReason. It means that the receipt also says that the order has never run at the peer.
+const SkipWithoutEffect SkipReason = 0x80
+
 // String returns the name of r in lower case.
 func (r SkipReason) String() string {
 	names := []string{"unreported", "superseded", "expired", "overtaken", "overtaken while held", "fenced", "interrupted"}
-	return names[min(int(r), len(names)-1)]
+	return names[min(int(r&^SkipWithoutEffect), len(names)-1)]
 }
 
 type handout struct {
@@ -45,6 +48,8 @@ type skip struct {
 	at         time.Duration
 	orderIndex int32
 	reason     SkipReason
+	// isCertain stands for SkipWithoutEffect.
+	isCertain bool
 }
 
 // RecordHeader records that a peer verified the header of an order.
@@ -65,7 +70,7 @@ func (c *Checker) RecordHandout(peerIndex int, got Handout) {
 // for each disk counts, and none if the consumer gets that order on that disk.
 func (c *Checker) RecordSkip(peerIndex int, at time.Duration, id [32]byte, reason SkipReason) {
 	if orderIndex, found := c.indexByID[id]; found {
-		c.peers[peerIndex].skips = append(c.peers[peerIndex].skips, skip{at, orderIndex, reason})
+		c.peers[peerIndex].skips = append(c.peers[peerIndex].skips, skip{at, orderIndex, reason &^ SkipWithoutEffect, reason&SkipWithoutEffect != 0})
 	}
 }
 

@@ -46,6 +46,8 @@ func (f *fixture) recordSteps(steps ...step) {
 			f.handOut(s.orderIndex, s.seconds, stationPeer)
 		case "delivery":
 			f.deliver(s.orderIndex, s.seconds, stationPeer)
+		case "late at the relay":
+			f.peers[relayPeer].deliveries[s.orderIndex].at = at
 		case "interruption":
 			f.RecordInterruption(stationPeer, at)
 		default:
@@ -83,20 +85,26 @@ func TestCheckerFindsEachConsumerViolation(t *testing.T) {
 		expected                  Violations
 		missedCount, outsideCount int
 	}{
-		"in order":                 {disk: kept, before: inOrder},
-		"superseded order skipped": {disk: kept, before: []step{{4, "delivery", closeOrder}, {5, "log", openOrder}}},
-		"current order withheld":   {disk: kept, before: []step{{4, "delivery", openOrder}, {5, "log", closeOrder}}, expected: Violations{Skipped: 1}, missedCount: 1},
-		"late handout":             {disk: kept, before: []step{{4, "delivery", openOrder}, {5, "log", closeOrder}, {33, "handout", closeOrder}}, missedCount: 1},
-		"reverted":                 {disk: kept, before: []step{{4, "delivery", closeOrder}, {5, "delivery", openOrder}}, expected: Violations{Reverted: 1, Stale: 1}},
-		"stale after a header":     {disk: kept, before: append([]step{{3, "header", closeOrder}}, inOrder...), expected: Violations{Stale: 1}},
-		"header before a restart":  {disk: kept, after: append([]step{{49, "header", closeOrder}}, replayed[:2]...), expected: Violations{Stale: 1}, missedCount: 2},
-		"header too late to save":  {disk: kept, after: append([]step{{49.9, "header", closeOrder}}, replayed[:2]...), missedCount: 2},
-		"setpoint again":           {disk: kept, before: inOrder, after: []step{{61, "handout", closeOrder}}},
-		"repeated":                 {disk: kept, before: inOrder, after: []step{{61, "handout", earlyCommand}}, expected: Violations{Repeated: 1}},
-		"repeated without witness": {disk: kept, before: inOrder, after: []step{{61, "handout", earlyCommand}}, isWitnessLate: true, expected: Violations{Repeated: 1}},
-		"recovered":                {disk: empty, before: inOrder, after: recovered},
-		"replayed after a wipe":    {disk: empty, before: inOrder, after: replayed, expected: Violations{Reverted: 1, Repeated: 1}},
-		"outside the assumption":   {disk: empty, before: inOrder, after: replayed, isWitnessLate: true, outsideCount: 2},
+		"in order":                    {disk: kept, before: inOrder},
+		"superseded order skipped":    {disk: kept, before: []step{{4, "delivery", closeOrder}, {5, "log", openOrder}}},
+		"current order withheld":      {disk: kept, before: []step{{4, "delivery", openOrder}, {5, "log", closeOrder}}, expected: Violations{Skipped: 1}, missedCount: 1},
+		"late handout":                {disk: kept, before: []step{{4, "delivery", openOrder}, {5, "log", closeOrder}, {33, "handout", closeOrder}}, missedCount: 1},
+		"reverted":                    {disk: kept, before: []step{{4, "delivery", closeOrder}, {5, "delivery", openOrder}}, expected: Violations{Reverted: 1, Stale: 1}},
+		"stale after a header":        {disk: kept, before: append([]step{{3, "header", closeOrder}}, inOrder...), expected: Violations{Stale: 1}},
+		"header before a restart":     {disk: kept, after: append([]step{{49, "header", closeOrder}}, replayed[:2]...), expected: Violations{Stale: 1}, missedCount: 2},
+		"header too late to save":     {disk: kept, after: append([]step{{49.9, "header", closeOrder}}, replayed[:2]...), missedCount: 2},
+		"setpoint again":              {disk: kept, before: inOrder, after: []step{{61, "handout", closeOrder}}, expected: Violations{Repeated: 1}},
+		"acknowledgement lost":        {disk: kept, before: []step{inOrder[0], {5, "log", closeOrder}, {48, "handout", closeOrder}}, after: []step{{61, "handout", closeOrder}}, missedCount: 1},
+		"setpoint twice after a wipe": {disk: empty, before: inOrder, after: append(recovered, step{64, "handout", closeOrder}), expected: Violations{Repeated: 1}},
+		"repeated":                    {disk: kept, before: inOrder, after: []step{{61, "handout", earlyCommand}}, expected: Violations{Repeated: 1}},
+		"repeated without witness":    {disk: kept, before: inOrder, after: []step{{61, "handout", earlyCommand}}, isWitnessLate: true, expected: Violations{Repeated: 1}},
+		"recovered":                   {disk: empty, before: inOrder, after: recovered},
+		"replayed after a wipe":       {disk: empty, before: inOrder, after: replayed, expected: Violations{Reverted: 1, Repeated: 1}},
+		"outside the assumption":      {disk: empty, before: inOrder, after: replayed, isWitnessLate: true, expected: Violations{Repeated: 1}, outsideCount: 1},
+		"reverted after the higher order has arrived": {
+			disk: empty, before: inOrder, after: []step{{61, "log", closeOrder}, {62, "delivery", openOrder}, {62, "handout", closeOrder}, recovered[2]},
+			isWitnessLate: true, expected: Violations{Reverted: 1, Stale: 1},
+		},
 		"silent skip": {
 			disk: empty, before: inOrder, after: []step{recovered[0], recovered[1], {63, "unreported", earlyCommand}}, expected: Violations{Skipped: 1}, missedCount: 1,
 		},
@@ -256,7 +264,8 @@ func TestCheckerJudgesTheSequenceOfASubject(t *testing.T) {
 		"superseded command":       {"cs", []step{{4, "delivery", 1}, {5, "superseded", 0}}, expectation{}},
 		"superseded by a command":  {"sc", []step{{4, "delivery", 1}, {5, "superseded", 0}}, wrongSkip},
 		"superseded too early":     {"ss", []step{{1.5, "superseded", 0}, {4, "delivery", 1}}, expectation{violations: Violations{Skipped: 1}}},
-		"overtaken, not named":     {"sc", []step{{4, "delivery", 1}, {5, "overtaken", 0}}, overtaken},
+		"overtaken, not named":     {"sc", []step{{3, "late at the relay", 0}, {4, "delivery", 1}, {5, "overtaken", 0}}, overtaken},
+		"name ignored":             {"sc", []step{{4, "delivery", 1}, {5, "overtaken", 0}}, wrongSkip},
 		"overtaken silently":       {"sc", []step{{4, "delivery", 1}, {5, "unreported", 0}}, wrongSkip},
 		"overtaken, no receipt":    {"sc", []step{{4, "delivery", 1}, {5, "log", 0}}, wrongSkip},
 		"overtaken by nothing":     {"sc", []step{{4, "overtaken", 0}, {5, "delivery", 1}}, wrongSkip},
@@ -274,7 +283,8 @@ func TestCheckerJudgesTheSequenceOfASubject(t *testing.T) {
 			expectation{Violations{Skipped: 1}, Outcomes{Interrupted: 1}, 1},
 		},
 		"overtaken by an interrupted command": {
-			"sc", []step{{4, "interruption", 0}, {5, "interrupted", 1}, {6, "overtaken", 0}}, expectation{outcomes: Outcomes{Interrupted: 1, Overtaken: 1}},
+			"sc", []step{{3, "late at the relay", 0}, {4, "interruption", 0}, {5, "interrupted", 1}, {6, "overtaken", 0}},
+			expectation{outcomes: Outcomes{Interrupted: 1, Overtaken: 1}},
 		},
 	} {
 		f := newSubjectFixture(t, test.kinds)
@@ -414,5 +424,30 @@ func TestLaterStartDatesTheFenceOnlyIfTheFirstCouldNotKnowTheTime(t *testing.T) 
 		f.plan.Scenario.Groups[stationPeer].ClockSynchronized = &test.isSynchronized
 		f.recordSteps(step{101, "fenced", 0})
 		f.requireJudgement(fmt.Sprintf("%+v", test), test.expected)
+	}
+}
+
+// The entry peer and the relay have the lower order at lowerSeconds. The command is published at 20 s.
+func TestCommandWaitsForALowerOrderThatEverySourceHeld(t *testing.T) {
+	for _, test := range []struct {
+		lowerSeconds, handoutSeconds float64
+		expected                     expectation
+	}{{2, 21, wrongSkip}, {2, 31, overtaken}, {20.5, 21, overtaken}} {
+		f := newFixture(t, nil, newPublish(1, 100), newPublish(20, 100))
+		f.plan.Orders[1].Subject, f.plan.Orders[1].IsOneShot = f.plan.Orders[0].Subject, true
+		f.deliver(0, 1, entryPeer)
+		f.deliver(0, test.lowerSeconds, relayPeer)
+		f.deliver(1, max(20, test.lowerSeconds), entryPeer, relayPeer)
+		f.recordSteps(step{21, "log", 1}, step{test.handoutSeconds, "handout", 1}, step{max(test.handoutSeconds, 30), "overtaken", 0})
+		f.requireJudgement(fmt.Sprintf("%+v", test), test.expected)
+	}
+}
+
+func TestReceiptMayNotDenyAHandoutOfAnEarlierDisk(t *testing.T) {
+	for reason, expected := range map[SkipReason]Violations{SkipFenced: {}, SkipFenced | SkipWithoutEffect: {Skipped: 1}} {
+		f := newSubjectFixture(t, "c", newStop(10, "station"), newStart(60, "station", scenario.DiskEmpty))
+		f.recordSteps(step{4, "delivery", 0}, step{61, "log", 0})
+		f.RecordSkip(stationPeer, 62*time.Second, getID(0), reason)
+		f.requireJudgement(fmt.Sprintf("reason %#x", uint8(reason)), expectation{violations: expected, outcomes: Outcomes{Fenced: 1}})
 	}
 }

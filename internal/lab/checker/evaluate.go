@@ -31,7 +31,7 @@ type Result struct {
 	Violations Violations
 	// ViolationExamples describes the first violations.
 	ViolationExamples []string
-	// OutsideAssumptionCount counts the repeated and reverted orders that too few witnesses held when a disk was replaced.
+	// OutsideAssumptionCount counts the orders that ran below one which too few witnesses held when a disk was replaced.
 	OutsideAssumptionCount int
 	// Misses holds the missed pairs of all groups, by kind.
 	Misses [MissKindCount]Misses

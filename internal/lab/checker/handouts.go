@@ -13,44 +13,92 @@ const (
 	headerSyncCount = 6
 )
 
-// earlierFinder returns the one of candidates that the consumer got earlier, and that the peer had to remember.
-type earlierFinder func(candidates ...int32) (int32, bool)
+// acknowledgementTimeout is the time in which the consumer's acknowledgement of a handout is on disk, unless its process is stopped.
+const acknowledgementTimeout = 5 * time.Second
 
-// checkHandouts counts the orders that a peer's consumer should not have got.
+// earlierHandout is the latest handout of an order.
+type earlierHandout struct {
+	diskIndex int
+	at        time.Duration
+}
+
+// handoutHistory has the handouts at one peer so far.
+type handoutHistory struct {
+	// historyCount is the number of the oldest orders that the consumer got before the run.
+	historyCount int
+	latest       map[int32]earlierHandout
+}
+
+func (h *handoutHistory) findHandout(orderIndex int32) (earlier earlierHandout, isFound bool) {
+	if earlier, isFound = h.latest[orderIndex]; !isFound {
+		return earlierHandout{at: -scenario.Forever}, int(orderIndex) < h.historyCount
+	}
+	return earlier, true
+}
+
+// checkHandouts counts the orders that a peer's consumer should not have got, and those that a receipt denies.
 func (e *evaluator) checkHandouts(peerIndex int) {
 	disks := e.listDisks(peerIndex)
-	// diskIndexes holds the index of the last disk on which the consumer got each order.
-	diskIndexes := map[int32]int{}
+	history := &handoutHistory{disks[0].historyCount, map[int32]earlierHandout{}}
 	for diskIndex, disk := range disks {
-		findEarlier := func(candidates ...int32) (int32, bool) {
-			isOutside := false
-			for _, candidate := range candidates {
-				earlierDisk, found := diskIndexes[candidate]
-				if !found && int(candidate) >= disks[0].historyCount {
-					continue
-				}
-				if earlierDisk == diskIndex || e.isWithinAssumption(peerIndex, int(candidate), disk.Start) {
-					return candidate, true
-				}
-				isOutside = true
-			}
-			e.result.OutsideAssumptionCount += countTrue(isOutside)
-			return 0, false
-		}
 		for _, got := range e.peers[peerIndex].handouts {
 			if disk.contains(got.at) {
-				e.checkHandout(peerIndex, disk, got, findEarlier)
-				diskIndexes[got.orderIndex] = diskIndex
+				e.checkReversal(peerIndex, diskIndex, disk, got, history)
+				e.checkRepetition(peerIndex, diskIndex, got, history)
+				e.checkHandout(peerIndex, disk, got)
+				history.latest[got.orderIndex] = earlierHandout{diskIndex, got.at}
 			}
+		}
+	}
+	for _, skipped := range e.peers[peerIndex].skips {
+		if _, isFound := history.findHandout(skipped.orderIndex); isFound && skipped.isCertain && (int(skipped.orderIndex) < history.historyCount ||
+			slices.ContainsFunc(e.peers[peerIndex].handouts, func(got handout) bool { return got.orderIndex == skipped.orderIndex && got.at < skipped.at })) {
+			e.found.add(&e.found.Skipped, "skipped: a receipt of peer %d denies at %v that it got order %d", peerIndex, skipped.at, skipped.orderIndex)
 		}
 	}
 }
 
-func (e *evaluator) checkHandout(peerIndex int, disk diskPeriod, got handout, findEarlier earlierFinder) {
-	order, found := &e.plan.Orders[got.orderIndex], &e.found
-	if higher, exists := findEarlier(e.higherOrders[got.orderIndex]...); exists {
-		found.add(&found.Reverted, "reverted: peer %d got order %d at %v, after the higher order %d", peerIndex, got.orderIndex, got.at, higher)
+// checkReversal excuses a handout only below orders of an earlier disk that the witnesses lacked, and that have not arrived since.
+func (e *evaluator) checkReversal(peerIndex, diskIndex int, disk diskPeriod, got handout, history *handoutHistory) {
+	isOutside := false
+	for _, higher := range e.higherOrders[got.orderIndex] {
+		earlier, isFound := history.findHandout(higher)
+		if !isFound {
+			continue
+		}
+		if earlier.diskIndex == diskIndex || e.isWithinAssumption(peerIndex, int(higher), disk.Start) || e.wasHeld(peerIndex, int(higher), got.requestedAt-1) {
+			e.found.add(&e.found.Reverted, "reverted: peer %d got order %d at %v, after the higher order %d", peerIndex, got.orderIndex, got.at, higher)
+			return
+		}
+		isOutside = true
 	}
+	e.result.OutsideAssumptionCount += countTrue(isOutside)
+}
+
+// checkRepetition excuses no command, since the fence covers those by their issue time. It excuses a setpoint once on each disk,
+// and after each end of a process that can have lost its acknowledgement.
+func (e *evaluator) checkRepetition(peerIndex, diskIndex int, got handout, history *handoutHistory) {
+	earlier, isFound := history.findHandout(got.orderIndex)
+	switch {
+	case !isFound:
+	case e.plan.Orders[got.orderIndex].IsOneShot:
+		e.found.add(&e.found.Repeated, "repeated: peer %d got command %d again at %v", peerIndex, got.orderIndex, got.at)
+	case earlier.diskIndex == diskIndex && !e.mayLoseAcknowledgement(peerIndex, earlier.at, got.at):
+		e.found.add(&e.found.Repeated, "repeated: peer %d got setpoint %d again at %v, on the same disk", peerIndex, got.orderIndex, got.at)
+	}
+}
+
+// mayLoseAcknowledgement reports whether a process ended before end, without having run for acknowledgementTimeout from handedAt on.
+func (e *evaluator) mayLoseAcknowledgement(peerIndex int, handedAt, end time.Duration) bool {
+	peer := &e.plan.Peers[peerIndex]
+	timeout := acknowledgementTimeout + headerSyncCount*scenario.ConvertMilliseconds(e.plan.GetGroup(peerIndex).FsyncMilliseconds)
+	next, _ := slices.BinarySearch(peer.Exits, handedAt)
+	return handedAt != -scenario.Forever && next < len(peer.Exits) && peer.Exits[next] <= end &&
+		findPeriodStart(peer.Running, handedAt, timeout) > peer.Exits[next]-timeout
+}
+
+func (e *evaluator) checkHandout(peerIndex int, disk diskPeriod, got handout) {
+	order, found := &e.plan.Orders[got.orderIndex], &e.found
 	for _, successor := range e.successors[got.orderIndex] {
 		if e.wasHeaderKnown(peerIndex, disk, int(successor), got.requestedAt) && !e.isOmittedBy(int(successor), got.requestedAt) {
 			found.add(&found.Stale, "stale: peer %d got order %d at %v, after the header of its successor %d",
@@ -63,12 +111,6 @@ func (e *evaluator) checkHandout(peerIndex int, disk diskPeriod, got handout, fi
 	}
 	if got.at > order.GetExpiry() {
 		found.add(&found.Expired, "expired: peer %d got order %d at %v, which expired at %v", peerIndex, got.orderIndex, got.at, order.GetExpiry())
-	}
-	if !order.IsOneShot {
-		return
-	}
-	if _, exists := findEarlier(got.orderIndex); exists {
-		found.add(&found.Repeated, "repeated: peer %d got command %d again at %v", peerIndex, got.orderIndex, got.at)
 	}
 }
 

@@ -93,11 +93,12 @@ func (e *evaluator) findFenceStart(peerIndex int, disk diskPeriod) time.Duration
 func (e *evaluator) isRightlyOvertaken(peerIndex int, disk diskPeriod, orderIndex int) bool {
 	p := &e.progress[orderIndex]
 	var command *progress
+	commandIndex := 0
 	waitStart := scenario.Forever // A command that has waited enough releases those below it.
 	for _, index := range e.higherCommands[orderIndex] {
 		higher := &e.progress[index]
 		if waitStart = min(waitStart, higher.loggedAt); higher.selectedAt <= p.skippedAt && (command == nil || higher.selectedAt < command.selectedAt) {
-			command = higher
+			command, commandIndex = higher, int(index)
 		}
 	}
 	if command == nil {
@@ -106,7 +107,10 @@ func (e *evaluator) isRightlyOvertaken(peerIndex int, disk diskPeriod, orderInde
 	// The wait begins before the command's sync, which may follow another.
 	syncTime := scenario.ConvertMilliseconds(e.plan.GetGroup(peerIndex).FsyncMilliseconds)
 	waitEnd := min(waitStart, command.selectedAt) + lowerOrderTimeout - 2*syncTime
-	if p.loggedAt > waitEnd || p.loggedAt >= command.selectedAt && !e.wasHeaderKnown(peerIndex, disk, orderIndex, command.selectedAt) {
+	if p.loggedAt >= command.selectedAt && !e.wasHeaderKnown(peerIndex, disk, orderIndex, command.selectedAt) {
+		return command.selectedAt >= waitEnd-syncMargin || !e.isNamedByEverySource(peerIndex, orderIndex, commandIndex, command)
+	}
+	if p.loggedAt > waitEnd {
 		return true
 	}
 	// No command waits longer for an order from before the start that lacks its evidence. A receipt is read only after a while.
@@ -116,6 +120,29 @@ func (e *evaluator) isRightlyOvertaken(peerIndex int, disk diskPeriod, orderInde
 	wasHeld := p.skipReason == SkipOvertakenWhileHeld || p.loggedAt > waitEnd-syncMargin
 	p.isOvertakenWhileHeld = isBeforeStart && wasHeld && command.selectedAt >= waitEnd-syncMargin
 	return p.isOvertakenWhileHeld
+}
+
+// isNamedByEverySource reports whether each other peer that had a command before its selection at peerIndex was honest, and had
+// held the lower order, as one of the three highest below it, since the command's publication.
+func (e *evaluator) isNamedByEverySource(peerIndex, orderIndex, commandIndex int, command *progress) bool {
+	const maxNamedCount = 3
+	publishedAt, entry := e.plan.Orders[commandIndex].At, &e.Checker.orders[commandIndex]
+	if slices.Index(e.higherOrders[orderIndex], int32(commandIndex)) >= maxNamedCount || e.isRefusable(orderIndex) ||
+		entry.entry.peerIndex == peerIndex || entry.lastEntry.peerIndex == peerIndex ||
+		!e.plan.Peers[peerIndex].Running.Covers(scenario.Interval{Start: command.loggedAt - syncMargin, End: command.selectedAt}) {
+		return false
+	}
+	isOfCommand := func(d delivery) bool { return int(d.orderIndex) == commandIndex && d.at <= command.selectedAt }
+	for sourceIndex := range e.peers {
+		source := &e.peers[sourceIndex]
+		isSource := sourceIndex == entry.entry.peerIndex || sourceIndex == entry.lastEntry.peerIndex ||
+			slices.ContainsFunc(source.headers, isOfCommand) || slices.ContainsFunc(source.deliveries, isOfCommand)
+		if !e.isObserved(sourceIndex) || sourceIndex != peerIndex && isSource &&
+			(!e.wasHeld(sourceIndex, orderIndex, publishedAt-1) || !e.wasHeld(sourceIndex, orderIndex, command.selectedAt)) {
+			return false
+		}
+	}
+	return true
 }
 
 // checkSkip counts an order that the consumer did not get: as a right skip if it was reported, or else as a violation.

@@ -19,8 +19,8 @@ type Violations struct {
 	Duplicate int `json:"duplicate"`
 	// Lost counts delivered orders that the same disk lacks after a restart.
 	Lost int `json:"lost"`
-	// Reverted counts orders that the consumer got after a higher one, on any disk. Like Repeated, it counts as
-	// outside_assumption instead if most witnesses lacked the order when the new log began, or a seal omitted it.
+	// Reverted counts orders that the consumer got after a higher one, on any disk. It counts as outside_assumption
+	// instead if most witnesses lacked that one when the new log began, and it has not arrived since.
 	Reverted int `json:"reverted"`
 	// Stale counts orders that the consumer got although the peer had verified a successor's header.
 	// A crash within 250 ms and six syncs excuses that.
@@ -29,10 +29,11 @@ type Violations struct {
 	Expired int `json:"expired"`
 	// Misdirected counts orders for other peers that the consumer got.
 	Misdirected int `json:"misdirected"`
-	// Repeated counts commands that the consumer got twice, on any disk.
+	// Repeated counts commands that the consumer got twice, on any disk, and setpoints that it got twice on one disk,
+	// unless a process ended within 5 s and six syncs of the first handout.
 	Repeated int `json:"repeated"`
 	// Skipped counts orders that the consumer skipped wrongly or without a reason in the receipt,
-	// or still lacks 5 minutes after the deadline.
+	// or still lacks 5 minutes after the deadline, and receipts that deny a handout.
 	Skipped int `json:"skipped"`
 	// RelayedForgery counts records that an honest peer sent and the true administrators did not sign.
 	RelayedForgery int `json:"relayed_forgery"`

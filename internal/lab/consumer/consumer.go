@@ -169,8 +169,9 @@ var skipReasons = map[actuator.Reason]checker.SkipReason{
 // reportSkip returns false while the receipt says that the consumer may still get the order.
 func (c *Consumer) reportSkip(now time.Duration, id record.OrderID) bool {
 	state, reason := c.core.Actuators().GetReceipt(now, id)
-	if state == survey.StateUncertain { // The checker asks why the order will not run, whether or not it has.
-		state = survey.StateSkipped
+	certainty := checker.SkipWithoutEffect
+	if state == survey.StateUncertain {
+		state, certainty = survey.StateSkipped, 0
 		reason, _ = survey.SplitReason(reason)
 	}
 	switch {
@@ -184,9 +185,9 @@ func (c *Consumer) reportSkip(now time.Duration, id record.OrderID) bool {
 		c.observer.HandleHold(id, reason)
 		return false
 	case state == survey.StateSkipped && reason == string(actuator.ReasonOvertaken) && c.awaitsWitnesses[id]:
-		c.observer.HandleSkip(id, checker.SkipOvertakenWhileHeld)
+		c.observer.HandleSkip(id, checker.SkipOvertakenWhileHeld|certainty)
 	case state == survey.StateSkipped:
-		c.observer.HandleSkip(id, skipReasons[actuator.Reason(reason)])
+		c.observer.HandleSkip(id, skipReasons[actuator.Reason(reason)]|certainty)
 	case state == survey.StateFailed && strings.HasSuffix(reason, string(actuator.ReasonInterrupted)):
 		c.observer.HandleSkip(id, checker.SkipInterrupted)
 	default:

@@ -115,7 +115,7 @@ func (r *Report) listRemarks() []string {
 		lines = append(lines, "consumers: "+r.Describe())
 	}
 	if r.OutsideAssumption > 0 {
-		lines = append(lines, fmt.Sprintf("outside the assumption of recovery: %d repeated or reverted orders that too few witnesses held", r.OutsideAssumption))
+		lines = append(lines, fmt.Sprintf("outside the assumption of recovery: %d orders ran below one that too few witnesses held", r.OutsideAssumption))
 	}
 	for index := range r.Groups {
 		if g := &r.Groups[index]; g.RefusedSuperseded+g.ForkAlarmCount+g.MisledCount+g.StaleCount > 0 {

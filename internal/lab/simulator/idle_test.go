@@ -63,7 +63,7 @@ func TestIdleNarrowbandPeersAmongCensorsStayWithinTheirBudget(t *testing.T) {
 	if monthlyBytes := measureNarrowbandBytes(t, 0, 32); monthlyBytes > 40e6 {
 		violation = fmt.Errorf("nb_iot uses %d bytes a month, limit 40 MB", monthlyBytes)
 	}
-	knownbug.AllowFailure(t, "N25", violation)
+	knownbug.ExpectFailure(t, "N25", violation)
 }
 
 func measureNarrowbandBytes(t *testing.T, seed int64, censorCount int) int64 {

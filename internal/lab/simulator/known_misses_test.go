@@ -14,6 +14,9 @@ var (
 	uhfLink        = scenario.Link{UpKbit: 9.6, DownKbit: 9.6, DelayMilliseconds: 150, JitterMilliseconds: 300, QueueMilliseconds: 4000, MTU: 576}
 )
 
+// These match the description of missed deadlines that are all on slow links, or all on fast ones.
+const onlySlowLinks, onlyFastLinks = `\((?:(?:small|large|catch_up)\w*=\d+ )+slow_link=\d+\)`, `\((?:(?:small|large|catch_up)\w*=\d+ )+fast_link=\d+\)`
+
 // buildStationFleet returns 8 wired peers, of which 3 are witnesses, and stationCount peers on stationLink.
 func buildStationFleet(stationCount int, stationLink scenario.Link, events ...scenario.Event) *scenario.Scenario {
 	description := buildFleet(8, stationCount, events...)
@@ -41,6 +44,18 @@ func findMiss(t *testing.T, description *scenario.Scenario, seedCount int64) err
 	if testing.Short() {
 		seedCount = 1
 	}
+	return findMissInSeeds(t, description, seedCount)
+}
+
+// findFrequentMiss is findMiss for a bug that shows on a third of the seeds or more, and so on one of 30 after any change.
+// The description of the miss must match pattern.
+func findFrequentMiss(t *testing.T, description *scenario.Scenario, pattern string) error {
+	t.Helper()
+	return knownbug.MatchViolation(t, pattern, findMissInSeeds(t, description, 30))
+}
+
+func findMissInSeeds(t *testing.T, description *scenario.Scenario, seedCount int64) error {
+	t.Helper()
 	for description.Seed = range seedCount {
 		result := finishRun(t, newSimulation(t, description, Options{WorkerCount: 1}))
 		if result.Violations != (checker.Violations{}) {
@@ -58,13 +73,13 @@ func TestFewHubsServeEveryStationInTime(t *testing.T) {
 	t.Parallel()
 	description := buildFleet(3, 60, newBurst(0, 4, 65536))
 	description.WarmupSeconds, description.Groups[0].Link.UpKbit, description.Groups[1].NATSymmetric = 120, 2000, true
-	knownbug.ExpectFailure(t, "K47", findMiss(t, description, 4))
+	knownbug.ExpectFailure(t, "K47", findFrequentMiss(t, description, `\(large=\d+ fast_link=\d+\)`))
 }
 
 func TestSlowStationMeetsDeadlinesJustAfterARestart(t *testing.T) {
 	t.Parallel()
 	events := append(newRestart(0, 40, scenario.StopKill, scenario.DiskKept), newBurst(20, 40, 128, 128, 512, 4096))
-	knownbug.AllowFailure(t, "K50", findMiss(t, buildStationFleet(20, narrowbandLink, events...), 4))
+	knownbug.ExpectFailure(t, "K50", findFrequentMiss(t, buildStationFleet(20, narrowbandLink, events...), onlySlowLinks))
 }
 
 // Of the 10 honest hubs, 7 lose power. The stations stay up.
@@ -76,7 +91,7 @@ func TestNarrowbandStationMeetsDeadlinesAfterAPowerLossOfHubs(t *testing.T) {
 	description.Groups[0].Count, description.Groups[0].SeedCount, description.Groups[1].Metered = 9, 8, true
 	description.Groups = append(description.Groups, scenario.NewGroup("control_room", 1, description.Groups[0].Link))
 	addHostileHubs(description, 8, scenario.BehaviorDrop, scenario.BehaviorCensor)
-	knownbug.AllowFailure(t, "R133", findMiss(t, description, 6))
+	knownbug.ExpectFailure(t, "R133", findFrequentMiss(t, description, onlySlowLinks))
 }
 
 // buildSlowPublisherFleet returns a fleet whose 6 UHF peers miss 20 orders, restart, and publish 4 KiB each.
@@ -115,14 +130,14 @@ func TestSlowStationMeetsDeadlinesBesideHostileNeighbors(t *testing.T) {
 	description := buildStationFleet(30, uhfLink, newBurst(0, 50, 128, 128, 128, 128, 512, 512, 4096))
 	addHostileHubs(description, 4, scenario.BehaviorLie, scenario.BehaviorStall)
 	description.Loss.MeanBurstPackets = 4
-	knownbug.AllowFailure(t, "K53", findMiss(t, description, 4))
+	knownbug.ExpectFailure(t, "K53", findFrequentMiss(t, description, onlySlowLinks))
 }
 
 func TestBodiesInABurstReachNarrowbandStationsInTime(t *testing.T) {
 	t.Parallel()
 	description := buildStationFleet(40, narrowbandLink, newBurst(0, 50, 128, 128, 128, 128, 128, 128, 128, 512, 512, 4096, 4096, 16384))
 	description.Loss.MeanBurstPackets = 3
-	knownbug.AllowFailure(t, "K53", findMiss(t, description, 4))
+	knownbug.ExpectFailure(t, "K53", findFrequentMiss(t, description, onlySlowLinks))
 }
 
 // No protocol can pass: 65,536 bytes take 55 s at 9.6 kbit/s. The extended deadline must hold.
@@ -147,7 +162,7 @@ func buildFadingRelayFleet() *scenario.Scenario {
 
 func TestPublicRelayMeetsDeadlinesAfterAFade(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "K56", findMiss(t, buildFadingRelayFleet(), 4))
+	knownbug.ExpectFailure(t, "K56", findFrequentMiss(t, buildFadingRelayFleet(), onlySlowLinks))
 }
 
 func TestFadeIntoADeepBufferJustAfterAStartDelaysNoOrder(t *testing.T) {
@@ -214,5 +229,5 @@ func TestSaturatedProcessorsDelayNoOrder(t *testing.T) {
 	events := append(newRestart(0, 60, scenario.StopKill, scenario.DiskKept), newBurst(0, 75, 128, 128, 128, 512, 4096, 16384))
 	description := buildStationFleet(20, scenario.NewLink(2000, 8000, 35), events...)
 	description.Groups[0].VerifyMilliseconds, description.Groups[1].VerifyMilliseconds = 100, 100
-	knownbug.AllowFailure(t, "K63", findMiss(t, description, 2))
+	knownbug.ExpectFailure(t, "K63", findFrequentMiss(t, description, onlyFastLinks))
 }

@@ -51,5 +51,5 @@ func TestSurveyDuringABurstConfirmsEveryRadioStation(t *testing.T) {
 	if len(report.Hidden) > 0 {
 		t.Errorf("the peers %v are wrongly confirmed", report.Hidden)
 	}
-	knownbug.AllowFailure(t, "R360", report.Check())
+	knownbug.AllowFailure(t, "R360", knownbug.MatchViolation(t, `, 0 peers are wrongly confirmed and \d+ wrongly unconfirmed`, report.Check()))
 }

@@ -419,7 +419,7 @@ func TestNewNetworkWithDeadAddressActsOnItsFirstCommand(t *testing.T) {
 		}
 		f.requireEndOfRecovery(liveDeadline, peers[:2]...)
 	}
-	knownbug.AllowFailure(t, "K75", violation)
+	knownbug.ExpectFailure(t, "K75", violation)
 }
 
 // These are the peers of the getting-started page, none of whose clocks is synchronized.

@@ -110,7 +110,7 @@ func publishBeforeRestart(f *testFleet, publisher *testPeer, relays []*testPeer,
 func TestRelayThatDiscardsPiecesDoesNotDelayASlowPublisher(t *testing.T) {
 	t.Parallel()
 	var violation error
-	for seed := uint64(0); seed < 10 && violation == nil; seed++ {
+	for seed := uint64(0); seed < 100 && violation == nil; seed++ {
 		f, publisher, relays := newBackloggedPublisher(t, seed)
 		order := publishBeforeRestart(f, publisher, relays, 32<<10, 0)
 		connectedAt := f.Now()
@@ -118,7 +118,7 @@ func TestRelayThatDiscardsPiecesDoesNotDelayASlowPublisher(t *testing.T) {
 			violation = fmt.Errorf("seed %d: the order took %v, expected at most %v", seed, f.Now()-connectedAt, liveDeadline)
 		}
 	}
-	knownbug.AllowFailure(t, "K67", violation)
+	knownbug.ExpectFailure(t, "K67", violation)
 }
 
 func TestBodyFromASlowLeafReachesItsRelaysInTime(t *testing.T) {

@@ -147,7 +147,7 @@ func TestSlowPeerSurvivesItsPusher(t *testing.T) {
 	if maxRatio > 1.5 {
 		violation = fmt.Errorf("envelopes and pieces had %.2f times the bytes of the orders, expected at most 1.5", maxRatio)
 	}
-	knownbug.AllowFailure(t, "K72", violation)
+	knownbug.ExpectFailure(t, "K72", violation)
 }
 
 // An announcement cannot be verified, so one of an order that does not exist makes an honest pusher seem to withhold it.
@@ -178,14 +178,14 @@ func TestOverstatedDownlinkDoesNotChurnPushers(t *testing.T) {
 	}
 }
 
-// About 1 seed in 20 fails.
+// About 1 seed in 6 fails.
 func TestOverstatedDownlinkOnFurtherSeeds(t *testing.T) {
 	t.Parallel()
 	var violation error
-	for seed := uint64(2); seed < 40 && violation == nil; seed++ {
+	for seed := uint64(2); seed < 100 && violation == nil; seed++ {
 		violation = checkOverstatedDownlink(t, seed)
 	}
-	knownbug.AllowFailure(t, "K68", violation)
+	knownbug.ExpectFailure(t, "K68", knownbug.MatchViolation(t, `body \d+ did not arrive within`, violation))
 }
 
 // checkOverstatedDownlink sends two bodies to a peer with half of its stated downlink.

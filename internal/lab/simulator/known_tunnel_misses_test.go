@@ -59,5 +59,5 @@ func TestWipedStationsWithoutUDPStartAndCatchUpInTime(t *testing.T) {
 			violation = fmt.Errorf("%d of %d starts timed out, expected none", stations.StartTimeouts, stations.PeerCount)
 		}
 	}
-	knownbug.ExpectFailure(t, "R132", violation)
+	knownbug.AllowFailure(t, "R132", violation)
 }

@@ -6,8 +6,8 @@
 
 **Cause.** The rules for a subscriber copied a part of the decision, without the holds.
 
-**Fix.** The subscriber makes the [one check of a handout](../one-check-of-a-handout.md), and keeps a held message. That alone still failed 1 of 4 runs: the start's wait ended before the catch-up had brought the cancellation. So a subscriber's order from before the start also waits for the catch-up.
+**Fix.** The subscriber makes the [one check of a handout](../one-check-of-a-handout.md), and keeps a held message. That alone still failed 1 of 4 runs: the start's wait ended before the catch-up had brought the cancellation. That is [B2320](B2320-start-ends-before-catch-up.md).
 
-**Test.** `TestExampleSubscriberKeepsQueuedOrdersWhileTheyAreHeld`, `TestCheckGivesTheDecisionOnAHandoutThatHasNotStarted` and `TestForwardedOrderFromBeforeAStartWaitsForTheCatchUp`.
+**Test.** `TestExampleSubscriberKeepsQueuedOrdersWhileTheyAreHeld`, `TestCheckGivesTheDecisionOnAHandoutThatHasNotStarted` and `TestForwardedOrderFromBeforeAStartIsHeldLikeAnyOther`.
 
 **Cost.** Such an order is up to 10 s later. Subscribers with the earlier rules keep the bug until they are changed.

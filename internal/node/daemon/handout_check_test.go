@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"testing"
-	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/record"
@@ -15,7 +14,7 @@ func (p *testPeer) checkHandout(epoch uint64, id string) client.HandoutCheck {
 	return check
 }
 
-func TestForwardedOrderFromBeforeAStartWaitsForTheCatchUp(t *testing.T) {
+func TestForwardedOrderFromBeforeAStartIsHeldLikeAnyOther(t *testing.T) {
 	t.Parallel()
 	witness := enrollPeer(t, 1)
 	witness.LossPercent = 0
@@ -33,16 +32,11 @@ func TestForwardedOrderFromBeforeAStartWaitsForTheCatchUp(t *testing.T) {
 	station.stop()
 	witness.stop()
 	epoch := station.start().consumers.List()[0].Epoch
-	// The bridge's own check shows the end of the start's wait.
-	for deadline := time.Now().Add(2 * liveDeadline); ; time.Sleep(10 * time.Millisecond) {
-		if check := station.checkHandout(epoch, delivery.ID); check.State == client.HandoutValid {
-			break
-		} else if check.State != client.HandoutHeld || time.Now().After(deadline) {
-			t.Fatalf("check %+v, expected a hold that ends", check)
-		}
-	}
 	if check := station.checkHandout(0, delivery.ID); check.State != client.HandoutHeld {
-		t.Errorf("check %+v before any catch-up, expected a hold", check)
+		t.Errorf("check %+v during the start's wait, expected a hold", check)
 	}
 	station.waitForStatus("the end of that hold", func(client.Status) bool { return station.checkHandout(0, delivery.ID).State == client.HandoutValid })
+	if check := station.checkHandout(epoch, delivery.ID); check.State != client.HandoutValid {
+		t.Errorf("check %+v of the bridge, expected the answer that its subscriber has got", check)
+	}
 }

@@ -9,9 +9,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 )
 
-// catchUpTimeout limits awaitsCatchUp. The catch-up fetches the station's newest orders first.
-const catchUpTimeout = 10 * time.Second
-
 // CheckHandout reports whether the consumer, or its subscriber, may act on the order orderID now.
 // number is client.Delivery.Handout. It and epoch are not checked if they are 0.
 func (c *Consumers) CheckHandout(name string, epoch uint64, orderID string, number uint32) (check client.HandoutCheck, err error) {
@@ -30,19 +27,10 @@ func (c *Consumers) CheckHandout(name string, epoch uint64, orderID string, numb
 			check = reader.checkHandout(&entry)
 		} else {
 			check, err = checkActuatorHandout(now, core, name, &entry, number)
-			if check.State == client.HandoutValid && epoch == 0 && c.awaitsCatchUp(now, core, &entry) {
-				check.State, check.Reason = client.HandoutHeld, client.HeldStart
-			}
 		}
 		finish(err)
 	})
 	return check, err
-}
-
-// awaitsCatchUp reports whether an order from before the start may have a successor that is still on its way. A subscriber's
-// message is acted on as soon as the start's wait ends, which would otherwise race with the catch-up.
-func (c *Consumers) awaitsCatchUp(now time.Duration, core *peer.Peer, entry *store.Entry) bool {
-	return entry.Sequence <= c.startSequence && now < core.GetEvidence(now).StartWaitEndedAt+catchUpTimeout && !core.IsCaughtUp(now)
 }
 
 func checkActuatorHandout(now time.Duration, core *peer.Peer, name string, entry *store.Entry, number uint32) (client.HandoutCheck, error) {

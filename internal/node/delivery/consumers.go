@@ -25,8 +25,6 @@ type Consumers struct {
 	ctx      context.Context
 	log      *Log
 	callCore func(use func(now time.Duration, core *peer.Peer))
-	// startSequence is the last entry of the log at the start.
-	startSequence uint64
 	// handouts counts the handouts that await the disk.
 	handouts sync.WaitGroup
 
@@ -43,7 +41,7 @@ var errClosed = errors.New("the daemon is shutting down")
 // NewConsumers returns the consumers of the core that callCore locks. journal is its peer.Config.Journal.
 func NewConsumers(ctx context.Context, log *Log, journal map[string][]byte, callCore func(func(time.Duration, *peer.Peer))) *Consumers {
 	c := &Consumers{
-		ctx: ctx, log: log, callCore: callCore, startSequence: log.store.LastSequence(), observers: loadObservers(log, journal),
+		ctx: ctx, log: log, callCore: callCore, observers: loadObservers(log, journal),
 		activities: map[string]*activity{}, deletedNames: map[string]bool{},
 	}
 	log.inspectCore(func(_ time.Duration, core Core) { core.Actuators().SetStopCheck(c.isStopped) })

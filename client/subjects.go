@@ -26,6 +26,8 @@ type SubjectStatus struct {
 	Rank string `json:"rank,omitempty"`
 	// Fence is Delivery.Fence.
 	Fence int64 `json:"fence"`
+	// ResultMissing means, with SubjectAcknowledged, that the setpoint was forwarded and has no result yet.
+	ResultMissing bool `json:"result_missing,omitempty"`
 	// HasPredecessor is true with SubjectVoid: the receiver may hold an earlier order.
 	HasPredecessor bool `json:"has_predecessor,omitempty"`
 	// Delivery is set only by Consumer.GetSubject, with SubjectAcknowledged. Its Attempt is at least 2.

@@ -223,11 +223,14 @@ type Delivery struct {
 	// Attempt is 1 if the consumer has certainly not seen this order before. A
 	// larger value means that an earlier attempt may have taken effect.
 	Attempt uint32 `json:"attempt"`
+	// WasUndelivered means that the order is a command whose earlier attempts were all acknowledged with
+	// Acknowledgement.Undelivered, so that none has taken effect despite Attempt.
+	WasUndelivered bool `json:"was_undelivered,omitempty"`
 	// Handout identifies this handout among those of the order. Unlike Attempt, it is not reused after ResultUnstarted.
 	// It is 0 in a SubjectStatus, and at a daemon that lacks the endpoint of HandoutCheck.
 	Handout uint32 `json:"handout,omitempty"`
 	// Fence is the time of the latest fence that covers the subject, in Unix milliseconds, or 0 if there was none.
-	// Only an order with a later Fence can have a Rank that is below that of an earlier delivery.
+	// Only an order with another Fence can have a Rank that is below that of an earlier delivery. The correction of a fast clock lowers it.
 	Fence int64 `json:"fence"`
 	// BlockedCount is the number of earlier attempts that were acknowledged with Acknowledgement.Blocked.
 	BlockedCount uint32 `json:"blocked_count,omitempty"`

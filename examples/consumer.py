@@ -87,6 +87,22 @@ def apply_order(data_directory: str, epoch: int, database: sqlite3.Connection, o
     return "applied"
 
 
+def run_attempt(data_directory: str, epoch: int, database: sqlite3.Connection, order: dict[str, Any]) -> dict[str, Any]:
+    """Return the fields of the result. A locked database or a full disk may recover."""
+    while True:
+        try:
+            return {"result": apply_order(data_directory, epoch, database, order)}
+        except ValueError as error:
+            return {"result": "failed", "reason": str(error), "undelivered": True}
+        except sqlite3.OperationalError as error:
+            database.rollback()
+            if not order["one_shot"] or order["attempt"] == 1:
+                return {"result": "failed", "reason": str(error), "undelivered": True, "retry": True}
+            # One failure tells the operator. A command that kept failing would yield to a higher one, and be lost.
+            print(f"waiting for the database: {error}", file=sys.stderr)
+            time.sleep(1)
+
+
 def run_consumer(data_directory: str, database_path: str) -> None:
     database = sqlite3.connect(database_path)
     database.execute("CREATE TABLE IF NOT EXISTS applied (order_id TEXT PRIMARY KEY)")
@@ -107,13 +123,7 @@ def consume_orders(data_directory: str, database: sqlite3.Connection) -> None:
         if order is None:
             continue
         acknowledgement = {"id": order["id"], "attempt": order["attempt"], "handout": order["handout"]}
-        try:
-            acknowledgement["result"] = apply_order(data_directory, epoch, database, order)
-        except ValueError as error:
-            acknowledgement.update(result="failed", reason=str(error), undelivered=True)
-        except sqlite3.OperationalError as error:  # A locked database or a full disk may recover.
-            database.rollback()
-            acknowledgement.update(result="failed", reason=str(error), undelivered=True, retry=True)
+        acknowledgement.update(run_attempt(data_directory, epoch, database, order))
         call_api(data_directory, "POST", f"{CONSUMER_PATH}/ack?epoch={epoch}", acknowledgement)
 
 

@@ -21,5 +21,5 @@ and none was the last step before the effect. B1002, B1014, B1301, B1315 and B17
 ## A wrong guess
 
 The first version took `valid` at the end of the start's wait for enough. That wait does not include the catch-up, and a subscriber applied a cancelled command in 1 of 4 runs.
-Its orders from before the start now wait for the catch-up, for up to 10 s. An order that a handler has yet to get, or awaits a retry, is still handed out as soon as the start's wait ends.
-No promise covers a successor that the station does not know, and a hold for all such orders would delay every setpoint of a station without links.
+The second version held only a subscriber's orders until the catch-up, for fear of delaying every setpoint of a station without links. A handler had the same race.
+The hold is now [in the decision](bugs/B2320-start-ends-before-catch-up.md), and applies only once a witness has answered.

@@ -43,3 +43,16 @@ The tests are in package `peer` unless another is named.
 - **An observer had the fault of H8 again.** An order that was running in a backup blocked its subject for good. No script uses an observer; the uncovered lines of the package led to it.
   A fence now ends the running attempts (`TestOrderThatWasRunningInABackupBlocksNoSubjectOfAnObserver`).
 - **The test of released data directories had lost checks that still hold:** the retention gap, the observer's unread count, and a command after an upgrade during a recovery. They are back, with every handout of both consumers.
+
+## After the one check of a handout
+
+Two scripts place their fault by requests that have changed. A developer (a model) who had not written that change compared them with the tests.
+
+| ID | What it expected | The adapted run | Test |
+|---|---|---|---|
+| B1315 | Setup: the daemon stops between the two requests of a check. There is now one, and only a second could satisfy the script | The daemon stops at `/handout` | `process`: `TestCommandThatIsCancelledAfterItsHandoutDoesNotRun`, `TestCommandThatExpiresAfterItsHandoutDoesNotRun` |
+| B1601 | The link fails after the first read, and so loses the write. On a new connection the bridge now reads twice, so it sends no write. The script passed in one run and failed its setup in another, and shows nothing either way | The link fails after the second read | `modbus`: `TestUnansweredWriteEndsWithAReset`, `TestKernelAbandonsTheWriteOfAKilledOrPausedBridge` |
+
+- **The test of B1315 was weaker than its script.** It had no expiry, which is the script's default. It also ended with a setpoint, which superseded the command by itself. It now has both cases for all five consumers, and ends with a command.
+- **The tests of B1601 check the mechanism, not the outage:** the reset, and the two socket options that make the kernel discard the write. They drop no packets, which needs a network namespace.
+  The second read stays, since it finds the servers that close after each reply ([B1607](bugs/B1607-server-closes-after-reply.md)).

@@ -113,10 +113,10 @@ func TestCommandThatCannotBeWrittenToClientStaysFirstAttempt(t *testing.T) {
 func TestServiceOfSuccessfulHandlerOutlivesItsBridge(t *testing.T) {
 	t.Parallel()
 	c, servicePath := startCluster(t, 2), filepath.Join(t.TempDir(), "service")
-	arguments := []string{"--timeout", "2s", "sh", "-c", descendantScript, servicePath, "env -i setsid", "sleep 60 >/dev/null 2>&1 &"}
+	arguments := []string{"--timeout", "2s", "--max-attempts", "1", "sh", "-c", descendantScript, servicePath, "env -i setsid", "sleep 60 >/dev/null 2>&1 &"}
 	bridge := c.startConsumer("exec", arguments...)
 	c.publishText("intake", "open")
-	c.waitForResults(1, 0)
+	c.waitForResults(0, 1) // The timeout kills the other descendant.
 	requireSuccess(t, bridge.endWithSignal(syscall.SIGTERM))
 	bridge = c.startConsumer("exec", arguments...)
 	c.publishText("intake", "close")

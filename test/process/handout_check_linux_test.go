@@ -75,8 +75,17 @@ func (c *cluster) publishCancellation(subject string) {
 	c.publishCurrentOrder(record.Header{Subject: subject, Tombstone: true}, "", 0)
 }
 
-// Each consumer is started through the relay, and returns the values that it has applied.
 func TestCommandThatIsCancelledAfterItsHandoutDoesNotRun(t *testing.T) {
+	runCommandThatEndsAfterItsHandout(t, 0, func(c *cluster) { c.publishCancellation("intake/1") })
+}
+
+func TestCommandThatExpiresAfterItsHandoutDoesNotRun(t *testing.T) {
+	const lifetime = 15 * time.Second
+	runCommandThatEndsAfterItsHandout(t, lifetime, func(*cluster) { time.Sleep(lifetime) })
+}
+
+// Each consumer is started through the relay, and returns the values that it has applied.
+func runCommandThatEndsAfterItsHandout(t *testing.T, lifetime time.Duration, endCommand func(*cluster)) {
 	t.Parallel()
 	for name, start := range map[string]func(*testing.T, *cluster, string) (getActions func() string){
 		"handler": func(_ *testing.T, c *cluster, directory string) func() string {
@@ -118,7 +127,7 @@ func TestCommandThatIsCancelledAfterItsHandoutDoesNotRun(t *testing.T) {
 			for isRefused := false; !isRefused; {
 				time.Sleep(300 * time.Millisecond)
 				payload := fmt.Sprint(len(readLog(t, c.Peers[0])) + 10)
-				c.publishCurrentCommand("intake/1", payload)
+				c.publishCurrentOrder(record.Header{Subject: "intake/1", OneShot: true}, payload, lifetime)
 				waitUntil(t, "a check or an action", func() bool {
 					select {
 					case <-relay.hasRefused:
@@ -129,13 +138,13 @@ func TestCommandThatIsCancelledAfterItsHandoutDoesNotRun(t *testing.T) {
 				})
 			}
 			cancelled := string(readLog(t, c.Peers[0])[len(readLog(t, c.Peers[0]))-1].Payload)
-			c.publishCancellation("intake/1")
+			endCommand(c)
 			c.restartFirstPeer()
 			close(relay.isOpen)
-			c.publishCurrentSetpoint("intake/1", "99")
-			waitUntil(t, "the next setpoint", func() bool { return strings.Contains(getActions(), "99") })
+			c.publishCurrentCommand("intake/1", "99") // A setpoint would supersede the first command.
+			waitUntil(t, "the next command", func() bool { return strings.Contains(getActions(), "99") })
 			if strings.Contains(getActions(), cancelled) {
-				t.Errorf("actions %q, expected none with the cancelled value %s", getActions(), cancelled)
+				t.Errorf("actions %q, expected none with the ended value %s", getActions(), cancelled)
 			}
 		})
 	}

@@ -83,7 +83,7 @@ func buildEnvironment(delivery client.Delivery) []string {
 		"QUORUMCAST_EXPIRY_UNKNOWN=" + strconv.FormatBool(delivery.ExpiryUnknown),
 		"QUORUMCAST_RECOVERED=" + strconv.FormatBool(delivery.Recovered),
 		"QUORUMCAST_ATTEMPT=" + fmt.Sprint(delivery.Attempt),
-		"QUORUMCAST_RETRY=" + strconv.FormatBool(delivery.Attempt > 1),
+		"QUORUMCAST_RETRY=" + strconv.FormatBool(delivery.Attempt > 1 && !delivery.WasUndelivered),
 	}
 }
 

@@ -78,8 +78,6 @@ func (r *runner) AdmitOrder(ctx context.Context, delivery client.Delivery) (bool
 		return false, r.failBlockedOrder(ctx, delivery)
 	case r.handlers.isSubjectLocked(delivery.Subject):
 		return false, r.deferLockedOrder(ctx, delivery)
-	case r.handlers.hasLeftovers(delivery.Subject):
-		return false, r.killLeftovers(ctx, delivery)
 	}
 	return true, nil
 }
@@ -96,16 +94,6 @@ func (r *runner) failBlockedOrder(ctx context.Context, delivery client.Delivery)
 	return r.AcknowledgeOrder(ctx, client.Acknowledgement{
 		ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultFailed, Reason: reason, Retry: true, Undelivered: true, Blocked: true,
 	})
-}
-
-// killLeftovers gives delivery back, and waits up to killTimeout for the processes that a successful attempt of its subject has left.
-func (r *runner) killLeftovers(ctx context.Context, delivery client.Delivery) error {
-	err := r.ReturnOrder(ctx, delivery)
-	expired, cancel := context.WithCancel(ctx)
-	cancel()
-	// After errProcessSurvives, the subject has a completion.
-	_ = r.unfinished.runWithDeadline(expired, delivery.Subject, func() error { r.handlers.killLeftovers(delivery.Subject); return nil })
-	return err
 }
 
 // deferLockedOrder gives delivery back, since it may be superseded by the time that its subject is unlocked.

@@ -111,20 +111,8 @@ func setLock(file *os.File, offset int64, isHeld bool) error {
 	return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &lock)
 }
 
-// hasLeftovers requires that subject has no attempt in progress.
-func (s *supervisor) hasLeftovers(subject string) bool { return s.getAttempt(subject) != nil }
-
-// killLeftovers returns once the last attempt of subject has no process.
-func (s *supervisor) killLeftovers(subject string) {
-	if leftovers := s.getAttempt(subject); leftovers != nil {
-		leftovers.stopReaper()
-		<-leftovers.exit
-		s.setAttempt(subject, nil)
-	}
-}
-
 // runHandler runs command in a reaper. The attempt includes the handler's descendants: after a failure they are killed,
-// and after a success those in its session have until the end of ctx to finish.
+// and after a success those in its session have until the end of ctx to finish. If they are killed then, the attempt has failed.
 func (s *supervisor) runHandler(ctx context.Context, command *exec.Cmd, subject string) error {
 	if command.Err != nil {
 		return startError{command.Err}
@@ -145,9 +133,9 @@ func (s *supervisor) runHandler(ctx context.Context, command *exec.Cmd, subject 
 	if start.ProcessID != 0 {
 		exit, isAlive = <-client.events
 	}
-	isReusable := cancelStop() && isAlive
 	switch {
 	case !isAlive:
+		cancelStop()
 		if attemptCgroup.killProcesses(); start.ProcessID != 0 {
 			_ = syscall.Kill(-start.ProcessID, syscall.SIGKILL) // The group may be empty.
 		}
@@ -160,14 +148,12 @@ func (s *supervisor) runHandler(ctx context.Context, command *exec.Cmd, subject 
 		err = errors.New(exit.Failure)
 	default:
 		client.confirmSuccess()
-		select {
-		case _, isAlive = <-client.events:
-		case <-ctx.Done():
-			return nil
+		if _, isAlive = <-client.events; ctx.Err() != nil {
+			err = context.Cause(ctx)
 		}
 	}
 	s.setAttempt(subject, nil)
-	if isReusable && isAlive {
+	if cancelStop() && isAlive {
 		client = s.swapIdleReaper(client)
 	}
 	if client != nil {

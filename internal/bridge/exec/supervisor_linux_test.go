@@ -131,3 +131,23 @@ func TestReleaseLocksTheSubjectsThatStillHaveAProcess(t *testing.T) {
 		t.Error("the subject is not locked after releaseLock")
 	}
 }
+
+func TestEndOfAnAttemptKillsTheDescendantOfAHandlerThatHasSucceeded(t *testing.T) {
+	handlers, path := startTestSupervisor(t), filepath.Join(t.TempDir(), "descendant")
+	const script = `(while kill -0 $$; do sleep 0.01; done; exec sh -c 'echo $$ >"$0.new"; mv "$0.new" "$0"; exec sleep 600' "$0") >/dev/null 2>&1 &`
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	results := make(chan error)
+	go func() { results <- handlers.runHandler(ctx, newCommand("sh", "-c", script, path), "gate") }()
+	content, err := os.ReadFile(path)
+	for ; err != nil; content, err = os.ReadFile(path) {
+		time.Sleep(lockPollInterval)
+	}
+	time.Sleep(100 * time.Millisecond) // lets the handler's exit reach the supervisor
+	cancel()
+	err = <-results
+	processID, _ := strconv.Atoi(strings.TrimSpace(string(content)))
+	if isAlive := syscall.Kill(processID, 0) == nil; isAlive || !errors.Is(err, context.Canceled) {
+		t.Errorf("error %v and descendant alive %t, expected %v and no descendant", err, isAlive, context.Canceled)
+	}
+}

@@ -33,10 +33,6 @@ func (*supervisor) runHandler(_ context.Context, command *exec.Cmd, _ string) er
 	return err
 }
 
-func (*supervisor) hasLeftovers(string) bool { return false }
-
-func (*supervisor) killLeftovers(string) {}
-
 func (*supervisor) hasInheritedProcess(string) bool { return false }
 
 func (*supervisor) hasStoppingProcess(string) bool { return false }

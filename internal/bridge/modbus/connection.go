@@ -16,6 +16,8 @@ const (
 	idlePollInterval = 500 * time.Millisecond
 	// lateReplyPollInterval separates the tries of a read that has failed with errLateReplyAwaited.
 	lateReplyPollInterval = 50 * time.Millisecond
+	// A silent address is read despite the failure of another once its last read is silenceAgeFactor times as old as that one's.
+	silenceAgeFactor = 8
 )
 
 var (
@@ -43,6 +45,8 @@ type connection struct {
 	transport                      transport
 	// multipleWrites has the tables whose units lack the function that writes a single element.
 	multipleWrites map[unitTable]bool
+	// silenceTimes has the time of the last read of each address, if that got no reply. It requires lock too.
+	silenceTimes map[unitAddress]time.Time
 
 	failureMutex sync.Mutex
 	// failures has the last read of each unit, if that got no reply.
@@ -54,17 +58,31 @@ type unitTable struct {
 	table pointmap.Table
 }
 
+type unitAddress struct {
+	unit    uint8
+	address pointmap.Address
+}
+
 type unitFailure struct {
 	err error
 	// confirmedAt is zero after a single failure, which may be that of a frame or of an old connection.
-	// The reads that were requested before it share err.
 	confirmedAt time.Time
+	// silenceTime is the element of silenceTimes that the address had before that read.
+	silenceTime time.Time
+}
+
+// coversRead reports whether a read shares f instead of sending a request. That requires that its address, with silenceTime, was
+// hardly more likely to answer than the one that has failed. So a silent register hides no other, and those of a dead unit take turns.
+func (f unitFailure) coversRead(requestedAt, silenceTime time.Time) bool {
+	isSilenceRecent := !silenceTime.IsZero() && f.confirmedAt.Sub(silenceTime)/silenceAgeFactor < f.confirmedAt.Sub(f.silenceTime)
+	return f.confirmedAt.After(requestedAt) && (f.silenceTime.IsZero() || isSilenceRecent)
 }
 
 func newConnection(settings pointmap.Connection) *connection {
 	c := &connection{
 		lock: make(chan struct{}, 1), readLock: make(chan struct{}, 1), failedUnitLock: make(chan struct{}, 1),
 		transport: newTCPTransport(settings), multipleWrites: map[unitTable]bool{}, failures: map[uint8]unitFailure{},
+		silenceTimes: map[unitAddress]time.Time{},
 	}
 	if settings.IsSerial() {
 		c.transport = newRTUTransport(settings)
@@ -116,7 +134,7 @@ func (c *connection) readWords(ctx context.Context, point *pointmap.Point, addre
 }
 
 // runAfterRead reads address, and calls use with the words or the unit's exception while it still holds c.lock. It repeats the
-// first failure of a unit. If the unit has failed again after requestedAt, it returns that failure without a request.
+// first failure of a unit. It returns a failure that covers the read without a request.
 // queue, unless it is nil, is the lock for which it waits first.
 func (c *connection) runAfterRead(
 	ctx context.Context, point *pointmap.Point, address pointmap.Address, requestedAt time.Time, queue chan struct{}, use func([]uint16, error) error,
@@ -152,8 +170,9 @@ func (c *connection) getFailure(unit uint8) unitFailure {
 
 // readOnce requires c.lock, like the methods below.
 func (c *connection) readOnce(point *pointmap.Point, address pointmap.Address, requestedAt time.Time, hasFailedUnitLock bool) ([]uint16, error) {
-	previous := c.getFailure(point.Unit)
-	if previous.confirmedAt.After(requestedAt) {
+	key := unitAddress{point.Unit, address}
+	previous, silenceTime := c.getFailure(point.Unit), c.silenceTimes[key]
+	if previous.coversRead(requestedAt, silenceTime) {
 		return nil, previous.err
 	} else if previous.err != nil && !hasFailedUnitLock {
 		return nil, errReadDeferred
@@ -166,13 +185,14 @@ func (c *connection) readOnce(point *pointmap.Point, address pointmap.Address, r
 	}
 	c.failureMutex.Lock()
 	defer c.failureMutex.Unlock()
-	switch {
+	switch c.silenceTimes[key] = time.Now(); {
 	case err == nil || isUnitException(err):
 		delete(c.failures, point.Unit)
-	case previous.err == nil:
+		delete(c.silenceTimes, key)
+	case previous.err == nil && silenceTime.IsZero():
 		c.failures[point.Unit], err = unitFailure{err: err}, errReadDeferred
 	default:
-		c.failures[point.Unit] = unitFailure{err, time.Now()}
+		c.failures[point.Unit] = unitFailure{err, time.Now(), silenceTime}
 	}
 	return words, err
 }

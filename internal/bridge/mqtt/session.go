@@ -128,7 +128,7 @@ func (s *session) publishOrder(ctx context.Context, delivery *client.Delivery, t
 	})
 	switch {
 	case err == nil || errors.Is(err, errNoSubscriber) && message.Retain:
-		if topic.sentID, topic.sentFence = delivery.ID, delivery.Fence; message.Retain {
+		if topic.recordSentOrder(delivery); message.Retain {
 			topic.isEmpty, topic.retainedID = false, delivery.ID
 		}
 		return nil

@@ -13,6 +13,9 @@ const (
 	maxBackoffDelay = 15 * time.Second
 	// maxDisconnectionBackoffDelay applies instead if each attempt costs the connection.
 	maxDisconnectionBackoffDelay = 5 * time.Minute
+	// A setpoint without a result is published again after minResultTimeout. That doubles without a limit, since some
+	// subscribers report no results.
+	minResultTimeout = 30 * time.Second
 )
 
 // topicState is what the bridge has written to the topic of one subject. The zero value claims nothing about the broker.
@@ -20,6 +23,8 @@ type topicState struct {
 	// sentID and sentFence identify the last order that the broker has accepted.
 	sentID    string
 	sentFence int64
+	// firstSentTime and lastSentTime are those of the first and the last message of that order.
+	firstSentTime, lastSentTime time.Time
 	// isEmpty means that the broker retains no message. Otherwise retainedID, unless it is empty, names that message.
 	isEmpty    bool
 	retainedID string
@@ -43,9 +48,18 @@ func (t *topicState) getOrderBackoff(id string) *backoff {
 	return &t.orderBackoff
 }
 
+// recordSentOrder must follow each message of delivery that the broker has accepted.
+func (t *topicState) recordSentOrder(delivery *client.Delivery) {
+	if t.lastSentTime = time.Now(); t.sentID != delivery.ID {
+		t.firstSentTime = t.lastSentTime
+	}
+	t.sentID, t.sentFence = delivery.ID, delivery.Fence
+}
+
 // needsRepetition reports whether the setpoint at the cursor must be published now.
 func (t *topicState) needsRepetition(status *client.SubjectStatus) bool {
-	return status.State == client.SubjectAcknowledged && (t.sentID != status.ID || t.sentFence != status.Fence) &&
+	isResultOverdue := status.ResultMissing && time.Since(t.lastSentTime) >= minResultTimeout+t.lastSentTime.Sub(t.firstSentTime)
+	return status.State == client.SubjectAcknowledged && (t.sentID != status.ID || t.sentFence != status.Fence || isResultOverdue) &&
 		t.retriedID != status.ID && (t.failedID != status.ID || !t.orderBackoff.isActive())
 }
 

@@ -1,7 +1,10 @@
 package mqtt
 
 import (
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 )
@@ -27,4 +30,21 @@ func TestRetainedMessageStaysOnlyIfThisConnectionHasWrittenIt(t *testing.T) {
 			t.Errorf("topic %+v, state %s: deletion expected: %t", testCase.topic, testCase.status.State, testCase.isDeletionExpected)
 		}
 	}
+}
+
+func TestSetpointWithoutAResultIsRepeatedAtDoublingIntervals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var topic topicState
+		var sendTimes []time.Duration
+		status := client.SubjectStatus{State: client.SubjectAcknowledged, ID: "open"}
+		for startTime := time.Now(); time.Since(startTime) < time.Hour; time.Sleep(time.Second) {
+			if status.ResultMissing = time.Since(startTime) < 5*time.Minute; topic.needsRepetition(&status) {
+				topic.recordSentOrder(&client.Delivery{Order: client.Order{ID: status.ID}})
+				sendTimes = append(sendTimes, time.Since(startTime))
+			}
+		}
+		if expected := []time.Duration{0, 30 * time.Second, 90 * time.Second, 210 * time.Second}; !slices.Equal(sendTimes, expected) {
+			t.Errorf("messages after %v, expected after %v", sendTimes, expected)
+		}
+	})
 }

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/record"
@@ -38,5 +39,23 @@ func TestForwardedOrderFromBeforeAStartIsHeldLikeAnyOther(t *testing.T) {
 	station.waitForStatus("the end of that hold", func(client.Status) bool { return station.checkHandout(0, delivery.ID).State == client.HandoutValid })
 	if check := station.checkHandout(epoch, delivery.ID); check.State != client.HandoutValid {
 		t.Errorf("check %+v of the bridge, expected the answer that its subscriber has got", check)
+	}
+}
+
+func TestHandoutOfADeletedConsumerIsNotValid(t *testing.T) {
+	t.Parallel()
+	witness := enrollPeer(t, 1)
+	witness.LossPercent = 0
+	station := enrollPeer(t, 2, witness.start())
+	station.LossPercent = 0
+	station.start().waitForOrderCount(0)
+	station.waitForEvidence()
+	bridge := station.connectConsumer("bridge", client.ConsumerOptions{})
+	station.issueOrder(record.Header{Subject: "intake"}, "open")
+	delivery := station.requireNext(bridge, "open", 1)
+	requireSuccess(t, client.New(string(station.Directory)).DeleteConsumer(t.Context(), "bridge"))
+	time.Sleep(200 * time.Millisecond) // The daemon's last answer counts for 100 ms.
+	if check, err := bridge.CheckHandout(t.Context(), &delivery); !client.HasCode(err, client.CodeNotFound) {
+		t.Errorf("check %+v and error %v, expected the code %s", check, err, client.CodeNotFound)
 	}
 }

@@ -313,7 +313,7 @@ func (c *Consumers) buildDelivery(name string, handout *actuator.Handout) (deliv
 	entry.ID, entry.Subject = handout.Rank.ID, handout.Subject
 	delivery = client.Delivery{
 		Order: c.log.readOrder(entry, options), Attempt: handout.Attempt, Handout: handout.Number, BlockedCount: handout.BlockedCount, Fence: handout.FenceTime,
-		Unsynced: handout.IsUnsynced,
+		Unsynced: handout.IsUnsynced, WasUndelivered: handout.WasUndelivered,
 	}
 	delivery.Held = "" // The flags are those for a reader without a cursor, which may wait for orders that this consumer has passed.
 	if handout.ExpiresIn > 0 {

@@ -224,6 +224,7 @@ func describeSubject(state *actuator.SubjectState) client.SubjectStatus {
 	switch {
 	case state.Setpoint != nil:
 		status.State, status.ID, status.Rank = client.SubjectAcknowledged, state.Setpoint.Rank.ID.String(), state.Setpoint.Rank.String()
+		status.ResultMissing = state.IsResultMissing
 	case state.IsUndecided:
 		status.State = client.SubjectPending
 	default:

@@ -27,7 +27,7 @@ func (s *Set) updateCatchUpWait(previous *decision.Evidence) {
 	// After a late return of the uplink, the first answer releases the orders with an expiry.
 	isTimeRecent := evidence.Time.IsKnown && evidence.TimeKnownAt > evidence.StartWaitEndedAt && s.now < evidence.TimeKnownAt+catchUpTimeout
 	evidence.IsCatchUpAwaited = !evidence.IsStartAwaited && (isConfirmationRecent || isTimeRecent) &&
-		s.config.IsCaughtUp != nil && !s.config.IsCaughtUp(s.now)
+		s.config.IsCatchingUp != nil && s.config.IsCatchingUp(s.now)
 	s.isEvidenceChanged = s.isEvidenceChanged || evidence.IsCatchUpAwaited != previous.IsCatchUpAwaited
 }
 

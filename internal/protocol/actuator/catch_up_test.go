@@ -14,12 +14,12 @@ func TestForwardedOrderFromBeforeAStartWaitsForTheCatchUp(t *testing.T) {
 		d.advance(time.Minute)
 		d.evidence.StartObservedAt, d.evidence.StartWaitEndedAt = d.now, d.now
 		d.restart()
-		d.config.IsCaughtUp = func(time.Duration) bool { return false }
+		d.config.IsCatchingUp = func(time.Duration) bool { return true }
 		d.requireCheck(setpoint, 0, "awaits_start")
 		d.publish("pump", "on")
 		d.requireActions("a", "on")
 		if hasCaughtUp {
-			d.config.IsCaughtUp = func(time.Duration) bool { return true }
+			d.config.IsCatchingUp = func(time.Duration) bool { return false }
 		} else {
 			d.advance(catchUpTimeout)
 		}

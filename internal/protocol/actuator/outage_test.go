@@ -141,3 +141,68 @@ func TestSetpointWithAReadingIsNeededWhileItIsInForce(t *testing.T) {
 	d.publish("gate", "", asTombstone)
 	requireNeed(false)
 }
+
+func TestSetpointLacksAResultUntilItsSubscriberOrAnOperatorAnswers(t *testing.T) {
+	for _, response := range []Response{ResponseApplied, ResponseDismissed} {
+		d := newOpenDevice(t, Options{AwaitsResult: true})
+		setpoint := d.publish("gate", "open")
+		d.requireNext("a", "open")
+		d.respond("a", setpoint, ResponseNone)
+		before, _, _ := d.GetSubject(d.now, "a", 0, "gate")
+		d.requireSuccess(d.tryAcknowledge("a", 0, Acknowledgement{ID: setpoint.Rank.ID, Response: response}))
+		if after, _, _ := d.GetSubject(d.now, "a", 0, "gate"); !before.IsResultMissing || after.IsResultMissing {
+			t.Errorf("states %+v and %+v, expected a missing result only before %q", before, after, response)
+		}
+	}
+}
+
+func TestInterruptedCommandThatMayRepeatYieldsOnlyAfterAWait(t *testing.T) {
+	d := newOpenDevice(t, Options{RetriesCommands: true})
+	d.publish("gate", "first", asCommand)
+	d.publish("gate", "second", asCommand)
+	d.advance(time.Minute)
+	for _, expected := range []string{"first", "first#2", "first#3", "first#4", "second"} {
+		d.requireNext("a", expected)
+		d.advance(decision.LowerOrderTimeout * 2 / 5)
+		d.open("a", Options{RetriesCommands: true})
+	}
+}
+
+func TestHandoutSaysWhetherAllEarlierAttemptsOfACommandWereUndelivered(t *testing.T) {
+	d := newOpenDevice(t, Options{RetriesCommands: true})
+	d.publish("gate", "dose", asCommand)
+	for _, isExpected := range []bool{true, false} {
+		d.runOutage(time.Second)
+		d.advance(maxBackoff)
+		if handout := d.takeNext("a"); handout.Attempt < 2 || handout.WasUndelivered != isExpected {
+			t.Errorf("handout %+v, expected a retry with WasUndelivered %t", handout, isExpected)
+		}
+		d.open("a", Options{RetriesCommands: true}) // That attempt may have acted.
+	}
+}
+
+func TestCommandWithoutAnEffectEndsNoMonitoringOfItsSetpoint(t *testing.T) {
+	for _, isUndelivered := range []bool{true, false} {
+		d := newOpenDevice(t, Options{})
+		setpoint := d.publish("gate", "40")
+		d.requireNext("a", "40")
+		d.requireSuccess(d.reportReading(setpoint, ResponseApplied, Reading{Value: "40"}))
+		for _, isCommandUndelivered := range []bool{isUndelivered, true} {
+			command := d.publish("gate", "flush", asCommand)
+			d.requireNext("a", "flush")
+			failure := Acknowledgement{ID: command.Rank.ID, Response: ResponseFailed, IsUndelivered: isCommandUndelivered}
+			d.requireSuccess(d.tryAcknowledge("a", d.epochs["a"], failure))
+		}
+		d.restart()
+		state, _, _ := d.GetSubject(d.now, "a", 0, "gate")
+		if isOffered := state.Setpoint != nil && state.Setpoint.Rank == setpoint.Rank; isOffered != isUndelivered {
+			t.Errorf("state %+v after a first command with IsUndelivered %t", state, isUndelivered)
+		}
+		if d.requireSuccess(d.reportReading(setpoint, ResponseObserved, Reading{Value: "100", IsDrifted: true})); isUndelivered {
+			d.requireReading(setpoint, "100", survey.FaultDrifted)
+		} else {
+			d.requireReading(setpoint, "", "")
+		}
+		d.requireActions("a")
+	}
+}

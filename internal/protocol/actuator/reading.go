@@ -64,7 +64,38 @@ func (s *Set) isMonitored(a *actuator, order *Order) bool {
 		return false
 	}
 	e := s.evaluateSubject(a, order.Subject, scope{})
-	return e.hasStatus(order.Rank.ID, decision.StatusAtCursor) && !s.isExpired(&order.Order)
+	return s.isLastEffect(a, &e, e.findIndex(order.Rank.ID)) && !s.isExpired(&order.Order)
+}
+
+// isLastEffect reports whether the setpoint at index of e, which may be -1, is the last order that can have moved the equipment.
+func (s *Set) isLastEffect(a *actuator, e *evaluation, index int) bool {
+	return index >= 0 && (e.Statuses[index] == decision.StatusAtCursor || index == s.findSetpointBelowUndeliveredCommands(a, e))
+}
+
+// findSetpointBelowUndeliveredCommands returns the index of the applied and monitored setpoint that only commands
+// without any effect have followed, or -1.
+func (s *Set) findSetpointBelowUndeliveredCommands(a *actuator, e *evaluation) int {
+	index := slices.IndexFunc(e.Orders, func(order decision.Order) bool {
+		result := a.results[order.Rank.ID]
+		return result != nil && result.Outcome == OutcomeApplied && result.Reading != nil && order.Kind == decision.KindSetpoint &&
+			e.hasStatus(order.Rank.ID, decision.StatusOvertaken)
+	})
+	// A bridge with AwaitsResult would publish that setpoint again, although it is below the cursor.
+	if cursor := s.getCursor(a, e.subject); index < 0 || a.Options.AwaitsResult || !cursor.IsCommand || cursor.hasAttempt() ||
+		e.Decision.Cursor.Result == decision.ResultFenced {
+		return -1
+	}
+	rank := e.Orders[index].Rank
+	for _, command := range s.config.Device.ListOrders(e.subject, a.View.Targets, rank) {
+		mayHaveActed := func(other *actuator) bool {
+			result := s.getResult(other, command.Rank.ID)
+			return other.Options.movesEquipment() && (result.MayHaveActed || result.WasHandedOut && !result.IsUndelivered)
+		}
+		if command.Rank.IsAbove(rank) && (s.mayLackRecord(&command) || slices.ContainsFunc(s.actuators, mayHaveActed)) {
+			return -1
+		}
+	}
+	return index
 }
 
 // isMonitoringAbandoned reports whether a has monitored the applied order until its filter has lost the subject,
@@ -82,7 +113,7 @@ func (s *Set) isMonitoringAbandoned(a *actuator, order *Order) bool {
 func (s *Set) findFault(a *actuator, e *evaluation, index int, reading *Reading) string {
 	switch {
 	case reading == nil || index < 0 || e.Orders[index].Kind != decision.KindSetpoint:
-	case e.Statuses[index] != decision.StatusAtCursor || s.isExpired(&e.Orders[index]):
+	case !s.isLastEffect(a, e, index) || s.isExpired(&e.Orders[index]):
 	case s.isUnmonitored(a):
 		return survey.FaultUnmonitored
 	case reading.IsUnreadable:
@@ -93,8 +124,8 @@ func (s *Set) findFault(a *actuator, e *evaluation, index int, reading *Reading)
 	return ""
 }
 
-// GetValue returns the reported value of an order that is at a cursor and has no attempt in progress. That of a stopped
-// actuator is outdated, and omitted. A drifted one prevails among several actuators. It must follow GetReceipt.
+// GetValue returns the reported value of an order that is at a cursor or monitored, and has no attempt in progress.
+// That of a stopped actuator is outdated, and omitted. A drifted one prevails among several actuators. It must follow GetReceipt.
 func (s *Set) GetValue(id record.OrderID) (value string) {
 	for _, a := range s.actuators {
 		result := a.results[id]
@@ -103,7 +134,7 @@ func (s *Set) GetValue(id record.OrderID) (value string) {
 		}
 		order, isKnown := s.config.Device.FindOrder(id)
 		cursor := s.getCursor(a, result.Subject)
-		isSettled := isKnown && cursor.Rank.ID == id && !cursor.hasAttempt() && a.View.matchesOrder(&order)
+		isSettled := isKnown && !cursor.hasAttempt() && a.View.matchesOrder(&order) && (cursor.Rank.ID == id || s.isMonitored(a, &order))
 		if isSettled && (value == "" || result.Reading.IsDrifted) {
 			value = result.Reading.Value
 		}

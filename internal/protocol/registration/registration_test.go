@@ -500,3 +500,23 @@ func TestWitnessThatHasMissedManyStartsCausesNoFence(t *testing.T) {
 		s = n.startStation(s.device, s.journal.values)
 	}
 }
+
+func TestManyFailedWritesCauseNoFence(t *testing.T) {
+	n := newTestNetwork(t)
+	s := n.startStation(n.enroll("station"), nil)
+	n.register(s, 0, 1)
+	s = n.startStation(s.device, s.journal.values)
+	n.register(s, 1, 2)
+	s = n.startStation(s.device, s.journal.values)
+	for range 4 * maxKnownCount {
+		n.ask(s, 0, 1)
+		s.journal.sync(n.now, errors.New("disk full"))
+	}
+	for range 3 { // One write succeeds, and the station restarts before it has sent that token.
+		n.ask(s)
+	}
+	s.journal.sync(n.now, nil)
+	s = n.startStation(s.device, s.journal.values)
+	n.register(s, 2, 0)
+	requireState(t, s, true)
+}

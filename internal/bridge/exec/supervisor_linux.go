@@ -43,7 +43,7 @@ type supervisor struct {
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
-	// attempts has, for each subject, the reaper of the last attempt if that may still have processes.
+	// attempts has, for each subject, the reaper of the attempt that may still have processes.
 	attempts map[string]*reaperClient
 	// idleReaper may be nil. Its reuse saves the start of a process for each attempt.
 	idleReaper *reaperClient
@@ -181,12 +181,6 @@ func (s *supervisor) swapIdleReaper(client *reaperClient) (previous *reaperClien
 	defer s.mutex.Unlock()
 	previous, s.idleReaper = s.idleReaper, client
 	return previous
-}
-
-func (s *supervisor) getAttempt(subject string) *reaperClient {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.attempts[subject]
 }
 
 // setAttempt records the reaper that has the processes of subject, or with nil that there are none.

@@ -25,7 +25,8 @@ func (s *Set) updateCatchUpWait(previous *decision.Evidence) {
 	}
 	isConfirmationRecent := evidence.IsConfirmed && s.now < max(evidence.StartWaitEndedAt, s.confirmedAt)+catchUpTimeout
 	// After a late return of the uplink, the first answer releases the orders with an expiry.
-	isTimeRecent := evidence.Time.IsKnown && evidence.TimeKnownAt > evidence.StartWaitEndedAt && s.now < evidence.TimeKnownAt+catchUpTimeout
+	isTimeRecent := evidence.Time.IsKnown && evidence.TimeKnownAt > evidence.StartWaitEndedAt &&
+		s.now < evidence.TimeKnownAt+catchUpTimeout
 	evidence.IsCatchUpAwaited = !evidence.IsStartAwaited && (isConfirmationRecent || isTimeRecent) &&
 		s.config.IsCatchingUp != nil && s.config.IsCatchingUp(s.now)
 	s.isEvidenceChanged = s.isEvidenceChanged || evidence.IsCatchUpAwaited != previous.IsCatchUpAwaited

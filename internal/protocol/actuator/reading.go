@@ -134,7 +134,8 @@ func (s *Set) GetValue(id record.OrderID) (value string) {
 		}
 		order, isKnown := s.config.Device.FindOrder(id)
 		cursor := s.getCursor(a, result.Subject)
-		isSettled := isKnown && !cursor.hasAttempt() && a.View.matchesOrder(&order) && (cursor.Rank.ID == id || s.isMonitored(a, &order))
+		isSettled := isKnown && !cursor.hasAttempt() && a.View.matchesOrder(&order) &&
+			(cursor.Rank.ID == id || s.isMonitored(a, &order))
 		if isSettled && (value == "" || result.Reading.IsDrifted) {
 			value = result.Reading.Value
 		}

@@ -41,13 +41,20 @@ type StationRecord struct {
 	StationState
 	// Ranges has the latest result of each order, by the values of StationRecordList.OrderIndexes. internal/resultrange encodes it.
 	Ranges []byte `json:"ranges,omitempty"`
+	// Matches has one element for each of the latest different targets that SetStationTargets has given the device.
+	Matches []StateMatch `json:"matches,omitempty"`
+	// Values is Heads.Values, by the indexes of the orders.
+	Values map[uint32]string `json:"values,omitempty"`
+}
+
+// StateMatch relates the state of a device to those orders of the peer's log that match Targets.
+type StateMatch struct {
+	Targets []string `json:"targets"`
 	// IsComplete means that the state has the result of every head, and that those are the heads of the peer's log up to LogSequence.
 	IsComplete  bool   `json:"is_complete,omitempty"`
 	LogSequence uint64 `json:"log_sequence,omitempty"`
-	// HasUnexpectedHead means that the state has an order which the log lacks, or which does not match the device's targets.
+	// HasUnexpectedHead means that the state has an order which the log lacks, or which does not match Targets.
 	HasUnexpectedHead bool `json:"has_unexpected_head,omitempty"`
-	// Values is Heads.Values, by the indexes of the orders.
-	Values map[uint32]string `json:"values,omitempty"`
 }
 
 // StationRecordList is the response of ListStationRecords. States is nil, and Records takes its place.

@@ -198,6 +198,8 @@ type Receipt struct {
 	EarlierUnknown bool `json:"earlier_unknown,omitempty"`
 	// LacksRanks is true if the device's release compares orders by issue time, and refuses tombstones.
 	LacksRanks bool `json:"lacks_ranks,omitempty"`
+	// LacksEffects is true if the device's release states the same skip for an order that has run as for one that has not.
+	LacksEffects bool `json:"lacks_effects,omitempty"`
 	// Heads is set in a state survey, unless the device's release lacks them.
 	Heads *Heads `json:"heads,omitempty"`
 	// Signed is the receipt as the device encoded and signed it.

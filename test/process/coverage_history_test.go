@@ -111,3 +111,36 @@ func TestCoverageStartsBesideLongSurveysInEverySlot(t *testing.T) {
 		return report.Nonce != firstNonce && !report.Finished && report.Counts.Stored == 2 && report.Counts.Earlier == 0
 	})
 }
+
+func TestCoverageReportsTheRestoreOfABackupOfTheEarlierRelease(t *testing.T) {
+	t.Parallel()
+	c, station, id := startAppliedCommand(t)
+	requireSuccess(t, errors.Join(station.Stop(), c.Peers[0].Stop()))
+	// Such a backup has a file of states, and nothing of the record of results.
+	receiptsPath := datadir.Directory(c.Peers[0].Directory).ReceiptsPath()
+	requireSuccess(t, errors.Join(os.RemoveAll(receiptsPath), os.Remove(receiptsPath+".sequence")))
+	c.wipePeer(c.Peers[0])
+	requireSuccess(t, errors.Join(os.MkdirAll(receiptsPath, 0o700), os.WriteFile(filepath.Join(receiptsPath, "states"), nil, 0o600)))
+	requireSuccess(t, c.Peers[0].Start(newContext(t, liveDeadline)))
+	requireSuccess(t, c.Peers[0].WaitForStatus(newContext(t, catchUpDeadline), func(status client.Status) bool { return status.OrderCount > 0 }))
+	c.requireCoverage(1, "ALARM this peer has lost saved results", "--wait", "--targeted", "--timeout", "1s", id)
+}
+
+func TestCoverageHasTheUnnamedHeadsOfAStateThatNoReaderHasDecoded(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	c.writeRoster(4, nil)
+	station := c.Peers[3]
+	var ids []string
+	for _, subject := range []string{"a", "b", "c", "d", "e", "f"} {
+		ids = append(ids, c.publishToStation(3, record.Header{Subject: subject}).ID.String())
+	}
+	c.waitForConvergence(catchUpDeadline)
+	asked := client.SurveyStation{Serial: station.Certificate.Serial, DeviceKey: station.Certificate.DeviceKey.String()}
+	request := client.SurveyRequest{State: true, DurationSeconds: liveDeadline.Seconds(), Stations: []client.SurveyStation{asked}}
+	for _, err := range client.New(c.Peers[0].Directory).Survey(t.Context(), request) {
+		requireSuccess(t, err)
+	}
+	requireSuccess(t, station.Stop())
+	c.requireCoverage(0, "reported .* not answering now", "--targeted", "--timeout", "1s", ids[0])
+}

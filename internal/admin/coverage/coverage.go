@@ -157,6 +157,7 @@ func (s *Survey) Run(ctx context.Context, onUpdate func(answerCount, stationCoun
 	}
 	// A concurrent survey may have reached a station that this one has not.
 	if len(s.receipts) < len(request.Stations) || s.savedError != nil {
+		s.sendSilentTargets(ctx)
 		s.loadSavedResults(ctx)
 	}
 	return s.refreshStatus(ctx)

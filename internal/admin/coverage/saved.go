@@ -29,6 +29,22 @@ func (s *Survey) loadSavedResults(ctx context.Context) {
 	}
 }
 
+// sendSilentTargets lets the peer decode the saved states of the stations that have not answered. It lacks their targets
+// after an upgrade, or if only a courier has brought a state.
+func (s *Survey) sendSilentTargets(ctx context.Context) {
+	var stations []client.StationTargets
+	s.mutex.Lock()
+	for _, device := range s.devices {
+		if device.HasDeviceKey() && s.receipts[device.Serial] == nil {
+			signer := client.SavedStation{Serial: device.Serial, KeyPrefix: hex.EncodeToString(device.DeviceKey[:client.KeyPrefixSize])}
+			stations = append(stations, client.StationTargets{SavedStation: signer, Targets: device.GetEffectiveCertificate().ListTargets()})
+		}
+	}
+	s.mutex.Unlock()
+	// A peer of an earlier release lacks this endpoint. loadSavedResults reports a record that is unavailable.
+	_ = s.peer.SetStationTargets(ctx, stations)
+}
+
 // refreshSavedResults delays the survey by at most savedResultsTimeout.
 func (s *Survey) refreshSavedResults(ctx context.Context) {
 	if time.Since(s.refreshedAt) > maxSavedAge {

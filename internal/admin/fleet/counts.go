@@ -39,7 +39,7 @@ func (f *Fleet) findProfile(s *station, overlaps []string) *profile {
 	if s.state != nil {
 		stateTime = s.state.ReceivedAt.Time
 	}
-	addFields(uint64(f.log.countBroadcasts(stateTime)), "", s.state == nil, s.isComplete, s.isSilent, s.isRevoked, s.HasDeviceKey())
+	addFields(uint64(f.log.countBroadcasts(stateTime)), "", s.state == nil, s.isComplete, s.isSilent, s.isRevoked, s.HasDeviceKey(), s.statesEffects())
 	addFields(uint64(f.log.countBroadcasts(stateTime.Add(-f.absence))), "")
 	broadcastCount, _ := slices.BinarySearch(f.log.broadcastSequences, s.logSequence+1)
 	addFields(uint64(broadcastCount), "")

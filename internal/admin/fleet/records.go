@@ -167,8 +167,15 @@ func (f *Fleet) setRecord(listed *client.StationRecord) error {
 	}
 	// A courier's receipt answers no request, and its time is not that of its arrival.
 	isAnswer := !listed.ReceivedAt.IsZero() && !listed.Carried && !listed.ReceivedAt.Equal(s.contactAt)
+	// The other matches are those of readers with other rosters.
+	var match client.StateMatch
+	if index := slices.IndexFunc(listed.Matches, func(other client.StateMatch) bool { return slices.Equal(other.Targets, s.targets) }); index >= 0 {
+		match = listed.Matches[index]
+	} else {
+		f.hasUnsentTargets = true
+	}
 	f.updateStation(s, func() {
-		s.results, s.values, s.isComplete, s.logSequence, s.hasUnexpectedHead = results, listed.Values, listed.IsComplete, listed.LogSequence, listed.HasUnexpectedHead
+		s.results, s.values, s.isComplete, s.logSequence, s.hasUnexpectedHead = results, listed.Values, match.IsComplete, match.LogSequence, match.HasUnexpectedHead
 		if !listed.ReceivedAt.IsZero() {
 			s.state = new(listed.StationState)
 			s.state.Signed = nil

@@ -230,3 +230,63 @@ func TestEndOfASurveyLeavesALaterRequestItsOwnTimeout(t *testing.T) {
 	f.expireRequests(time.Now())
 	f.requireChanges("dark [s2]")
 }
+
+func TestReaderWithAnotherRosterChangesNoAnswer(t *testing.T) {
+	f := newTestFleet(t, 1)
+	for index := range 6 {
+		f.publish(fmt.Sprint(index, " g1"))
+	}
+	f.answer(1, nil)
+	const expected = "ok; 0 applied; 1 applied; 2 applied; 3 applied; 4 applied; 5 applied"
+	for index := range 10 { // More rosters than the peer keeps.
+		other := client.StationTargets{SavedStation: client.SavedStation{Serial: 1, KeyPrefix: f.stations[0].keyPrefix}, Targets: []string{fmt.Sprint("other", index)}}
+		f.requireSuccess(f.store.SetTargets([]client.StationTargets{other}))
+		f.readRecords()
+		f.requireStation(t, "s1", expected)
+		f.answer(1, nil)
+		f.requireStation(t, "s1", expected)
+	}
+}
+
+func TestReaderKeepsItsAlarmBesideOneWithAnotherRoster(t *testing.T) {
+	f := newTestFleet(t, 1)
+	f.setState(f.buildState(1, []*order{f.publish("gate g2")}, nil))
+	other := client.StationTargets{SavedStation: client.SavedStation{Serial: 1, KeyPrefix: f.stations[0].keyPrefix}, Targets: []string{"g2"}}
+	f.requireSuccess(f.store.SetTargets([]client.StationTargets{other}))
+	f.readRecords()
+	f.requireStation(t, "s1", "attention unexpected_order")
+}
+
+func TestProvisionalResultIsRenewedAfterALaterOrder(t *testing.T) {
+	for _, provisional := range []string{"failed: " + survey.FormatRetryReason("busy"), "failed: interrupted", "stored: " + client.ReasonNoConsumer, "stored"} {
+		f := newTestFleet(t, 1)
+		dose := f.publish("dose s1 command")
+		f.answer(1, map[*order]string{dose: provisional})
+		f.publish("dose s1 command")
+		f.answer(1, nil)
+		if ids := f.takeAllDetails(false); !slices.Equal(ids, []string{dose.ID}) {
+			t.Errorf("after %q, the next survey has the orders %q, expected the first command", provisional, ids)
+		}
+		f.recordResults(f.stations[0], []string{dose.ID}, newResults(1, client.ReceiptApplied, ""), f.advanceTime().Time)
+		f.answer(1, nil)
+		if _, ids := f.selectDetails(func(*station) bool { return true }); len(ids) > 0 {
+			t.Errorf("after the final result, the next survey has the orders %q, expected none", ids)
+		}
+	}
+}
+
+func TestUncertaintyOfAnEarlierReleaseIsRenewedAfterTheUpgrade(t *testing.T) {
+	f := newTestFleet(t, 2)
+	dose := f.publish("dose command")
+	f.publish("dose tombstone")
+	reason := survey.FormatUncertainReason(client.ReasonSuperseded, survey.CauseEarlierRelease)
+	for _, s := range f.stations {
+		f.recordResults(s, []string{dose.ID}, newResults(1, client.ReceiptUncertain, reason), f.advanceTime().Time)
+		state := f.buildState(s.Serial, f.listHeads(s.Serial), nil)
+		state.LacksEffects = s.Serial == 1
+		f.setState(state)
+	}
+	if stations, ids := f.selectDetails(func(*station) bool { return true }); !slices.Equal(stations, f.stations[1:]) || !slices.Equal(ids, []string{dose.ID}) {
+		t.Errorf("the next survey has the orders %q and %d stations, expected the command at the upgraded one", ids, len(stations))
+	}
+}

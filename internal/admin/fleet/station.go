@@ -39,6 +39,8 @@ type station struct {
 	schedule
 }
 
+func (s *station) statesEffects() bool { return s.state != nil && !s.state.LacksEffects }
+
 // row is the state of one order at one station.
 type row struct {
 	*order
@@ -51,6 +53,8 @@ type row struct {
 	isUnstated bool
 	// isExcused means that a successor stands for the order, which therefore needs no attention in any state.
 	isExcused bool
+	// statesEffects means that the station's latest release tells a skipped order from one that may have run.
+	statesEffects bool
 }
 
 // getFault returns why this applied setpoint, which is in force, may no longer hold, or "".
@@ -66,7 +70,23 @@ func (r *row) isResult() bool {
 // isFinallyUncertain reports whether no later receipt can tell whether the order has run.
 func (r *row) isFinallyUncertain() bool {
 	_, cause := survey.SplitReason(r.detail)
-	return r.state == coverage.StateUncertain && cause != survey.CauseDiskUnconfirmed
+	return r.state == coverage.StateUncertain && cause != survey.CauseDiskUnconfirmed && (cause != survey.CauseEarlierRelease || !r.statesEffects)
+}
+
+// isProvisional reports whether the station may since have stated another result, although a later order has followed.
+func (r *row) isProvisional() bool {
+	// A station forgets old orders, so asking for one could replace its result by none.
+	isRecent := !r.isOld || r.isRequested
+	switch r.state {
+	case coverage.StateFailed: // A retry may have succeeded. The reason does not announce that of an interrupted attempt.
+		return isRecent || !r.OneShot || survey.IsRetryReason(r.detail)
+	case coverage.StateStored: // A consumer may have started, or have reported the result of an order that it had forwarded.
+		return isRecent || r.lacksConsumer()
+	case coverage.StateUncertain:
+		return !r.isFinallyUncertain()
+	default:
+		return !r.isResult()
+	}
 }
 
 // lacksConsumer is false for an order to every device, which also reaches relays and tablets.
@@ -96,6 +116,7 @@ func (s *station) evaluateOrders(orders []*order) []row {
 }
 
 func (s *station) interpretResult(r *row, known client.OrderResult) {
+	r.statesEffects = s.statesEffects()
 	r.isUnstated = s.state != nil && known.ReceivedAt.Before(s.state.ReceivedAt.Time)
 	isAbsent := r.isUnstated && r.isHead && s.isComplete && r.Sequence > s.logSequence && s.state.ReceivedAt.After(r.DeliveredAt.Time) &&
 		known.State != client.ReceiptUntargeted
@@ -124,8 +145,7 @@ func (s *station) interpretResult(r *row, known client.OrderResult) {
 // judgeReplacedOrder takes an order that is no head, and its successor, which may be nil. Only the station can tell that it has
 // skipped the order. Without that statement, the order keeps its own latest result, or counts as replaced.
 func (r *row) judgeReplacedOrder(successor *order) {
-	// A setpoint may have succeeded between a failure and its replacement.
-	mayChange := !r.isResult() || r.state == coverage.StateFailed && !r.OneShot || r.state == coverage.StateUncertain && !r.isFinallyUncertain()
+	mayChange := r.isProvisional()
 	if successor != nil {
 		r.state, r.detail = coverage.JudgeBySuccessor(r.state, r.detail, &r.Order, &successor.Order)
 	}

@@ -177,7 +177,7 @@ func (s *Store) ListRecords(cursor uint64) (listed client.StationRecordList, err
 		for _, t := range page {
 			described, _ := t.describeState()
 			listed.Records = append(listed.Records, client.StationRecord{
-				StationState: described, Ranges: t.ranges, IsComplete: t.isComplete, LogSequence: t.match.sequence, HasUnexpectedHead: t.match.isUnexpected, Values: t.values,
+				StationState: described, Ranges: t.ranges, Matches: t.describeMatches(), Values: t.values,
 			})
 		}
 		return nil

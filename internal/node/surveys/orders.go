@@ -170,6 +170,8 @@ type headMatch struct {
 	sequence             uint64
 	// isUnexpected means that a named head is not among the device's orders, or that the receipt has more heads than those give.
 	isUnexpected bool
+	// isComplete means that the receipt matches, and has the result of every head. decodeHeads sets it.
+	isComplete bool
 }
 
 // matchHeads tries each sequence number of the log. If one matches, it returns the heads that stated gives by their checksum.

@@ -210,6 +210,7 @@ func describeReceipt(serial uint32, receipt *survey.Receipt, results survey.Resu
 		UnsealedAlarm: isRaised(survey.AlarmUnsealed), DiskAlarm: isRaised(survey.AlarmDisk),
 		RecoveringAlarm: isRaised(survey.AlarmRecovering), SuccessorOverdueAlarm: isRaised(survey.AlarmSuccessorOverdue),
 		ClonedAlarm: isRaised(survey.AlarmCloned), NotCurrentAlarm: isRaised(survey.AlarmNotCurrent),
+		LacksEffects: receipt.Features&survey.FeatureEffects == 0,
 	}
 	if len(results) == 1 && results[0].Count == 1 {
 		first := described.Results[0]

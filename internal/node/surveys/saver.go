@@ -22,8 +22,12 @@ const (
 	summaryKey = "s"
 	// unsavedMarkerName is an empty file, so that it needs no space on a full disk. It exists while the journal lacks results.
 	unsavedMarkerName = "unsaved"
-	directoryMode     = 0o750
-	fileMode          = 0o640
+	// sequenceSuffix follows Store.Directory in the path of a file with the sequence number of the latest batch that was begun.
+	// It is outside that directory, so it reveals a journal that is missing, truncated or could not be written.
+	sequenceSuffix = ".sequence"
+	sequenceSize   = 8
+	directoryMode  = 0o750
+	fileMode       = 0o640
 	// saveTimeout is the longest time for which the disk delays a survey.
 	saveTimeout = 5 * time.Second
 	// saveRetryInterval follows a failed write, since each retry writes the whole journal.
@@ -64,12 +68,35 @@ func loadJournal(path string) (contents *journal.Journal, hasLoss bool, err erro
 	return contents, err == nil && len(content) > 0 && contents.GetSequence() == 0, err
 }
 
-// loadRecord requires s.mutex, as do the other methods of this file except saveChanges and writeJournal.
+// readExpectedSequence returns 0 if no write has begun, or the file is lost.
+func (s *Store) readExpectedSequence() uint64 {
+	content, err := os.ReadFile(s.Directory + sequenceSuffix)
+	if err != nil || len(content) != sequenceSize {
+		return 0
+	}
+	return binary.BigEndian.Uint64(content)
+}
+
+// writeExpectedSequence ignores errors, since the results must be saved even if their loss could not be detected.
+func (s *Store) writeExpectedSequence(sequence uint64, isSynced bool) {
+	output, err := os.OpenFile(s.Directory+sequenceSuffix, os.O_WRONLY|os.O_CREATE, fileMode)
+	if err != nil {
+		return
+	}
+	if _, err := output.Write(binary.BigEndian.AppendUint64(nil, sequence)); err == nil && isSynced {
+		_ = output.Sync()
+		_ = safefile.SyncDirectory(filepath.Dir(s.Directory))
+	}
+	_ = output.Close()
+}
+
+// loadRecord requires s.mutex, as do the remaining methods of this file except saveChanges and writeJournal.
 func (s *Store) loadRecord() error {
 	contents, hasLoss, err := loadJournal(filepath.Join(s.Directory, recordFileName))
 	if err != nil {
 		return fmt.Errorf("read the saved results: %w", err)
 	}
+	hasLoss = hasLoss || contents.GetSequence() < s.readExpectedSequence()
 	s.contents, s.stations, s.indexes, s.log, s.unmatched = contents, map[stationID]*station{}, newIndexTable(), headLog{}, map[*station]int64{}
 	s.unsavedStations, s.unsavedPages, s.assigned = map[*station]bool{}, map[uint32]bool{}, nil
 	s.firstCursor = uint64(time.Now().UnixNano())
@@ -102,7 +129,7 @@ func (s *Store) loadRecord() error {
 	if _, err := os.Stat(filepath.Join(s.Directory, unsavedMarkerName)); err == nil || hasLoss {
 		s.recordLoss(time.Now())
 	}
-	// The files of an earlier release have no epoch.
+	// The files of an earlier release have no epoch, so only GetRestoreTime tells whether they were restored.
 	if hasEpoch := summary.Err() == nil; hasEpoch && savedEpoch != s.Epoch || !hasEpoch && s.legacyPaths == nil && s.Epoch != 0 && !s.IsFirstEpoch {
 		s.recordLoss(s.OpenedAt)
 		s.isSummaryUnsaved = true
@@ -159,9 +186,11 @@ func (s *Store) saveChanges(writes []wire.JournalWrite) {
 
 // writeJournal leaves writes in the journal's memory after an error.
 func (s *Store) writeJournal(writes []wire.JournalWrite) error {
+	// A sync is not needed for each batch: a number that lags after a power loss still reveals the loss of the file.
+	sequence, isNew := s.contents.GetSequence()+1, s.contents.GetSequence() == 0
+	s.writeExpectedSequence(sequence, isNew)
 	err := safefile.MakeDirectory(s.Directory, directoryMode)
 	output, openErr := os.OpenFile(filepath.Join(s.Directory, recordFileName), os.O_WRONLY|os.O_CREATE, fileMode)
-	isNew := s.contents.GetSequence() == 0
 	if err = errors.Join(err, openErr); err != nil {
 		s.contents.DeferWrites(writes)
 	} else if err = s.contents.Commit(journalFile{output}, writes); isNew {
@@ -172,7 +201,9 @@ func (s *Store) writeJournal(writes []wire.JournalWrite) error {
 	}
 	markerPath := filepath.Join(s.Directory, unsavedMarkerName)
 	if err != nil {
-		_ = os.WriteFile(markerPath, nil, fileMode) // If this fails too, the loss is reported only until the process ends.
+		// If both of these fail too, the loss is reported only until the process ends.
+		s.writeExpectedSequence(sequence, true)
+		_ = os.WriteFile(markerPath, nil, fileMode)
 		return err
 	}
 	for _, path := range append(s.legacyPaths, markerPath) {

@@ -87,24 +87,30 @@ func (s *Store) addState(state State) {
 // If it matches no start of the log, t waits in s.unmatched for further orders.
 func (s *Store) decodeHeads(t *station) resultrange.Ranges {
 	state := t.getState()
-	t.match, t.isComplete, t.values = headMatch{}, false, nil
+	t.matches, t.values = nil, nil
 	delete(s.unmatched, t)
 	receipt, err := survey.DecodeReceipt(state.Signed, 1)
 	if err != nil || receipt.Heads == nil {
 		return nil
 	}
 	heads, results := receipt.Heads, convertSavedResults(receipt, receipt.Heads.Results)
-	var others []*headCandidate
-	if t.match, others = s.log.matchHeads(heads, t.targets); !t.match.isMatched {
-		s.unmatched[t] = state.ReceivedAt
-	}
 	statedCount := 0
 	for _, result := range results {
 		statedCount += result.Count
 	}
-	t.isComplete = t.match.isMatched && statedCount == len(heads.Named)+heads.OtherCount
+	isStated := statedCount == len(heads.Named)+heads.OtherCount
+	var others []*headCandidate
+	s.unmatched[t] = state.ReceivedAt
+	for _, targets := range t.listTargetSets() {
+		match, matchedOthers := s.log.matchHeads(heads, targets)
+		if match.isMatched { // Any targets that match the checksum give the same heads.
+			others, match.isComplete = matchedOthers, isStated
+			delete(s.unmatched, t)
+		}
+		t.matches = append(t.matches, match)
+	}
 	// The sequence of the others matters only if a run ends or a value stands among them.
-	if len(others) > 0 && (!t.isComplete || results[len(results)-1].Count < len(others) || len(heads.Values) > 0) {
+	if len(others) > 0 && (!isStated || results[len(results)-1].Count < len(others) || len(heads.Values) > 0) {
 		slices.SortFunc(others, func(a, b *headCandidate) int { return cmp.Compare(a.prefix, b.prefix) })
 	}
 	indexes := make([]uint32, 0, len(heads.Named)+len(others))
@@ -127,10 +133,17 @@ func (s *Store) decodeHeads(t *station) resultrange.Ranges {
 
 // decodeAgain follows a change of the log or of the targets of t.
 func (s *Store) decodeAgain(t *station) {
-	previousMatch, previousRanges := t.match, t.ranges
-	if t.mergeResults(s.decodeHeads(t)); !slices.Equal(t.ranges, previousRanges) {
+	previousMatches, previousRanges := t.matches, t.ranges
+	decoded := s.decodeHeads(t)
+	if len(t.recent) > 0 {
+		stateTime := t.getState().ReceivedAt
+		if index := slices.IndexFunc(t.recent, func(other recentReceipt) bool { return other.receivedAt == stateTime }); index >= 0 {
+			t.recent[index].covered = encodeCoverage(decoded)
+		}
+	}
+	if t.mergeResults(decoded); !slices.Equal(t.ranges, previousRanges) {
 		s.markChanged(t)
-	} else if t.match != previousMatch {
+	} else if !slices.Equal(t.matches, previousMatches) {
 		s.advanceCursor(t)
 	}
 }
@@ -179,11 +192,9 @@ func (s *Store) SetTargets(stations []client.StationTargets) error {
 			if s.stations[id] == nil && len(s.stations) >= maxStationCount {
 				return client.NewError(client.CodeTooLarge, "this peer has the targets of %d devices, which is the limit", maxStationCount)
 			}
-			if t := s.getStation(id); !slices.Equal(t.targets, given.Targets) {
-				if t.targets = given.Targets; t.cursor != 0 {
-					s.decodeAgain(t)
-					s.markChanged(t)
-				}
+			if t := s.getStation(id); t.addTargets(given.Targets) && t.cursor != 0 {
+				s.decodeAgain(t)
+				s.markChanged(t)
 			}
 		}
 		return nil

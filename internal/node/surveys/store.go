@@ -33,6 +33,9 @@ type Store struct {
 	Epoch        uint64
 	IsFirstEpoch bool
 	OpenedAt     time.Time
+	// GetRestoreTime, if set, returns the date of the latest loss or restore of the peer's data, or zero. It covers those that
+	// leave no other epoch in the record: a disk image, which only the witnesses reveal, and a backup of an earlier release.
+	GetRestoreTime func() time.Time
 
 	// mutex guards the fields below. It is not held during a write.
 	mutex sync.Mutex
@@ -135,10 +138,14 @@ func (s *Store) markChanged(t *station) {
 
 // refreshRecord loads the record if necessary, and decodes the states whose orders have arrived since the last call.
 func (s *Store) refreshRecord() error {
-	if s.stations == nil {
-		return s.loadRecord()
+	if s.stations != nil {
+		s.readLog()
+	} else if err := s.loadRecord(); err != nil {
+		return err
 	}
-	s.readLog()
+	if s.GetRestoreTime != nil {
+		s.recordLoss(s.GetRestoreTime())
+	}
 	return nil
 }
 
@@ -175,7 +182,8 @@ func (s *Store) readLog() {
 	} else if oldestIssuedAt != orderset.AnyTime {
 		for t, receivedAt := range s.unmatched {
 			// A receipt has no order that was issued long after it, unless that was postdated. The receipt then has a surplus head.
-			if t.match.isUnexpected || oldestIssuedAt <= receivedAt+orderset.MaxIssueLead.Milliseconds() {
+			isUnexpected := slices.ContainsFunc(t.matches, func(match headMatch) bool { return match.isUnexpected })
+			if isUnexpected || oldestIssuedAt <= receivedAt+orderset.MaxIssueLead.Milliseconds() {
 				due = append(due, t)
 			}
 		}

@@ -115,52 +115,6 @@ func requireStates(t *testing.T, s *Store, orderIDs []record.OrderID, expected s
 	}
 }
 
-// Surveys of both kinds alternate, the process restarts, and the clock steps in both directions.
-func TestStoreHasTheLatestResultUnderRandomHistories(t *testing.T) {
-	states := []client.ReceiptState{client.ReceiptApplied, client.ReceiptFailed, client.ReceiptMissing}
-	for seed := range uint64(20) {
-		random, expected, s := rand.New(rand.NewPCG(seed, 0)), map[[2]int]string{}, newTestStore(t)
-		type result struct {
-			state                 client.ReceiptState
-			receivedAt, appliedAt int64
-		}
-		results := map[[2]int]result{}
-		for step := range 60 {
-			serial, state, seconds := random.IntN(3), states[random.IntN(3)], 10+10*random.Int64N(100)
-			start := random.IntN(len(testOrderIDs))
-			end := start + 1 + random.IntN(len(testOrderIDs)-start)
-			if choice := random.IntN(6); choice == 0 {
-				s, end = reopenStore(t, s), start
-			} else if choice == 1 {
-				state, end = client.ReceiptApplied, start+1
-				saveTestStates(t, s, newAppliedState(uint32(serial), seconds, testOrderIDs[start:end]))
-			} else {
-				requireSuccess(t, s.SaveEntries(testOrderIDs[start:end], 0, 1000*seconds, []Entry{newEntry(uint32(serial), end-start, state)}))
-			}
-			for index := range testOrderIDs {
-				key := [2]int{serial, index}
-				current := results[key]
-				if index >= start && index < end {
-					if current.state == client.ReceiptApplied {
-						current.appliedAt = current.receivedAt
-					}
-					current.state, current.receivedAt = state, seconds
-				} else if start < end && current.receivedAt > seconds {
-					current.receivedAt = seconds - 1
-				}
-				if results[key] = current; current.state == client.ReceiptApplied {
-					expected[key] = fmt.Sprint(current.state, " ", current.receivedAt, current.receivedAt)
-				} else if current.state != "" {
-					expected[key] = fmt.Sprint(current.state, " ", current.receivedAt, current.appliedAt)
-				}
-			}
-			if actual := listStates(t, s, testOrderIDs); fmt.Sprint(actual) != fmt.Sprint(expected) {
-				t.Fatalf("seed %d, step %d: the store has %v, expected %v", seed, step, actual, expected)
-			}
-		}
-	}
-}
-
 func TestEveryHeadOfAStateIsSavedAsSoonAsItsOrderIsKnown(t *testing.T) {
 	var log testLog
 	var ids []record.OrderID
@@ -173,11 +127,11 @@ func TestEveryHeadOfAStateIsSavedAsSoonAsItsOrderIsKnown(t *testing.T) {
 	s.ListOrders = log.listOrders
 	setTestTargets(t, s, 1, "north")
 	saveTestStates(t, s, newAppliedState(1, 10, ids))
-	if listed, _ := s.ListRecords(0); len(listStates(t, s, ids)) != 4 || !listed.Records[0].HasUnexpectedHead {
+	if listed, _ := s.ListRecords(0); len(listStates(t, s, ids)) != 4 || !listed.Records[0].Matches[0].HasUnexpectedHead {
 		t.Errorf("before the last order, the record is %+v, expected the named heads and an alarm", listed.Records)
 	}
 	log = whole
-	if listed, _ := s.ListRecords(0); !listed.Records[0].IsComplete || listed.Records[0].HasUnexpectedHead {
+	if listed, _ := s.ListRecords(0); !listed.Records[0].Matches[0].IsComplete || listed.Records[0].Matches[0].HasUnexpectedHead {
 		t.Errorf("after the last order, the record is %+v, expected a complete one without an alarm", listed.Records)
 	}
 	for round := range int64(12) {
@@ -227,6 +181,26 @@ func TestOnlyTheSizeLimitDeletesAResultAndThatIsReportedAlsoAfterARestart(t *tes
 	if requireStates(t, s, testOrderIDs, "map[[1 1]:applied 11 11 [1 2]:failed 20 0]"); !isLossReported(t, s) || !isLossReported(t, reopenStore(t, s)) {
 		t.Error("the deletion is not reported")
 	}
+}
+
+func TestRepeatedSurveysDoNotDisplaceOtherResults(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestStore(t)
+		saveSurvey(t, s, testOrderIDs[:1], newEntry(1, 1, client.ReceiptApplied))
+		requireSuccess(t, s.SaveEntries(testOrderIDs[1:2], 0, 2000, []Entry{newEntry(1, 1, client.ReceiptApplied), newEntry(2, 1, client.ReceiptApplied)}))
+		s.MaxSize = s.computeResultSize() + 4 // Later times take a few more bytes, but no further result fits.
+		for seconds := range int64(10) {
+			requireSuccess(t, s.SaveEntries(testOrderIDs[1:2], 0, 1000*(3+seconds), []Entry{newEntry(1, 1, client.ReceiptApplied)}))
+		}
+		s = reopenStore(t, s)
+		if requireStates(t, s, testOrderIDs, "map[[1 0]:applied 1 1 [1 1]:applied 12 12 [2 1]:applied 2 2]"); isLossReported(t, s) {
+			t.Error("a repetition is reported as a loss")
+		}
+		requireSuccess(t, s.SaveEntries(testOrderIDs[2:3], 0, 13_000, []Entry{newEntry(1, 1, client.ReceiptApplied)}))
+		if requireStates(t, s, testOrderIDs, "map[[1 1]:applied 12 12 [1 2]:applied 13 13 [2 1]:applied 2 2]"); !isLossReported(t, s) {
+			t.Error("the deletion is not reported")
+		}
+	})
 }
 
 func TestRestoreIsReportedAsALoss(t *testing.T) {

@@ -90,11 +90,15 @@ func truncateText(text string, maxSize int) string {
 	return strings.ToValidUTF8(text[:min(len(text), maxSize)], "")
 }
 
+const retryRemark = "; will be retried"
+
 // FormatRetryReason returns the reason of StateFailed for an order that is due again. It cuts reason to leave room for that remark.
 func FormatRetryReason(reason string) string {
-	const remark = "; will be retried"
-	return truncateText(reason, maxReasonSize-len(remark)) + remark
+	return truncateText(reason, maxReasonSize-len(retryRemark)) + retryRemark
 }
+
+// IsRetryReason reports whether reason is a result of FormatRetryReason.
+func IsRetryReason(reason string) bool { return strings.HasSuffix(reason, retryRemark) }
 
 // selectReasons returns the distinct reasons that fit maxTotalReasonSize. Those that decide whether an order passes go first:
 // that of StateStored, and then those of certain skips. The others follow in the sequence of the orders.

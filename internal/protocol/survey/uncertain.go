@@ -20,7 +20,7 @@ const (
 )
 
 // ambiguousSkipReasons are those that a release without FeatureEffects also states for an order that has run.
-var ambiguousSkipReasons = []string{"superseded", "expired", "overtaken", "fenced", "unverified", "abandoned", "no consumer matches"}
+var ambiguousSkipReasons = []string{"superseded", "expired", "overtaken", "fenced", "unverified", "abandoned", "no consumer matches", "ignored by start_at_end"}
 
 // FormatUncertainReason returns the reason of StateUncertain.
 func FormatUncertainReason(skipReason, cause string) string {

@@ -33,3 +33,13 @@ func TestReasonsOfFailuresLeaveACertainSkipItsRoom(t *testing.T) {
 		t.Errorf("decoded %+v with error %v, expected the last result %+v", receipt, err, signed.Results[2])
 	}
 }
+
+func TestStartAtEndOfAnEarlierReleaseIsUncertain(t *testing.T) {
+	const reason = "ignored by start_at_end"
+	if state, _ := InterpretSkip(reason, FeatureRanks); state != StateUncertain {
+		t.Errorf("without FeatureEffects the state is %v, expected StateUncertain", state)
+	}
+	if state, _ := InterpretSkip(reason, FeatureRanks|FeatureEffects); state != StateSkipped {
+		t.Errorf("with FeatureEffects the state is %v, expected StateSkipped", state)
+	}
+}

@@ -8,6 +8,6 @@
 
 **Fix.** The request stays until the attempt has no process. An attempt that it ends is preempted or has failed, since the killed process may have been the action. No attempt leaves processes any longer, so the code that killed them later is deleted.
 
-**Test.** `TestEndOfAnAttemptKillsTheDescendantOfAHandlerThatHasSucceeded`. `TestServiceOfSuccessfulHandlerOutlivesItsBridge` now expects a failure for its attempt that times out, and still requires that the service lives.
+**Test.** `TestEndOfAnAttemptKillsTheDescendantOfAHandlerThatHasSucceeded`. `TestServiceOfSuccessfulHandlerOutlivesItsBridge` now expects a failure for its attempt that times out, and still requires that the service lives. So does the case "leave" of `TestNoOrderWaitsInsideTheBridgeForAnUnkillableProcess`.
 
 **Cost.** A handler that leaves a lasting process without `setsid` now fails at its timeout.

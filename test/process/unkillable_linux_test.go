@@ -56,13 +56,13 @@ func (f unkillableFixture) requireOnlyValveBlocked(bridge *process) {
 
 func TestNoOrderWaitsInsideTheBridgeForAnUnkillableProcess(t *testing.T) {
 	t.Parallel()
-	for payload, appliedCount := range map[string]uint64{"hang": 0, "leave": 1} {
+	for _, payload := range []string{"hang", "leave"} {
 		t.Run(payload, func(t *testing.T) {
 			t.Parallel()
 			f := newUnkillableFixture(t)
 			bridge := f.startBridge()
 			f.publishCurrentCommand("valve", payload)
-			f.waitForResults(appliedCount, 1-appliedCount)
+			f.waitForResults(0, 1)
 			f.publishCurrentCommand("valve", "flush")
 			f.waitForConsumer("the blocked attempt", func(status client.ConsumerStatus) bool { return status.RetryingCount > 0 })
 			f.publishCurrentSetpoint("valve", "close")

@@ -139,7 +139,7 @@ func (l *Log) ReadCurrentOrders(subjectPatterns []string) (iter.Seq[client.Order
 	})
 	if evidence.IsJoining() {
 		return nil, client.NewError(client.CodeUnavailable,
-			"this peer has joined a group, and its witnesses have yet to supply that group's current orders; see 'quorumcast status'")
+			"this peer has changed its groups, and its witnesses have yet to supply their current orders; see 'quorumcast status'")
 	}
 	var entries []store.Entry
 	for _, order := range orders {

@@ -51,7 +51,8 @@ type rtuTransport struct {
 
 // missingReplies describes the unanswered requests of one unit.
 type missingReplies struct {
-	// counts has their number for each function.
+	// counts has their number for each function. If a reply empties it during a request, that reply may have been the request's
+	// own, so lostAt still applies.
 	counts      map[byte]int
 	firstSentAt time.Time
 	// lostAt is zero while the unit is silent. Otherwise the replies count as lost at that time, and it gets no request before.
@@ -114,26 +115,31 @@ func (t *rtuTransport) exchange(r *request) ([]byte, error) {
 	if err := t.waitForSilence(); err != nil {
 		return nil, err
 	}
-	if missing := t.missing[r.unit]; missing != nil && time.Now().Before(missing.lostAt) {
-		return nil, errLateReplyAwaited
-	} else if missing != nil && !missing.lostAt.IsZero() {
+	missing := t.missing[r.unit]
+	if missing != nil && len(missing.counts) == 0 {
+		missing = nil
 		delete(t.missing, r.unit)
+	} else if missing != nil && time.Now().Before(missing.lostAt) {
+		return nil, errLateReplyAwaited
 	}
 	if r.isWrite() {
 		if err := r.confirm(); err != nil {
 			return nil, err
 		}
 	}
-	sentAt := time.Now()
+	if missing == nil {
+		missing = &missingReplies{counts: map[byte]int{}, firstSentAt: time.Now()}
+	} else if !missing.lostAt.IsZero() {
+		// The replies count as lost only if this request is answered. Otherwise the unit may have paused, and they stay missing.
+		missing.lostAt = time.Time{}
+		delete(t.missing, r.unit)
+	}
 	reply, err := t.sendFrame(r)
 	if err == nil {
 		delete(t.missing, r.unit)
 		return reply, nil
 	}
-	if t.missing[r.unit] == nil {
-		t.missing[r.unit] = &missingReplies{counts: map[byte]int{}, firstSentAt: sentAt}
-	}
-	missing := t.missing[r.unit]
+	t.missing[r.unit] = missing
 	if missing.counts[r.pdu[0]]++; errors.Is(err, errNoReply) && !missing.lostAt.IsZero() && !r.isWrite() {
 		return nil, errLateReplyAwaited
 	}
@@ -180,9 +186,6 @@ func (t *rtuTransport) recordLateReply(unit uint8, pdu []byte) bool {
 	missing.lostAt = time.Now().Add(delay + t.computeTransmitTime(len(pdu)+frameOverhead))
 	if missing.counts[function]--; missing.counts[function] == 0 {
 		delete(missing.counts, function)
-	}
-	if len(missing.counts) == 0 {
-		delete(t.missing, unit)
 	}
 	return true
 }

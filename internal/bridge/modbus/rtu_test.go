@@ -120,6 +120,8 @@ func TestSerialReplyCountsOnlyForItsRequest(t *testing.T) {
 		"a pause of one minute": {time.Minute},
 		"three late replies":    {2500 * time.Millisecond, 2500 * time.Millisecond, 2500 * time.Millisecond},
 		"a lost request":        {lost},
+		"two lost requests":     {lost, quick, lost},
+		"late, then a pause":    {1500 * time.Millisecond, time.Minute},
 		"lost and late":         {lost, 1200 * time.Millisecond, lost, lost, 3 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -131,16 +133,14 @@ func TestSerialReplyCountsOnlyForItsRequest(t *testing.T) {
 					}
 					return delay
 				}})
-				var err error
-				for index := range 200 {
-					var value float64
+				const readCount = 200
+				for index := range readCount {
 					point := points[index%len(points)]
-					if value, err = c.readValue(t.Context(), point, time.Now()); err == nil && value != float64(point.ReadBack.Index) {
+					if value, err := c.readValue(t.Context(), point, time.Now()); err == nil && value != float64(point.ReadBack.Index) {
 						t.Fatalf("read %d of %s has the value of input %g", index, point.ReadBack, value)
+					} else if err != nil && index >= readCount-len(points) {
+						t.Errorf("the last read of %s has failed: %v", point.ReadBack, err)
 					}
-				}
-				if err != nil {
-					t.Errorf("the last read has failed: %v", err)
 				}
 			})
 		})

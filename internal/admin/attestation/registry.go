@@ -3,6 +3,7 @@ package attestation
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 
 	"marrowbasin.example/quorumcast/record"
@@ -22,11 +23,13 @@ type Registry struct {
 	// pages is indexed by the hash under which a rotation commits to the page.
 	pages   map[record.Hash]record.Page
 	revoked map[record.DeviceKey]bool
+	// reporterNames has the name of a device that knows a key as revoked.
+	reporterNames map[record.DeviceKey]string
 }
 
 // NewRegistry returns a registry that knows only chain.
 func NewRegistry(chain *record.Chain) *Registry {
-	return &Registry{chain: chain, pages: map[record.Hash]record.Page{}, revoked: map[record.DeviceKey]bool{}}
+	return &Registry{chain: chain, pages: map[record.Hash]record.Page{}, revoked: map[record.DeviceKey]bool{}, reporterNames: map[record.DeviceKey]string{}}
 }
 
 // AddPages adds pages of retirements and of revoked devices. A page that no rotation commits to has no effect.
@@ -67,6 +70,13 @@ func (r *Registry) addRevocations(chain *record.Chain, amendment *record.SignedA
 		r.revoked[key] = true
 	}
 	return nil
+}
+
+// AddReportedRevocations makes CheckDeviceAtHead refuse keys, which the device reporterName knows as revoked.
+func (r *Registry) AddReportedRevocations(reporterName string, keys []record.DeviceKey) {
+	for _, key := range keys {
+		r.reporterNames[key] = reporterName
+	}
 }
 
 // findPage returns the page of set that could list entry, which is nil if there is none or if it is missing.
@@ -115,9 +125,13 @@ func (r *Registry) CheckDevice(certificate *record.Certificate) error {
 	return r.chain.CheckSerial(certificate)
 }
 
-// CheckDeviceAtHead is CheckDevice, and also fails if the page of the newest rotation that could revoke the key is missing.
+// CheckDeviceAtHead is CheckDevice, and also fails if the page of the newest rotation that could revoke the key is missing,
+// or if a device has reported the key as revoked.
 func (r *Registry) CheckDeviceAtHead(certificate *record.Certificate) error {
 	err := r.CheckDevice(certificate)
+	if name, isReported := r.reporterNames[certificate.DeviceKey]; err == nil && isReported {
+		return fmt.Errorf("%w according to the device %q, by a record that the archive lacks", ErrRevoked, name)
+	}
 	if err == nil && r.chain.Generation() > 1 && !r.CanDecideRevocation(r.chain.Generation(), certificate.DeviceKey) {
 		return errRevocationUnknown
 	}

@@ -33,6 +33,8 @@ type knownAuthority struct {
 	Generation uint32        `json:"generation"`
 	Head       record.Hash   `json:"head"`
 	Amendments []record.Hash `json:"amendments,omitempty"`
+	// RevokedDevices also has the keys that a rotation has omitted, whose revocations the device no longer holds.
+	RevokedDevices []record.DeviceKey `json:"revoked_devices,omitempty"`
 }
 
 type delivery struct {

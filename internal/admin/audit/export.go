@@ -103,6 +103,7 @@ func Export(directory datadir.Directory, archive string, now time.Time) (ExportR
 		return ExportResult{}, err
 	}
 	log.Authority = &knownAuthority{Generation: snapshot.Chain().Generation(), Head: snapshot.Chain().HeadHash()}
+	log.Authority.RevokedDevices = snapshot.Authority.Status().RevokedDevices
 	for _, amendment := range snapshot.Authority.ListAmendments() {
 		log.Authority.Amendments = append(log.Authority.Amendments, amendment.ID())
 	}

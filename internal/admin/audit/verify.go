@@ -131,7 +131,16 @@ func VerifyArchive(archive string, network record.NetworkID) (*Report, error) {
 	v.readDirectory(sealsName, 1, record.MaxSignedSize, func(_ string, page []byte) error { v.evidence.addPage(page); return nil })
 	v.readDirectory(devicePagesName, 1, record.MaxSignedSize, func(_ string, page []byte) error { v.devices.AddPages(page); return nil })
 	v.readDirectory(amendmentsName, 1, record.MaxSignedSize, v.addAmendment)
-	v.readDirectory(deliveriesName, 1, maxDeliveriesSize, v.addLog)
+	var logs []verifiedLog
+	v.readDirectory(deliveriesName, 1, maxDeliveriesSize, func(_ string, content []byte) error {
+		var verified verifiedLog
+		device, err := attestation.Verify(chain, deliveriesNamespace, content, &verified.log)
+		if verified.device = device; err == nil {
+			logs = append(logs, verified)
+		}
+		return err
+	})
+	v.addLogs(logs)
 	v.readDirectory(ordersName, runtime.GOMAXPROCS(0), record.MaxFileSize, v.addOrder)
 	v.readDirectory(receiptsName, 1, maxReceiptsSize, v.addReceipts)
 	if !v.hasAttestingLog {
@@ -198,12 +207,25 @@ func (v *archiveVerifier) checkAuthority(deviceName string, known *knownAuthorit
 	}
 }
 
-func (v *archiveVerifier) addLog(_ string, content []byte) error {
-	var log deliveryLog
-	device, err := attestation.Verify(v.evidence.chain, deliveriesNamespace, content, &log)
-	if err != nil {
-		return err
+// verifiedLog is a delivery log with the certificate of its signer.
+type verifiedLog struct {
+	device *record.Certificate
+	log    deliveryLog
+}
+
+// addLogs first applies the revocations that the logs report, except those of devices that the signed records exclude.
+func (v *archiveVerifier) addLogs(logs []verifiedLog) {
+	for _, verified := range logs {
+		if known := verified.log.Authority; known != nil && v.devices.CheckDevice(verified.device) == nil {
+			v.devices.AddReportedRevocations(verified.device.Name, known.RevokedDevices)
+		}
 	}
+	for _, verified := range logs {
+		v.addLog(verified.device, verified.log)
+	}
+}
+
+func (v *archiveVerifier) addLog(device *record.Certificate, log deliveryLog) {
 	summary := LogReport{Device: device.Name, DeviceKey: device.DeviceKey, ExportedAt: log.ExportedAt, DeliveryCount: len(log.Deliveries)}
 	exclusion, canAttest := v.devices.CheckDeviceAtHead(device), v.devices.WasValid(device)
 	if v.hasAttestingLog = v.hasAttestingLog || canAttest; exclusion != nil {
@@ -223,7 +245,6 @@ func (v *archiveVerifier) addLog(_ string, content []byte) error {
 		v.listings[entry.ID] = listing
 	}
 	v.report.Logs = append(v.report.Logs, summary)
-	return nil
 }
 
 func (v *archiveVerifier) addOrder(fileName string, text []byte) error {

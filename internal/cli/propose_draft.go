@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/text/unicode/norm"
+
 	"marrowbasin.example/quorumcast/internal/admin/console"
 	"marrowbasin.example/quorumcast/internal/admin/drafting"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
@@ -49,7 +51,8 @@ func compareDraft(document *record.Document, request *console.OrderRequest) (err
 // hasRequestedTargets allows for what a roster resolves: the spelling of a name, and a device's name that contains a separator.
 func hasRequestedTargets(header *record.Header, request *console.OrderRequest) bool {
 	foldTargets := func(targets []string) []string {
-		return slices.Compact(slices.Sorted(slices.Values(slicesx.Map(targets, record.FoldName))))
+		foldTarget := func(target string) string { return record.FoldName(norm.NFC.String(target)) }
+		return slices.Compact(slices.Sorted(slices.Values(slicesx.Map(targets, foldTarget))))
 	}
 	drafted, requested := foldTargets(header.TargetGroups), roster.SplitGroups(request.Groups...)
 	if len(drafted) == 0 {

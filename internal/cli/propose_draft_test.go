@@ -28,3 +28,11 @@ func TestConsolesDraftMustBeTheRequestedOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestConsolesDraftMayHaveAnotherNormalFormOfAGroup(t *testing.T) {
+	header := record.Header{Subject: "gate", IssuedAt: credentials.Epoch, TargetGroups: []string{"S\u00fcd"}}
+	document := record.NewDocument(credentials.New(1).SignOrder(header, []byte("open")).File)
+	if err := compareDraft(document, &console.OrderRequest{Subject: "gate", Payload: "open", Groups: []string{"Su\u0308d"}}); err != nil {
+		t.Error(err)
+	}
+}

@@ -52,7 +52,9 @@ func reviewEvidence(output io.Writer, chain *record.Chain, item recordItem, flee
 	})
 	advice := "do not sign it, and have it drafted again"
 	if errors.Is(err, fs.ErrNotExist) {
-		evidence, advice = ceremony.NewEvidence(chain), fmt.Sprintf("get %s, which 'quorumcast rotation create' wrote beside it", path)
+		evidence = ceremony.NewEvidence(chain)
+		advice = fmt.Sprintf("get %s: it is the file ending in %s that 'quorumcast rotation create' wrote beside its draft, "+
+			"and needs this name after a rename or a merge of the rotation", path, evidenceSuffix)
 	} else if err != nil {
 		return err
 	}

@@ -93,6 +93,9 @@ func (d *drafter) draftOrders(ctx context.Context, body DraftRequest) (*record.D
 	if err == nil {
 		drafts, err = drafting.ResolveSystemDrafts(chain, drafts, fleet)
 	}
+	if err == nil {
+		err = d.checkWitnesses(drafts)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -129,6 +132,22 @@ func (d *drafter) draftOrders(ctx context.Context, body DraftRequest) (*record.D
 		document = record.NewDocument(document.Files()[0])
 	}
 	return document, err
+}
+
+// checkWitnesses refuses a list of witnesses with a device that the peer knows as revoked or excluded.
+func (d *drafter) checkWitnesses(drafts []drafting.Draft) error {
+	if !drafting.ListSubjects(drafts)[record.WitnessesSubject] {
+		return nil
+	}
+	log, err := inforce.OpenLog(datadir.Directory(d.options.DataDirectory), d.getTime().UnixMilli())
+	if err != nil {
+		return client.NewError(client.CodeUnavailable, "read the peer's revocations: %v", err)
+	}
+	defer log.Close()
+	for index := range drafts {
+		err = cmp.Or(err, drafts[index].CheckWitnesses(d.options.GetRoster(), log.IsExcluded))
+	}
+	return err
 }
 
 // outrankProposals makes the later decision prevail, also where versions are ahead of the clock.

@@ -110,6 +110,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [The console: proposals instead of files](console.md)
 - [Couriers](couriers.md)
 - [A draft keeps its author's meaning](drafts-keep-their-meaning.md)
+- [The sequence in which a console publishes signed orders](publication-sequence.md)
 - [Drafting versions, cancelling orders, and listing those in force](drafting-versions-and-cancellation.md)
 - [Enrollment and the roster](enrollment.md)
 - [Asking what is in force](fleet-state.md)

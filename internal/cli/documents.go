@@ -116,11 +116,20 @@ func (d documentFile) formatLocation(index int) string {
 // occurrence, with the signatures of all its copies and the path of the first. It does not check quorums.
 // The error joins those of the files that are unreadable or cannot be merged; the other records are still returned.
 func loadRecords(paths []string) ([]recordItem, error) {
-	documents := make([]documentFile, len(paths))
-	failures := parallel.TryEach(len(paths), func(index int) (err error) {
+	return mergeRecordCopies(readDocuments(paths))
+}
+
+// readDocuments returns a document and a failure for each element of paths.
+func readDocuments(paths []string) (documents []documentFile, failures []error) {
+	documents = make([]documentFile, len(paths))
+	return documents, parallel.TryEach(len(paths), func(index int) (err error) {
 		documents[index], err = readDocument(paths[index])
 		return err
 	})
+}
+
+// mergeRecordCopies takes the results of readDocuments, and returns those of loadRecords.
+func mergeRecordCopies(documents []documentFile, failures []error) ([]recordItem, error) {
 	var items []recordItem
 	firstCopies := map[record.Hash]*record.File{}
 	for documentIndex, document := range documents {

@@ -47,7 +47,8 @@ func newPublishCommand() *cobra.Command {
 		Long: "Hand signed records and batches to a running peer, in the given order. Signed copies of one record are merged.\n" +
 			"The command succeeds once two other peers, one of them a witness, have each record on disk. One suffices\n" +
 			"if neither it nor this peer knows a third. A refused order stops the later commands and the lower orders\n" +
-			"of its subject at its targets. Any other record is still published.\n" +
+			"of its subject at its targets; without --roster, any two groups may share a station. An unreadable file stops\n" +
+			"all orders in the files after it. Any other record is still published.\n" +
 			"Publishing a record again is harmless, and never gives exit status 5 to 7.\n\n" +
 			"Exit status: 1 refused or failed. With 3 to 7 the record is stored and spreads, but is: 3 confirmed by\n" +
 			"no other peer (local), 4 not confirmed by a witness and a second peer (unwitnessed), 5 superseded, or outranked\n" +
@@ -61,7 +62,7 @@ func newPublishCommand() *cobra.Command {
 			}
 			peer := client.New(dataDirectory)
 			peer.SkipsConfirmation = true
-			publications, err := storeRecords(command, peer, paths, abandonsOrders, isLocal)
+			publications, err := storeRecords(command, peer, paths, fleet, abandonsOrders, isLocal)
 			if !isLocal {
 				err = errors.Join(err, confirmPublications(command, peer, publications))
 			}
@@ -79,7 +80,7 @@ func newPublishCommand() *cobra.Command {
 		},
 	}
 	addDataFlag(command, &dataDirectory)
-	command.Flags().StringVar(&rosterPath, "roster", "", "warn if the links in this roster `FILE` cannot carry the orders to their targets in 30 s")
+	command.Flags().StringVar(&rosterPath, "roster", "", "take the groups from this roster `FILE`, and warn if its links cannot carry the orders in 30 s")
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object for each published record")
 	command.Flags().BoolVar(&isLocal, "local", false, "succeed once the records are on this peer's disk, although its loss would lose them")
 	command.Flags().BoolVar(&abandonsOrders, "abandon-orders", false, "publish a rotation although it omits orders that the peer holds and no given supplement adopts")
@@ -102,10 +103,12 @@ func reportSlowTargets(command *cobra.Command, publications []*publication, flee
 
 // storeRecords puts the records of paths on the peer's disk. It waits for other peers only before a rotation,
 // which ends the spread of the earlier generation's amendments.
-func storeRecords(command *cobra.Command, peer *client.Client, paths []string, abandonsOrders, isLocal bool) (publications []*publication, err error) {
-	items, err := loadRecords(paths)
+func storeRecords(
+	command *cobra.Command, peer *client.Client, paths []string, fleet *roster.Roster, abandonsOrders, isLocal bool,
+) (publications []*publication, err error) {
+	items, err := loadPublishableRecords(paths)
 	files := slicesx.Map(items, func(item recordItem) *record.File { return item.file })
-	for index, publish := range sequenceOrders(command.Context(), peer, files, bundleRotations(command.Context(), peer, files, abandonsOrders)) {
+	for index, publish := range sequenceOrders(command.Context(), peer, files, bundleRotations(command.Context(), peer, files, abandonsOrders), fleet) {
 		if !isLocal && files[index].Header() == nil {
 			err = errors.Join(err, confirmPublications(command, peer, selectEndingAmendments(publications, files[index])))
 		}
@@ -131,6 +134,27 @@ func storeRecords(command *cobra.Command, peer *client.Client, paths []string, a
 		}
 	}
 	return publications, err
+}
+
+// loadPublishableRecords is loadRecords without the orders that follow an unreadable file, which may precede or cancel them.
+func loadPublishableRecords(paths []string) ([]recordItem, error) {
+	documents, failures := readDocuments(paths)
+	unreadableIndex := slices.IndexFunc(failures, func(failure error) bool { return failure != nil })
+	items, err := mergeRecordCopies(documents, failures)
+	if unreadableIndex < 0 {
+		return items, err
+	}
+	isEarlier := map[string]bool{}
+	for _, document := range documents[:unreadableIndex] {
+		isEarlier[document.path] = true
+	}
+	itemCount := len(items)
+	items = slices.DeleteFunc(items, func(item recordItem) bool { return item.file.Header() != nil && !isEarlier[item.path] })
+	if len(items) < itemCount {
+		err = errors.Join(err, fmt.Errorf("omitted %s after %s, which may precede or cancel them; repair that file, or publish without it",
+			formatCount(itemCount-len(items), "order"), paths[unreadableIndex]))
+	}
+	return items, err
 }
 
 // selectEndingAmendments returns the revocations and supplements whose generation ends with the publication of next.

@@ -7,6 +7,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/drafting"
+	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -14,15 +15,18 @@ import (
 const maxBundleSize = 1 << 20
 
 // sequenceOrders is bundleOrders, but sends an order only once the peer has stored those of files on which it depends.
-// Its publishers must be called in sequence.
-func sequenceOrders(ctx context.Context, peer *client.Client, files []*record.File, publishers []publishFunc) (sequenced []publishFunc) {
+// Its publishers must be called in sequence. fleet may be nil.
+func sequenceOrders(ctx context.Context, peer *client.Client, files []*record.File, publishers []publishFunc, fleet *roster.Roster) (sequenced []publishFunc) {
 	var unpublished []*record.File
 	for start, end := 0, 0; start < len(files); start = end {
-		for end < min(len(files), start+client.MaxStoreCount) && drafting.CheckDependencies(files[end], files[start:end]) == nil {
+		// This compares all pairs, so it avoids the cost of fleet. A needless split only costs a request.
+		for end < min(len(files), start+client.MaxStoreCount) && drafting.CheckDependencies(files[end], files[start:end], nil) == nil {
 			end++
 		}
 		group, groupPublishers := files[start:end], publishers[start:end]
-		getPublishers := sync.OnceValue(func() []publishFunc { return bundleIndependentOrders(ctx, peer, group, groupPublishers, unpublished) })
+		getPublishers := sync.OnceValue(func() []publishFunc {
+			return bundleIndependentOrders(ctx, peer, group, groupPublishers, unpublished, fleet)
+		})
 		for offset, file := range group {
 			sequenced = append(sequenced, func() (client.PublishResult, error) {
 				result, err := getPublishers()[offset]()
@@ -37,10 +41,12 @@ func sequenceOrders(ctx context.Context, peer *client.Client, files []*record.Fi
 }
 
 // bundleIndependentOrders is bundleOrders, but the publisher of an order that depends on one of unpublished only fails.
-func bundleIndependentOrders(ctx context.Context, peer *client.Client, files []*record.File, publishers []publishFunc, unpublished []*record.File) []publishFunc {
+func bundleIndependentOrders(
+	ctx context.Context, peer *client.Client, files []*record.File, publishers []publishFunc, unpublished []*record.File, fleet *roster.Roster,
+) []publishFunc {
 	publishers, start := slices.Clone(publishers), 0
 	for index, file := range files {
-		if err := drafting.CheckDependencies(file, unpublished); err != nil {
+		if err := drafting.CheckDependencies(file, unpublished, fleet); err != nil {
 			copy(publishers[start:], bundleOrders(ctx, peer, files[start:index], publishers[start:index]))
 			publishers[index], start = func() (client.PublishResult, error) { return client.PublishResult{}, err }, index+1
 		}

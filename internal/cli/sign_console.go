@@ -21,6 +21,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/console"
+	"marrowbasin.example/quorumcast/internal/admin/drafting"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/internal/wait"
@@ -63,6 +64,8 @@ type inbox struct {
 	// unsentItems has the items whose answer no console has accepted.
 	unsentItems map[*inboxItem]bool
 	failure     error
+	// activeOrders has the orders of the proposals that a console lists as open or publishing, by the proposal's ID.
+	activeOrders map[string][]*drafting.RankedHeader
 }
 
 // proposalSource is one console, and what it claims.
@@ -308,6 +311,11 @@ func (b *inbox) reviewItems() {
 		}
 		return !slices.ContainsFunc(b.sources, isOpen)
 	})
+	maps.DeleteFunc(b.activeOrders, func(id string, _ []*drafting.RankedHeader) bool {
+		return !slices.ContainsFunc(b.sources, func(source *proposalSource) bool {
+			return source.states[id] == console.StateOpen || source.states[id] == console.StatePublishing
+		})
+	})
 }
 
 // isAwaitingPublication reports whether a console has all signatures of a proposal, and none has published or withdrawn it.
@@ -349,7 +357,8 @@ func (b *inbox) addItem(ctx context.Context, source *proposalSource, id string, 
 		return err
 	} else if document.ID().String() != id {
 		return fmt.Errorf("the console has sent record %.12s instead", document.ID())
-	} else if b.findItem(id) != nil || claims.State != console.StateOpen {
+	}
+	if b.addActiveOrders(id, document); b.findItem(id) != nil || claims.State != console.StateOpen {
 		return nil
 	} else if closing := b.findClosingSource(id); closing != nil {
 		fmt.Fprintf(b.output, "Proposal %.12s is open at %s, but %s at %s", id, source.URL, closing.states[id], closing.URL)

@@ -12,7 +12,9 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/console"
+	"marrowbasin.example/quorumcast/internal/admin/drafting"
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/internal/wait"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -162,6 +164,12 @@ func (b *inbox) sendQueuedAnswers(ctx context.Context, source *proposalSource) {
 		var err error
 		hasRetry := false
 		for _, a := range answers {
+			isDeferred := false
+			b.update(func() { isDeferred = a.isAttempted && a.item.isSigned && b.hasMissingSuccessor(source, a.item) })
+			if isDeferred {
+				hasRetry = true
+				continue
+			}
 			var proposal console.Proposal
 			if _, isRefusal := errors.AsType[*client.Error](err); err == nil || isRefusal { // A console that is down fails the rest too.
 				err = wrapConsoleError(source.Client, source.Call(ctx, http.MethodPost, a.path, a.request, &proposal))
@@ -172,6 +180,35 @@ func (b *inbox) sendQueuedAnswers(ctx context.Context, source *proposalSource) {
 			wait.Sleep(ctx, reconnectionDelay)
 		}
 	}
+}
+
+// addActiveOrders ignores document if the consoles claim more active proposals than they can have.
+func (b *inbox) addActiveOrders(id string, document *record.Document) {
+	if b.activeOrders == nil {
+		b.activeOrders = map[string][]*drafting.RankedHeader{}
+	}
+	if len(b.activeOrders) < len(b.sources)*console.MaxOpenCount {
+		b.activeOrders[id] = slicesx.Map(document.Files(), drafting.NewRankedHeader)
+	}
+}
+
+// hasMissingSuccessor reports whether an order of item may be superseded by a proposal, such as its cancellation, whose
+// signatures only other consoles than source have. With the signatures of item, source would publish it without that successor.
+func (b *inbox) hasMissingSuccessor(source *proposalSource, item *inboxItem) bool {
+	for id, successors := range b.activeOrders {
+		if id == item.id || source.states[id] == console.StatePublishing || !b.isAwaitingPublication(id) {
+			continue
+		}
+		for _, file := range item.document.Files() {
+			order := drafting.NewRankedHeader(file)
+			if slices.ContainsFunc(successors, func(successor *drafting.RankedHeader) bool {
+				return successor.Supersedes(order) && order.MayOverlap(successor, b.fleet)
+			}) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // recordAttempt reports a console's result for a, and removes a from the queue unless it is to be repeated.

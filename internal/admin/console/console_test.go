@@ -185,7 +185,7 @@ func TestSignedProposalIsNotPublishedLongAfterItsDeadline(t *testing.T) {
 	requireSuccess(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if s.completePublication(ctx, id, func() {}); s.proposals.byID[id].State != StateFailed {
+	if s.completePublication(ctx, id); s.proposals.byID[id].State != StateFailed {
 		t.Errorf("proposal %+v", s.proposals.byID[id])
 	}
 }

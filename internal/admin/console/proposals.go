@@ -38,13 +38,12 @@ type proposalTable struct {
 	byID map[string]Proposal
 	// versions has the highest version of each subject of each active proposal.
 	versions map[string]map[string]int64
-	// commandSubjects has the subjects in which each active proposal has a command.
-	commandSubjects map[string]map[string]bool
+	// signedOrders has the orders of the publishing and the failed proposals.
+	signedOrders signedOrderTable
 }
 
 func (s *Server) loadProposals() error {
 	s.proposals.byID, s.proposals.versions = map[string]Proposal{}, map[string]map[string]int64{}
-	s.proposals.commandSubjects = map[string]map[string]bool{}
 	return s.database.View(func(transaction *bbolt.Tx) error {
 		return transaction.Bucket(proposalBucket).ForEach(func(id, encoded []byte) error {
 			var proposal Proposal
@@ -52,6 +51,8 @@ func (s *Server) loadProposals() error {
 			err := json.Unmarshal(encoded, &proposal)
 			if err == nil && proposal.State.isActive() {
 				document, err = record.ParseDocument(transaction.Bucket(recordBucket).Get(id))
+			} else if err == nil && proposal.State == StateFailed {
+				document, _ = record.ParseDocument(transaction.Bucket(recordBucket).Get(id)) // A damaged closed one must not block the start.
 			}
 			if err != nil {
 				return fmt.Errorf("%s: proposal %s: %w; %s", s.database.Path(), id, err, damageAdvice)
@@ -62,20 +63,17 @@ func (s *Server) loadProposals() error {
 	})
 }
 
-// setProposal needs document only for a new proposal.
+// setProposal needs document only for a proposal that is new or becomes StatePublishing.
 func (t *proposalTable) setProposal(proposal Proposal, document *record.Document) {
+	t.signedOrders.setProposal(proposal, document)
 	if t.byID[proposal.ID] = proposal; !proposal.State.isActive() {
 		delete(t.versions, proposal.ID)
-		delete(t.commandSubjects, proposal.ID)
 	} else if document != nil {
-		versions, commandSubjects := map[string]int64{}, map[string]bool{}
+		versions := map[string]int64{}
 		for _, file := range document.Files() {
 			versions[file.Header().Subject] = max(versions[file.Header().Subject], file.Header().GetVersion())
-			if file.Header().OneShot {
-				commandSubjects[file.Header().Subject] = true
-			}
 		}
-		t.versions[proposal.ID], t.commandSubjects[proposal.ID] = versions, commandSubjects
+		t.versions[proposal.ID] = versions
 	}
 }
 
@@ -127,7 +125,7 @@ func (s *Server) loadProposal(idPrefix string) (Proposal, *record.Document, erro
 // change is a new value of a proposal, with what its event says.
 type change struct {
 	Proposal
-	// document is nil unless the proposal or its signatures are new.
+	// document is nil unless the proposal or its signatures are new, or its publication starts.
 	document *record.Document
 	// kind completes the event's type. If it is empty, only a change of the state has an event.
 	kind, summary string
@@ -140,6 +138,12 @@ func (s *Server) saveChanges(changes ...*change) error {
 	var events []Event
 	for _, c := range changes {
 		previous, isKnown := s.proposals.byID[c.ID]
+		if c.State == StatePublishing && previous.State != StatePublishing && c.document == nil {
+			var err error
+			if c.document, err = record.ParseDocument(s.loadValue(recordBucket, c.ID)); err != nil {
+				return err
+			}
+		}
 		c.UpdatedAt, c.Warnings = getTimestamp(), c.Warnings[max(0, len(c.Warnings)-MaxWarningCount):]
 		if c.kind != "" {
 			events = append(events, c.newEvent(c.kind, c.summary, c.kind == "rejection" || c.kind == "delayed" || !isKnown))
@@ -166,6 +170,7 @@ func (s *Server) saveChanges(changes ...*change) error {
 	}
 	for _, proposal := range deleted {
 		delete(s.proposals.byID, proposal.ID)
+		s.proposals.signedOrders.deleteProposal(proposal.ID)
 	}
 	for _, c := range changes {
 		s.proposals.setProposal(c.Proposal, c.document)

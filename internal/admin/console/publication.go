@@ -5,13 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/admin/drafting"
 	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/internal/wait"
@@ -22,97 +20,34 @@ import (
 // Later, the control room must be able to assume that it will not, and act otherwise.
 const publicationGracePeriod = time.Minute
 
-// runPublications keeps one goroutine for each proposal that is due or stored, until ctx ends.
+// runPublications keeps one goroutine for each publishing proposal, until ctx ends.
 func (s *Server) runPublications(ctx context.Context) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
-	var running, stored sync.Map // running has the context.CancelFunc of each goroutine.
-	isStored := func(id string) bool { _, isStored := stored.Load(id); return isStored }
-	progress := make(chan struct{}, 1)
+	var running sync.Map
 	for ctx.Err() == nil {
 		s.mutex.Lock()
 		changed := s.changed
 		s.mutex.Unlock()
-		dueIDs := s.listDuePublications(isStored)
-		for id, cancel := range running.Range {
-			if !isStored(id.(string)) && !slices.Contains(dueIDs, id.(string)) { // It now follows another proposal, such as its cancellation.
-				cancel.(context.CancelFunc)()
-			}
-		}
-		for _, id := range dueIDs {
-			publicationCtx, cancel := context.WithCancel(ctx)
-			if _, isRunning := running.LoadOrStore(id, cancel); isRunning {
-				cancel()
-				continue
-			}
-			goroutines.Go(func() {
-				defer wait.Notify(progress)
-				defer running.Delete(id)
-				defer stored.Delete(id)
-				defer cancel()
-				s.completePublication(publicationCtx, id, func() {
-					stored.Store(id, true)
-					wait.Notify(progress)
+		for _, proposal := range s.selectProposals(StatePublishing) {
+			if _, isRunning := running.LoadOrStore(proposal.ID, true); !isRunning {
+				goroutines.Go(func() {
+					defer running.Delete(proposal.ID)
+					s.completePublication(ctx, proposal.ID)
 				})
-			})
+			}
 		}
 		select {
 		case <-ctx.Done():
 		case <-changed:
-		case <-progress:
 		case <-time.After(pollInterval):
 		}
 	}
 }
 
-// listDuePublications returns the publishing proposals that the peer has not stored, except those that follow another
-// one in a common subject.
-func (s *Server) listDuePublications(isStored func(id string) bool) (ids []string) {
-	s.proposals.mutex.Lock()
-	defer s.proposals.mutex.Unlock()
-	proposals := s.proposals.listProposals(func(proposal Proposal) bool { return proposal.State == StatePublishing && !isStored(proposal.ID) })
-	slices.Reverse(proposals)
-	firstIDs := map[string]string{}
-	for _, proposal := range proposals {
-		for subject := range s.proposals.versions[proposal.ID] {
-			if firstID, isFound := firstIDs[subject]; !isFound || s.proposals.precedes(proposal.ID, firstID, subject) {
-				firstIDs[subject] = proposal.ID
-			}
-		}
-	}
-	for _, proposal := range proposals {
-		isDue := true
-		for subject := range s.proposals.versions[proposal.ID] {
-			isDue = isDue && firstIDs[subject] == proposal.ID
-		}
-		if isDue {
-			ids = append(ids, proposal.ID)
-		}
-	}
-	if len(ids) == 0 && len(proposals) > 0 { // Batches can precede each other in different subjects.
-		return []string{proposals[0].ID}
-	}
-	return ids
-}
-
-// precedes reports whether the orders of subject in proposal id are published before those in otherID. The highest
-// setpoint or tombstone goes first, so that no station acts on what it supersedes. Commands follow by ascending
-// version, since a station skips one that a later command has overtaken.
-func (t *proposalTable) precedes(id, otherID, subject string) bool {
-	hasCommand, version, otherVersion := t.commandSubjects[id][subject], t.versions[id][subject], t.versions[otherID][subject]
-	switch {
-	case hasCommand != t.commandSubjects[otherID][subject]:
-		return !hasCommand
-	case hasCommand:
-		return version < otherVersion
-	}
-	return version > otherVersion
-}
-
 // completePublication repeats until the proposal is published or has failed. The orders have IDs that exclude
 // their signatures, so neither a repetition after a crash nor a second console can publish anything twice.
-// It calls onStored once the peer has all orders.
-func (s *Server) completePublication(ctx context.Context, id string, onStored func()) {
+func (s *Server) completePublication(ctx context.Context, id string) {
 	for {
 		proposal, document, failure := s.loadProposal(id)
 		if proposal.State != StatePublishing {
@@ -123,7 +58,7 @@ func (s *Server) completePublication(ctx context.Context, id string, onStored fu
 			failure = s.storeOrders(ctx, document.Files(), proposal.Deadline.Add(publicationGracePeriod))
 		}
 		if failure == nil {
-			warnings, failure = s.confirmOrders(ctx, document.Files(), onStored)
+			warnings, failure = s.confirmOrders(ctx, document.Files())
 		}
 		if ctx.Err() != nil {
 			return
@@ -155,16 +90,24 @@ func (s *Server) listDelivered(ctx context.Context, files []*record.File) ([]boo
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	isDelivered := make([]bool, len(files))
-	return isDelivered, parallel.ForEachWith(peerRequestCount, len(files), func(index int) error {
-		_, err := s.peer.GetOrder(ctx, files[index].ID().String())
-		if isDelivered[index] = err == nil; client.HasCode(err, client.CodeNotFound) {
-			return nil
-		}
+	return isDelivered, parallel.ForEachWith(peerRequestCount, len(files), func(index int) (err error) {
+		isDelivered[index], err = s.isDelivered(ctx, record.OrderID(files[index].ID()))
 		return err
 	})
 }
 
-// storeOrders hands the orders of each subject to the peer in sequence. Its error has client.CodeRefused if a repetition cannot succeed.
+func (s *Server) isDelivered(ctx context.Context, id record.OrderID) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	_, err := s.peer.GetOrder(ctx, id.String())
+	if client.HasCode(err, client.CodeNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// storeOrders hands files, the orders of one proposal, to the peer. Each waits for the signed orders that precede it.
+// Its error has client.CodeRefused if a repetition cannot succeed.
 func (s *Server) storeOrders(ctx context.Context, files []*record.File, deadline time.Time) error {
 	isDelivered, err := s.listDelivered(ctx, files)
 	if err != nil {
@@ -174,39 +117,61 @@ func (s *Server) storeOrders(ctx context.Context, files []*record.File, deadline
 		return client.NewError(client.CodeRefused, "the console's peer had not stored it by the deadline, so this console no longer tries; "+
 			"stations may have got it all the same, so check 'quorumcast coverage' or the equipment before you draft it again")
 	}
-	indexesBySubject, refusals := map[string][]int{}, make([]error, len(files))
+	table, bySubject := &s.proposals.signedOrders, map[string]*orderQueue{}
+	var queues []*orderQueue
+	var delivered []*signedOrder
 	for index, file := range files {
-		if subject := file.Header().Subject; !isDelivered[index] {
-			indexesBySubject[subject] = append(indexesBySubject[subject], index)
+		order := table.findOrder(file)
+		if isDelivered[index] {
+			delivered = append(delivered, order)
+			continue
+		} else if bySubject[order.Subject] == nil {
+			bySubject[order.Subject] = &orderQueue{}
+			queues = append(queues, bySubject[order.Subject])
 		}
+		bySubject[order.Subject].remaining = append(bySubject[order.Subject].remaining, &queuedOrder{signedOrder: order, file: file})
 	}
-	sequences := slices.SortedFunc(maps.Values(indexesBySubject), slices.Compare)
-	if err := parallel.ForEachWith(peerRequestCount, len(sequences), func(sequenceIndex int) error {
-		var unpublished []*record.File
-		for _, index := range sequences[sequenceIndex] {
-			if refusals[index] = drafting.CheckDependencies(files[index], unpublished); refusals[index] == nil {
-				var err error
-				if refusals[index], err = s.storeOrder(ctx, files[index]); err != nil {
-					return err
-				}
-			}
-			if refusals[index] != nil {
-				unpublished = append(unpublished, files[index])
-			}
-		}
-		return nil
-	}); err != nil {
+	if err := s.markDelivered(ctx, delivered); err != nil {
 		return err
 	}
-	if refusals = slices.DeleteFunc(refusals, func(err error) bool { return err == nil }); len(refusals) > 0 {
+	for _, queue := range queues {
+		slices.SortFunc(queue.remaining, func(a, b *queuedOrder) int { return a.CompareSequence(b.RankedHeader) })
+	}
+	if err := s.drainQueues(ctx, queues, deadline); err != nil {
+		return err
+	}
+	var refusals []error
+	for _, queue := range queues {
+		refusals = append(refusals, queue.refusals...)
+	}
+	if len(refusals) > 0 {
 		return client.NewError(client.CodeRefused, "the peer has published %d of %d orders: %v", len(files)-len(refusals), len(files), refusals[0])
+	}
+	return nil
+}
+
+// markDelivered releases the orders that wait for orders, which an earlier attempt or another console has published.
+func (s *Server) markDelivered(ctx context.Context, orders []*signedOrder) error {
+	if orders = slices.DeleteFunc(orders, func(order *signedOrder) bool { return order.isStored.Load() }); len(orders) == 0 {
+		return nil
+	}
+	effects, err := s.peer.GetEffects(ctx, slicesx.Map(orders, func(order *signedOrder) string { return order.Rank.ID.String() }))
+	if err != nil {
+		return err
+	}
+	for index, effect := range effects {
+		orders[index].wasEffective.Store(effect.Status == "")
+		s.proposals.signedOrders.markStored(orders[index])
 	}
 	return nil
 }
 
 // storeOrder returns either the peer's final refusal, or an error after which a repetition can succeed.
 func (s *Server) storeOrder(ctx context.Context, order *record.File) (refusal, err error) {
-	_, refusal = s.peer.Publish(ctx, order.Armor())
+	result, refusal := s.peer.Publish(ctx, order.Armor())
+	if refusal == nil && result.SupersededBy == "" {
+		s.proposals.signedOrders.findOrder(order).wasEffective.Store(true)
+	}
 	if refusal == nil || errors.Is(refusal, client.ErrUnavailable) || ctx.Err() != nil {
 		return nil, cmp.Or(refusal, ctx.Err())
 	}
@@ -227,13 +192,8 @@ func (s *Server) storeOrder(ctx context.Context, order *record.File) (refusal, e
 }
 
 // confirmOrders returns an error as storeOrders does. The warnings say why stations will not act on some of the orders.
-func (s *Server) confirmOrders(ctx context.Context, files []*record.File, onStored func()) (warnings []string, err error) {
+func (s *Server) confirmOrders(ctx context.Context, files []*record.File) (warnings []string, err error) {
 	ids := slicesx.Map(files, func(file *record.File) string { return file.ID().String() })
-	firstEffects, err := s.peer.GetEffects(ctx, ids)
-	if err != nil {
-		return nil, err
-	}
-	onStored()
 	statuses, err := s.peer.Confirm(ctx, ids)
 	if err != nil {
 		return nil, err
@@ -247,7 +207,8 @@ func (s *Server) confirmOrders(ctx context.Context, files []*record.File, onStor
 			return nil, fmt.Errorf("order %.12s is on this peer's disk and spreads, but is not confirmed (%s)", ids[index], statuses[index])
 		}
 		// A station runs a command that this console has published later after this order, and not instead of it.
-		isFollowed := effect.Status == client.StatusOutranked && firstEffects[index].Status == "" && s.loadValue(orderBucket, effect.SupersededBy) != nil
+		isFollowed := effect.Status == client.StatusOutranked && s.proposals.signedOrders.findOrder(files[index]).wasEffective.Load() &&
+			s.loadValue(orderBucket, effect.SupersededBy) != nil
 		if effect.Status == client.StatusUnavailable {
 			return nil, client.NewError(client.CodeRefused, "stations cannot get order %.12s: %s", ids[index], effect.Reason)
 		} else if effect.Status != "" && !isFollowed && !slices.Contains(ids, effect.SupersededBy) { // The signers saw how a batch's orders interact.

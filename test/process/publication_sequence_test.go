@@ -1,0 +1,53 @@
+package process
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/admin/console"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func TestInboxSendsNoCancelledOrderToAConsoleBeforeItsCancellation(t *testing.T) {
+	t.Parallel()
+	c := startConsoleCluster(t)
+	first, second := c.startConsole(0), c.startConsole(1)
+	signers := c.startSigners(first, second)
+	second.kill()
+	first.peer.Kill()
+	now := time.Now().UnixMilli()
+	for index, payload := range []string{"command", "successor"} {
+		header := record.Header{Subject: "dose", IssuedAt: now + int64(index), TargetGroups: []string{record.FormatDeviceTarget("station-3")}, OneShot: index == 0}
+		order, path := c.Network.SignOrder(header, []byte(payload)).File.WithSignatures(), filepath.Join(t.TempDir(), "order")
+		requireSuccess(t, os.WriteFile(path, order.Armor(), 0o600))
+		first.propose(path)
+		answerProposal(signers, index+1, fmt.Sprint("sign ", index+1))
+		first.waitForState(order.ID().String(), console.StatePublishing)
+		for _, signer := range signers {
+			signer.waitForOutput(fmt.Sprintf("Proposal %d has all its signatures", index+1))
+		}
+	}
+	second.start()
+	waitForPayloads(t, second.peer, "successor", "command")
+	if payload := string(readLog(t, second.peer)[0].Payload); payload != "successor" {
+		t.Errorf("the first order of the log is %q, expected the successor", payload)
+	}
+}
+
+func TestPublishOmitsNoOrderOfAGroupThatTheRosterShowsAsDisjoint(t *testing.T) {
+	t.Parallel()
+	c, now, directory := startCluster(t, 3), time.Now().UnixMilli(), t.TempDir()
+	north := c.Network.SignOrder(record.Header{Subject: "gate", IssuedAt: now, TargetGroups: []string{"north"}}, []byte("north")).File
+	south := c.Network.SignOrder(record.Header{Subject: "gate", IssuedAt: now + 1, TargetGroups: []string{"south"}, OneShot: true}, []byte("south")).File
+	for name, content := range map[string][]byte{
+		"roster.csv": []byte("name,serial,groups\ngate-1,1,north\ngate-2,2,south\n"), "north": north.WithSignatures().Armor(), "south": south.Armor(),
+	} {
+		requireSuccess(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
+	}
+	requireFailure(t, "north is not published", "publish", "--data", c.Peers[0].Directory, "--roster", filepath.Join(directory, "roster.csv"),
+		filepath.Join(directory, "north"), filepath.Join(directory, "south"))
+	waitForPayloads(t, c.Peers[0], "south")
+}

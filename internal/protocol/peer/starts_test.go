@@ -81,17 +81,20 @@ func TestDeferredStartIsProlongedOnlyWithoutARecentHead(t *testing.T) {
 				s.Filter = func(_, to *virtualnet.Host, datagram []byte) bool {
 					return to != s.station.host || session.IsSignal(datagram, byte(starts.KindAnswer)) || session.IsSignal(datagram, byte(starts.KindEscalation))
 				}
+				startedAt := s.Now()
 				s.wipeStation()
 				s.Run(fence.MaxWaitTime)
 				isProlonged := s.getEvidence().IsStartAwaited
 				s.Run(fence.MaxBusyWaitTime - fence.MaxWaitTime + time.Second)
-				count, evidence := s.station.Status(s.Now()).Witnesses.StartTimeoutCount, s.getEvidence()
-				if isProlonged != lacksRecentHead || !evidence.IsFenceOpen || !evidence.IsConfirmed {
+				if evidence := s.getEvidence(); isProlonged != lacksRecentHead || !evidence.IsFenceOpen || !evidence.IsConfirmed {
 					t.Errorf("prolonged %t and evidence %+v, expected %t and an open fence", isProlonged, evidence, lacksRecentHead)
 				}
-				s.Run(fence.MaxDeferralTime)
+				const documentedDeferralTime = 100 * time.Second
+				s.Run(startedAt + documentedDeferralTime - time.Millisecond - s.Now())
+				count := s.station.Status(s.Now()).Witnesses.StartTimeoutCount
+				s.Run(2 * time.Millisecond)
 				if finalCount := s.station.Status(s.Now()).Witnesses.StartTimeoutCount; count != 0 || finalCount != 1 {
-					t.Errorf("%d timeouts during the deferral and %d after it, expected 0 and 1", count, finalCount)
+					t.Errorf("%d timeouts 1 ms before %v and %d timeouts 1 ms after it, expected 0 and 1", count, documentedDeferralTime, finalCount)
 				}
 			})
 		})

@@ -121,3 +121,27 @@ func TestStartIsNotConfirmedBeforeAClaimedRevocationArrives(t *testing.T) {
 		s.requireHeld(decision.StatusAwaitsConfirmation)
 	})
 }
+
+// The majority of a witness is both of the other two, so none can stand in for the revoked one.
+func TestRevocationKeepsTheEvidenceOfARebuiltWitness(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		rebuilt := s.witnesses[0]
+		s.publishSetpoint("open")
+		s.restore(rebuilt, nil)
+		s.restartStation()
+		s.Run(2 * time.Minute)
+		requireEvidence := func(isExpected bool) {
+			t.Helper()
+			if evidence := rebuilt.GetEvidence(s.Now()); evidence.IsConfirmed != isExpected || evidence.IsFenceOpen == isExpected {
+				t.Fatalf("evidence %+v, expected a confirmation and a closed fence: %t", evidence, isExpected)
+			}
+		}
+		requireEvidence(true)
+		s.revokeAt(rebuilt, s.witnesses[2].config.Certificate)
+		s.Run(time.Minute)
+		requireEvidence(true)
+		s.revokeAt(rebuilt, s.witnesses[1].config.Certificate)
+		s.Run(time.Minute)
+		requireEvidence(false)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/fence"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/record"
@@ -201,8 +202,13 @@ func (s *Service) HandleCertificatesChanged(now time.Duration) {
 func (s *Service) discardStatements(now time.Duration, key linkKey) {
 	isOther := func(other linkKey) bool { return other != key }
 	s.start.clock.RetainSamples(now, isOther)
-	s.start.registrar.DiscardWitness(key)
-	s.start.tracker.DiscardWitness(now, key, s.describeWitnesses(nil))
+	witnesses := s.describeWitnesses(nil)
+	// Of two witnesses, the remaining one is in every majority, and a replacement could only copy from it and from this peer.
+	if witnesses.Count == 2 && !witnesses.AreNeighbors {
+		witnesses.Count = 1
+	}
+	s.start.registrar.DiscardWitness(key, fence.CountMajority(witnesses.Count))
+	s.start.tracker.DiscardWitness(now, key, witnesses)
 	s.wakeAt(now)
 	for _, j := range s.confirmations.jobs {
 		j.holders = slices.DeleteFunc(j.holders, func(h *holder) bool { return h.key == key })

@@ -22,17 +22,18 @@ const (
 	maxLANPrefixLength = 29
 )
 
-// startInterfaceWatch keeps the core informed of the interfaces of a wildcard listener. A peer that listens on one
-// address, such as loopback, uses no other interface and could not receive a broadcast.
+// startInterfaceWatch keeps the core informed of the interfaces of its listener. A peer that listens on one address
+// uses no other interface and could not receive a broadcast, so it learns only the subnet of that address.
 func (d *Daemon) startInterfaceWatch() {
 	listen, err := netip.ParseAddrPort(d.listenAddress)
-	if _, isUDP := d.options.Socket.(*net.UDPConn); !isUDP || err != nil || !listen.Addr().IsUnspecified() {
+	if _, isUDP := d.options.Socket.(*net.UDPConn); !isUDP || err != nil || listen.Addr().IsLoopback() {
 		return
 	}
 	var known overlay.LocalNetwork
 	updateCore := func() error {
 		addresses, err := listInterfaceAddresses()
 		addresses, omittedCount := selectAddresses(addresses)
+		attachedSubnets := listAttachedSubnets(addresses, listen.Addr())
 		radioAddresses := d.loop.cell.listLocalAddresses()
 		for index, address := range addresses { // A search on a shared channel would link every pair of stations.
 			addresses[index].canBroadcast = address.canBroadcast && !slices.Contains(radioAddresses, address.prefix.Addr())
@@ -42,6 +43,10 @@ func (d *Daemon) startInterfaceWatch() {
 			local.SiteSubnets = listSiteSubnets(addresses, radioAddresses)
 		}
 		local.HasContacts = len(d.options.Config.Bootstrap)+len(d.options.Config.Pinned) > 0
+		if !listen.Addr().IsUnspecified() {
+			local, omittedCount = overlay.LocalNetwork{}, 0
+		}
+		local.AttachedSubnets = attachedSubnets
 		if err == nil && !reflect.DeepEqual(local, known) {
 			if known = local; omittedCount > 0 {
 				d.options.Logger.Warn("the host has too many addresses; peers on their LANs are found only if pinned",
@@ -114,6 +119,16 @@ func describeLocalNetwork(addresses []interfaceAddress, port uint16, searchesLAN
 		}
 	}
 	return local
+}
+
+// listAttachedSubnets returns the subnets of the broadcast interfaces on which a listener at listenAddress receives.
+func listAttachedSubnets(addresses []interfaceAddress, listenAddress netip.Addr) (subnets []netip.Prefix) {
+	for _, address := range addresses {
+		if address.canBroadcast && (listenAddress.IsUnspecified() || address.prefix.Addr() == listenAddress) {
+			subnets = append(subnets, address.prefix)
+		}
+	}
+	return subnets
 }
 
 // listSiteSubnets returns the subnets of addresses that hold none of radioAddresses.

@@ -16,3 +16,13 @@ func TestAddressesBeyondTheLimitDisplaceNoLAN(t *testing.T) {
 		}
 	}
 }
+
+func TestAttachedSubnetsAreThoseOfTheListenerOnBroadcastInterfaces(t *testing.T) {
+	shared, global := netip.MustParsePrefix("100.64.7.10/24"), netip.MustParsePrefix("2001:db8::1/64")
+	addresses := []interfaceAddress{{shared, true}, {global, true}, {netip.MustParsePrefix("10.1.2.3/8"), false}}
+	for listenAddress, expected := range map[netip.Addr][]netip.Prefix{netip.IPv6Unspecified(): {shared, global}, shared.Addr(): {shared}} {
+		if subnets := listAttachedSubnets(addresses, listenAddress); !slices.Equal(subnets, expected) {
+			t.Errorf("subnets %v for listen address %v, expected %v", subnets, listenAddress, expected)
+		}
+	}
+}

@@ -31,6 +31,8 @@ type LocalNetwork struct {
 	BroadcastAddresses []netip.AddrPort
 	// SiteSubnets are those of all interfaces but the radio's at a station of a cell, whether they are searched or not.
 	SiteSubnets []netip.Prefix
+	// AttachedSubnets are those of the broadcast interfaces on which the peer listens, whether they are searched or not.
+	AttachedSubnets []netip.Prefix
 	// HasContacts means that a bootstrap or pinned address is configured, even if it has not been resolved yet.
 	HasContacts bool
 }
@@ -56,6 +58,14 @@ func (o *Overlay) SetLocalNetwork(now time.Duration, local LocalNetwork) {
 
 func (o *Overlay) isOnLAN(address netip.AddrPort) bool {
 	return slices.ContainsFunc(o.local.LANs, func(subnet netip.Prefix) bool { return subnet.Contains(address.Addr()) })
+}
+
+// IsOnAttachedSubnet reports whether address is in a subnet of this host. One that holds a bootstrap peer is the fleet's network.
+func (o *Overlay) IsOnAttachedSubnet(address netip.AddrPort) bool {
+	return slices.ContainsFunc(o.local.AttachedSubnets, func(subnet netip.Prefix) bool {
+		isInSubnet := func(c *candidate) bool { return subnet.Contains(c.address.Addr()) }
+		return subnet.Contains(address.Addr()) && !slices.ContainsFunc(o.discovery.bootstrap, isInSubnet)
+	})
 }
 
 // isInsideSite reports whether the path to address bypasses the uplink, and so says nothing about rates, NAT or reachability.

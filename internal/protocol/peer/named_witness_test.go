@@ -1,9 +1,11 @@
 package peer
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -42,6 +44,45 @@ func TestMeteredGatewayServesOnlyTheStationsThatItPins(t *testing.T) {
 		s.restart(gateway, s.relay, station)
 		if !s.runUntilConfirmed(2*time.Minute, station) || gateway.Status(s.Now()).Witnesses.RefusedStation != "" {
 			t.Errorf("status %+v, expected the pinned station to be confirmed without a refusal", gateway.Status(s.Now()).Witnesses)
+		}
+	})
+}
+
+func TestMeteredGatewayServesAStationOnASubnetThatItDoesNotSearch(t *testing.T) {
+	for name, prefixLength := range map[string]int{"site": 32, "network of the witnesses": 0} {
+		t.Run(name, func(t *testing.T) {
+			runSiteAs(t, meteredClass, func(t *testing.T, s *site) {
+				gateway, station := s.station, s.addStation(wiredClass)
+				subnet := netip.PrefixFrom(station.host.Address.Addr(), prefixLength)
+				gateway.SetLocalNetwork(s.Now(), overlay.LocalNetwork{AttachedSubnets: []netip.Prefix{subnet}})
+				s.enrollAnew(station, gateway)
+				if isConfirmed := s.runUntilConfirmed(2*time.Minute, station); isConfirmed != (name == "site") {
+					t.Errorf("confirmed %t in subnet %v, expected that only on the site", isConfirmed, subnet)
+				}
+			})
+		})
+	}
+}
+
+// The restarted gateway cannot check its disk, so it stores no token. A lost disk needs the heads of a checked one.
+func TestCutOffGatewayClosesOnlyTheFirstFenceOfAStation(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		gateway := s.relay
+		s.publishSetpoint("open")
+		s.enrollAnew(s.addPeer(wiredClass), gateway)
+		s.Run(2 * time.Minute)
+		setOffline(true, s.witnesses...)
+		s.restart(gateway)
+		s.Run(time.Minute)
+		s.station = s.addStation(wiredClass)
+		s.enrollAnew(s.station, gateway)
+		s.expectActions(liveDeadline, "open")
+		if !gateway.Status(s.Now()).Witnesses.IsDiskUnchecked || s.getEvidence().IsConfirmed {
+			t.Errorf("evidence %+v, expected an unchecked gateway and no confirmation", s.getEvidence())
+		}
+		s.wipeStation()
+		if s.expectActions(2*time.Minute, "open"); !s.getEvidence().IsFenceOpen {
+			t.Errorf("evidence %+v, expected an open fence after a lost disk", s.getEvidence())
 		}
 	})
 }

@@ -32,6 +32,8 @@ type exchange struct {
 	isAsked bool
 	// status is that of the latest answer to the registration.
 	status registration.Status
+	// isUnavailable means that it was registration.StatusUnavailable, which is also the value of status before any answer.
+	isUnavailable bool
 	// refusals spaces the questions to a witness that refuses the registration, and silences those to one that ignores its link.
 	refusals, silences backoff
 	// contactedAt is the time of the latest visit or answer. keptUntil keeps the link for the next step.
@@ -208,9 +210,12 @@ func (s *Service) handleTokenAnswer(now time.Duration, w *contact, asked *regist
 	}
 	e := &w.exchange
 	e.status, e.contactedAt, e.last.token = answer.Status, now, tokenStep{}
+	e.isUnavailable = answer.Status == registration.StatusUnavailable
 	if answer.Status.IsRefusal() {
-		if e.comparedLink = nil; !e.isAccepted {
-			e.discardHeads()
+		if !s.isFirstFenceSupplier(w) {
+			if e.comparedLink = nil; !e.isAccepted {
+				e.discardHeads()
+			}
 		}
 		e.refusals.addRefusal(now, s.config.Random, s.start.maxRetryDelay)
 	} else {

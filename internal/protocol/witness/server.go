@@ -176,7 +176,7 @@ func (s *Service) needsConsent() bool {
 // isOwnStation reports whether a device has a link to this peer from its site, or is pinned by it.
 func (s *Service) isOwnStation(device *record.Certificate) bool {
 	l := s.config.Endpoint.FindLink(device.Serial)
-	return l != nil && s.config.Overlay.IsOnSite(l.Address())
+	return l != nil && (s.config.Overlay.IsOnSite(l.Address()) || s.config.Overlay.IsOnAttachedSubnet(l.Address()))
 }
 
 // isDiskUnchecked reports whether this disk may be an image, whose table lacks the latest tokens. No timeout ends that.

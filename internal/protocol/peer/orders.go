@@ -21,7 +21,7 @@ type KnownOrder struct {
 	IsComplete bool
 	// IsLowerOrderMissing means that the author or a source of this command has named a lower order whose header is unknown.
 	IsLowerOrderMissing bool
-	// GapProgressAt is the result of successor.Tracker.GetGapProgressTime.
+	// GapProgressAt is the result of successor.Tracker.GetProgressTime.
 	GapProgressAt time.Duration
 }
 
@@ -46,7 +46,7 @@ func (p *Peer) describeOrder(entry *orderset.Entry) KnownOrder {
 		Entry: *entry, Validity: p.chain.GetValidity(entry),
 		// Without the states of a pin, any order in the log may be of an abandoned branch.
 		IsComplete:          p.orderSet.IsStored(entry.ID) && !p.config.IsBranchUnknown,
-		IsLowerOrderMissing: p.successors.IsLowerOrderMissing(entry), GapProgressAt: p.successors.GetGapProgressTime(entry),
+		IsLowerOrderMissing: p.successors.IsLowerOrderMissing(entry), GapProgressAt: p.successors.GetProgressTime(entry),
 	}
 }
 

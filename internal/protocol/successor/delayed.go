@@ -7,14 +7,19 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 // nameTimeout limits how long the sender of a delayed order can hold it. TCP gives up a stalled connection after as long.
 const nameTimeout = 10 * time.Second
 
+// releaseMargin makes the wait of a higher command, which is as long as nameTimeout, end after the release of a delayed order.
+const releaseMargin = time.Second
+
 // delayedOrder is an own order that a tunnel has completed. The peer stores and relays it, and only its actuators wait.
 type delayedOrder struct {
+	entry       *orderset.Entry
 	source      *link.Link
 	completedAt time.Duration
 	isRequested bool
@@ -30,12 +35,24 @@ func (t *Tracker) HandleCompleted(now time.Duration, l *link.Link, orderPrefix u
 	if t.delayedOrders == nil {
 		t.delayedOrders = map[uint64]*delayedOrder{}
 	}
-	t.delayedOrders[orderPrefix] = &delayedOrder{source: l, completedAt: now}
+	t.delayedOrders[orderPrefix] = &delayedOrder{entry: &header.Entry, source: l, completedAt: now}
 	t.wakeAt(now) // The delay is known at the end of the packet.
 }
 
 // AwaitsNames reports whether HandleCompleted holds the order.
 func (t *Tracker) AwaitsNames(orderPrefix uint64) bool { return t.delayedOrders[orderPrefix] != nil }
+
+// GetProgressTime returns the time from which command waits for the lower orders of its subject, or wire.Past.
+// That wait outlasts the hold of each lower order, which is stored and would otherwise be overtaken.
+func (t *Tracker) GetProgressTime(command *orderset.Entry) time.Duration {
+	progressAt := t.getGapProgressTime(command)
+	for _, order := range t.delayedOrders {
+		if order.entry.Subject == command.Subject && orderset.CompareRanks(order.entry, command) < 0 {
+			progressAt = max(progressAt, order.completedAt+releaseMargin)
+		}
+	}
+	return progressAt
+}
 
 func (t *Tracker) advanceDelayedOrders(now time.Duration) {
 	for _, prefix := range slices.Sorted(maps.Keys(t.delayedOrders)) {

@@ -44,9 +44,9 @@ func (t *Tracker) isPredecessorMissing(command *orderset.Entry) bool {
 	})
 }
 
-// GetGapProgressTime returns when the lowest gap at or below command last had progress, or wire.Past. The wait of command
+// getGapProgressTime returns when the lowest gap at or below command last had progress, or wire.Past. The wait of command
 // counts from then, since a slow link needs longer than one wait for a batch. Orders that are issued later do not extend it.
-func (t *Tracker) GetGapProgressTime(command *orderset.Entry) time.Duration {
+func (t *Tracker) getGapProgressTime(command *orderset.Entry) time.Duration {
 	progressAt := wire.Never
 	for _, g := range t.gaps[command.Subject] {
 		if orderset.CompareRanks(g.command, command) <= 0 {

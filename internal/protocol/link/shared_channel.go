@@ -16,6 +16,9 @@ func (l *Link) MarkSharedChannel() {
 	l.liveness.probeAt = l.computeProbeTime(l.endpoint.now)
 }
 
+// IsOnSharedChannel reports whether MarkSharedChannel was called.
+func (l *Link) IsOnSharedChannel() bool { return l.isOnSharedChannel }
+
 func (l *Link) getMaxBackoff() time.Duration {
 	if l.isOnSharedChannel {
 		return maxSharedBackoff

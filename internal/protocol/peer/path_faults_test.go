@@ -28,3 +28,45 @@ func TestCommandWaitsForAStoredLowerOneThatATunnelHolds(t *testing.T) {
 	f.Run(liveDeadline)
 	f.requireActions(f.station, texts...)
 }
+
+// testGapSurvivesFault applies fault while the station has only the last commands of a batch.
+func testGapSurvivesFault(t *testing.T, fault func(f *pathFleet)) {
+	t.Parallel()
+	f := newLinkPath(t, 1)
+	f.LossRate = 0
+	commands, texts := f.newCommandBatch(4)
+	f.requirePublications(f.source, commands[2:]...)
+	f.requireDeliveries(commands[2:], time.Second, f.station)
+	f.Run(time.Second)
+	fault(f)
+	f.requirePublications(f.source, commands[:2]...)
+	f.Run(liveDeadline)
+	f.requireActions(f.station, texts...)
+}
+
+func TestCommandWaitsForItsPredecessorAfterARestart(t *testing.T) {
+	testGapSurvivesFault(t, func(f *pathFleet) {
+		f.restartStation()
+		f.Run(decision.LowerOrderTimeout * 3 / 4)
+	})
+}
+
+func TestOutageDoesNotEndTheWaitForAPredecessor(t *testing.T) {
+	testGapSurvivesFault(t, func(f *pathFleet) {
+		f.setOutage(true)
+		f.Run(2 * decision.LowerOrderTimeout)
+		f.setOutage(false)
+	})
+}
+
+func TestCommandWithoutItsPredecessorRunsInALongOutage(t *testing.T) {
+	t.Parallel()
+	f := newLinkPath(t, 1)
+	f.LossRate = 0
+	commands, texts := f.newCommandBatch(2)
+	f.publishAt(commands[1], f.source)
+	f.requireDelivery(commands[1], time.Second, f.station)
+	f.setOutage(true)
+	f.Run(successor.MaxOutageWait + decision.LowerOrderTimeout + time.Second)
+	f.requireActions(f.station, texts[1])
+}

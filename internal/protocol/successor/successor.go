@@ -80,6 +80,8 @@ type Tracker struct {
 	reorderingWindows map[uint64]time.Duration
 	// gaps has the own commands whose signed predecessors are unknown.
 	gaps map[orderset.Subject][]gap
+	// filledGaps has those whose predecessors have just become known, oldest first. Their bodies may still be in transit.
+	filledGaps []gap
 	// delayedOrders has the orders whose last message may have named outdated successors, by ID prefix.
 	delayedOrders map[uint64]*delayedOrder
 }
@@ -108,6 +110,7 @@ func New(now time.Duration, config Config) *Tracker {
 	t := &Tracker{config: config, deadline: wire.Never}
 	t.config.Journal, t.config.ReleasedState = nil, nil
 	t.restoreHeaders(now, config.Journal, config.ReleasedState)
+	t.restoreGaps(now, config.Journal)
 	config.OrderSet.Subscribe(t.handleAccepted)
 	return t
 }
@@ -163,6 +166,8 @@ func (t *Tracker) HandleTimer(now time.Duration) {
 	t.fetchPostponedNames(now)
 	t.expireLowerOrders(now)
 	t.closeGaps(now)
+	t.expireFilledGaps(now)
+	t.checkOutages(now)
 	t.endReorderingWindows(now)
 	t.saveHeaders(now)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
@@ -176,6 +177,17 @@ func TestRunningRetriesLeaveCapacityForNewOrders(t *testing.T) {
 	d.requireActions("a", "run")
 	d.respond("a", d.orders["gate/0"][0], ResponseApplied)
 	d.requireNext("a", "open#2")
+}
+
+func TestRunningRetriesHoldNoCommandBehindAFailedOne(t *testing.T) {
+	d := startRunningAttempts(t, true)
+	d.publish("pump", "first", asCommand)
+	d.runOutage(time.Second)
+	d.publish("pump", "second", asCommand)
+	duration := decision.LowerOrderTimeout + time.Second
+	if _, isHandedOut := d.runOutage(duration)["second"]; !isHandedOut {
+		t.Errorf("the second command has had no attempt within %v", duration)
+	}
 }
 
 func TestRetryStartsWithinMaximumBackoffBesideRunningRetries(t *testing.T) {

@@ -212,9 +212,9 @@ func (c *connection) writeWords(point *pointmap.Point, words []uint16, confirm f
 		}
 		if errors.Is(err, exceptionIllegalFunction) && !usesMultiple && len(words) == 1 {
 			continue
-		} else if len(words) == 1 && isSent {
-			// A unit in some states refuses every write as an illegal function, which says nothing about the functions that it has.
-			c.multipleWrites[key] = usesMultiple && !errors.Is(err, exceptionIllegalFunction)
+		} else if len(words) == 1 && (err == nil || errors.Is(err, exceptionIllegalFunction)) {
+			// A unit in some states refuses every write as an illegal function, so only a success shows which function it has.
+			c.multipleWrites[key] = usesMultiple && err == nil
 		}
 		if err != nil {
 			err = fmt.Errorf("write %s of unit %d: %w", point.Write, point.Unit, err)

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -126,6 +127,23 @@ func TestUnitWithoutSingleWritesGetsTheOtherFunction(t *testing.T) {
 		}
 		server.requireWrites(t, expectedFunctions...)
 	}
+}
+
+func TestUnansweredWriteDoesNotSelectItsFunction(t *testing.T) {
+	var hasRefused atomic.Bool
+	server := &tcpServer{handle: func(socket net.Conn, transactionID uint16, pdu []byte) bool {
+		if pdu[0] == functionWriteRegister && !hasRefused.Swap(true) {
+			return sendReply(socket, transactionID, []byte{pdu[0] | exceptionFlag, byte(exceptionIllegalFunction)})
+		}
+		return pdu[0] != functionWriteRegisters && sendReply(socket, transactionID, answerRequest(pdu))
+	}}
+	c, point := server.start(t, longTimeout, "1,holding 0,input 0")
+	for _, isSuccessExpected := range []bool{false, true} {
+		if _, err := writePoint(t.Context(), c, point); (err == nil) != isSuccessExpected {
+			t.Errorf("error %v, expected success: %t", err, isSuccessExpected)
+		}
+	}
+	server.requireWrites(t, functionWriteRegister, functionWriteRegisters, functionWriteRegister)
 }
 
 // The read-back gets an unknown exception, which must not prevent the write.

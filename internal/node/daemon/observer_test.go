@@ -3,6 +3,7 @@ package daemon
 import (
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -142,5 +143,55 @@ func TestObserverReadsOnBehindAnyNumberOfFailingOrders(t *testing.T) {
 	}
 	if status := p.consumers.List()[0]; len(appliedIDs) != failingCount+1 || status.UnreadCount != 0 || len(status.Unresolved) != 0 {
 		t.Errorf("%d distinct orders and status %+v, expected %d and nothing left", len(appliedIDs), status, failingCount+1)
+	}
+}
+
+// deferFailingOrders fails orders until some are deferred, and returns their IDs in sequence.
+func (p *testPeer) deferFailingOrders() (observer *client.Consumer, failedIDs []string) {
+	const failingCount = 256
+	for index := range failingCount {
+		p.storeOrders(newOrder(fmt.Sprint("intake/", index), 0, []byte("refused")))
+	}
+	p.storeOrders(newOrder("intake", 0, []byte("close")))
+	options := observerOptions
+	options.RetryDelaySeconds = 3600
+	observer = p.connectConsumer("logger", options)
+	for range failingCount {
+		failure := client.Acknowledgement{ID: p.requireNext(observer, "refused", 1).ID, Result: client.ResultFailed, Retry: true}
+		requireSuccess(p.t, observer.Acknowledge(p.t.Context(), failure))
+		failedIDs = append(failedIDs, failure.ID)
+	}
+	p.applyNext(observer, "close", 1)
+	return observer, failedIDs
+}
+
+func TestObserverReadsANewOrderBeforeReadmittedRetries(t *testing.T) {
+	t.Parallel()
+	p := enrollPeer(t, 1).start()
+	observer, _ := p.deferFailingOrders()
+	p.applyNext(observer, "refused", 2)
+	p.storeOrders(newOrder("intake", 0, []byte("open")))
+	p.applyNext(observer, "open", 1)
+	p.applyNext(observer, "refused", 2)
+}
+
+func TestDismissalEndsTheRetriesOfADeferredOrder(t *testing.T) {
+	t.Parallel()
+	p := enrollPeer(t, 1).start()
+	observer, failedIDs := p.deferFailingOrders()
+	dismissedIDs := []string{p.consumers.List()[0].Unresolved[0].ID, failedIDs[200], failedIDs[255]}
+	for _, id := range dismissedIDs {
+		requireSuccess(t, p.client.DismissOrder(t.Context(), "logger", id))
+	}
+	remainingIDs := slices.DeleteFunc(failedIDs, func(id string) bool { return slices.Contains(dismissedIDs, id) })
+	if status := p.consumers.List()[0]; status.UnreadCount != uint64(len(remainingIDs)) || status.Unresolved[0].ID == dismissedIDs[0] {
+		t.Fatalf("status %+v, expected %d unread orders and no report of %s", status, len(remainingIDs), dismissedIDs[0])
+	}
+	for _, id := range remainingIDs {
+		delivery := p.requireNext(observer, "refused", 2)
+		if delivery.ID != id {
+			t.Fatalf("order %s, expected %s", delivery.ID, id)
+		}
+		requireSuccess(t, observer.Acknowledge(t.Context(), delivery.BuildAcknowledgement(client.ResultApplied)))
 	}
 }

@@ -26,9 +26,10 @@ type DeferredRange struct {
 
 // rotateWaitingEntries follows a search that has found at most retries. waitingSequences has, in ascending order, the pending entries
 // that are held or await a retry. They take turns with the deferred ones, so that no number of them keeps a new entry from being read.
-func (r *observerRequest) rotateWaitingEntries(waitingSequences []uint64) {
+// isReadmittedDue means that an entry of the last readmission is still due, which postpones the next one.
+func (r *observerRequest) rotateWaitingEntries(waitingSequences []uint64, isReadmittedDue bool) {
 	isFull := len(r.Pending) >= maxPendingCount
-	isReadmissionDue := len(r.Deferred) > 0 && (len(r.Pending) == 0 || r.now >= r.readmissionAt)
+	isReadmissionDue := len(r.Deferred) > 0 && !isReadmittedDue && (len(r.Pending) == 0 || r.now >= r.readmissionAt)
 	if len(waitingSequences) > 0 && (isFull || isReadmissionDue) {
 		if len(r.Deferred) == 0 {
 			r.readmissionAt = r.now + readmissionInterval
@@ -68,18 +69,45 @@ func (r *observerRequest) readmitEntries() bool {
 	count := 0
 	for ; len(r.Deferred) > 0 && count < readmissionCount && len(r.Pending) < maxPendingCount; count++ {
 		first := &r.Deferred[0]
-		pending := PendingEntry{Sequence: first.First, Attempt: first.Attempt, isReadmitted: true}
-		if pending.Attempt > 0 {
-			pending.retryAt = r.now
-		}
-		r.Pending = append(r.Pending, pending)
+		r.Pending = append(r.Pending, r.buildReadmittedEntry(first.First, first.Attempt))
 		if first.First, first.Count = first.First+1, first.Count-1; first.Count == 0 {
 			r.Deferred = r.Deferred[1:]
 		}
 	}
-	slices.SortFunc(r.Pending, func(a, b PendingEntry) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	r.sortPending()
 	r.readmissionAt = r.now + readmissionInterval
 	return count > 0
+}
+
+// readmitEntry moves one entry from Deferred to Pending. It returns its index there, or -1 if it was not deferred.
+func (r *observerRequest) readmitEntry(sequence uint64) int {
+	for index, deferred := range r.Deferred {
+		end := deferred.First + deferred.Count
+		if sequence < deferred.First || sequence >= end {
+			continue
+		}
+		remainders := slices.DeleteFunc([]DeferredRange{
+			{First: deferred.First, Count: sequence - deferred.First, Attempt: deferred.Attempt},
+			{First: sequence + 1, Count: end - sequence - 1, Attempt: deferred.Attempt},
+		}, func(remainder DeferredRange) bool { return remainder.Count == 0 })
+		r.Deferred = slices.Replace(r.Deferred, index, index+1, remainders...)
+		r.Pending = append(r.Pending, r.buildReadmittedEntry(sequence, deferred.Attempt))
+		r.sortPending()
+		return r.findPending(sequence)
+	}
+	return -1
+}
+
+func (r *observerRequest) buildReadmittedEntry(sequence uint64, attempt uint32) PendingEntry {
+	pending := PendingEntry{Sequence: sequence, Attempt: attempt, isReadmitted: true}
+	if attempt > 0 {
+		pending.retryAt = r.now
+	}
+	return pending
+}
+
+func (o *observer) sortPending() {
+	slices.SortFunc(o.Pending, func(a, b PendingEntry) int { return cmp.Compare(a.Sequence, b.Sequence) })
 }
 
 // countDeferredEntries returns their number, and that of those which await a retry.

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -182,9 +183,10 @@ func (r *observerRequest) takeNext(busySubjects []string, onDone func(*actuator.
 }
 
 // selectEntry returns the index in Pending of the entry that is due, or -1. Retries go last, since they may always be due.
+// A readmitted one goes before the others, and is not deferred again before its attempt.
 func (r *observerRequest) selectEntry(busySubjects []string, evidence *decision.Evidence) int {
 	var waitingSequences []uint64
-	var retrySequence uint64
+	var retrySequence, readmittedSequence uint64
 	for index := 0; index < len(r.Pending) || r.appendNextEntry(); index++ {
 		pending := &r.Pending[index]
 		entry, _ := r.log.store.GetEntry(pending.Sequence)
@@ -200,15 +202,18 @@ func (r *observerRequest) selectEntry(busySubjects []string, evidence *decision.
 		case r.isHeld(&order) || entry.State == store.StateDamaged || r.awaitsFenceDate(&order, evidence):
 		case r.now < pending.retryAt:
 			r.reviewAt = min(r.reviewAt, pending.retryAt)
-		case pending.retryAt == 0 || pending.isReadmitted:
+		case pending.retryAt == 0:
 			return index
+		case pending.isReadmitted:
+			readmittedSequence = cmp.Or(readmittedSequence, pending.Sequence)
+			continue
 		case retrySequence == 0:
 			retrySequence = pending.Sequence
 		}
 		waitingSequences = append(waitingSequences, pending.Sequence)
 	}
-	r.rotateWaitingEntries(waitingSequences)
-	return r.findPending(retrySequence)
+	r.rotateWaitingEntries(waitingSequences, readmittedSequence != 0)
+	return r.findPending(cmp.Or(readmittedSequence, retrySequence))
 }
 
 // applyFence ends the running attempts of a restored journal, whose results may have been lost with the disk.
@@ -334,6 +339,9 @@ func (r *observerRequest) acknowledge(k *actuator.Acknowledgement, onDone func(e
 	} else if !isStored || entry.Sequence > r.position {
 		onDone(client.NewError(client.CodeInvalidRequest, "order %s has not been handed to this consumer yet", k.ID))
 		return
+	}
+	if index < 0 && k.Response == actuator.ResponseDismissed {
+		index = r.readmitEntry(entry.Sequence)
 	}
 	isRepetition := index < 0 || !r.Pending[index].IsOutstanding || k.Attempt != 0 && k.Attempt < r.Pending[index].Attempt ||
 		k.Number != 0 && k.Number != r.Pending[index].HandoutNumber

@@ -5,6 +5,7 @@ Usage: mosquitto_sub -c -i intakes -q 1 -t 'quorumcast/orders/intake/#' -F '%t\t
            mqtt_subscriber.py DATA_DIRECTORY BRIDGE_NAME DATABASE
 
 It works with MQTT 3.1.1. For a bridge with --raw, add "-V 5" to mosquitto_sub.
+Messages that it has not handled yet are kept in DATABASE.inbox.
 """
 
 from __future__ import annotations
@@ -41,6 +42,11 @@ class Message(NamedTuple):
     rank: str
     fence: int
     payload: bytes
+
+
+class InboxLine(NamedTuple):
+    row_id: int | None
+    text: str
 
 
 def call_api(data_directory: str, method: str, path: str, request: dict[str, Any] | None = None) -> Any:
@@ -84,12 +90,43 @@ def parse_percent(payload: bytes) -> int:
     return percent
 
 
+class Inbox:
+    """Keeps the unhandled lines across a restart, since mosquitto_sub has acknowledged them to the broker.
+
+    It has its own file, because a line also waits while the equipment's database is locked.
+    """
+
+    def __init__(self, path: str, bridge_name: str) -> None:
+        self.database = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+        self.bridge_name, self.lock = bridge_name, threading.Lock()
+        self.database.execute("CREATE TABLE IF NOT EXISTS inbox (id INTEGER PRIMARY KEY, bridge_name TEXT, line TEXT)")
+
+    def list_lines(self) -> list[InboxLine]:
+        with self.lock:
+            rows = self.database.execute("SELECT id, line FROM inbox WHERE bridge_name = ? ORDER BY id", (self.bridge_name,))
+            return [InboxLine(*row) for row in rows]
+
+    def add_line(self, text: str) -> InboxLine:
+        try:
+            with self.lock:
+                return InboxLine(self.database.execute("INSERT INTO inbox VALUES (NULL, ?, ?)", (self.bridge_name, text)).lastrowid, text)
+        except (sqlite3.OperationalError, UnicodeError) as error:
+            print(f"a message is kept only in memory: {error}", file=sys.stderr)
+            return InboxLine(None, text)
+
+    def remove_line(self, row_id: int | None) -> None:
+        # A line that stays is handled again after a restart, like a repetition by the broker.
+        with self.lock, contextlib.suppress(sqlite3.OperationalError):
+            self.database.execute("DELETE FROM inbox WHERE id = ?", (row_id,))
+
+
 class Subscriber:
     def __init__(self, data_directory: str, bridge_name: str, database_path: str) -> None:
         self.data_directory, self.consumer_path = data_directory, f"/v1/consumers/{bridge_name}"
         self.database = sqlite3.connect(database_path, isolation_level=None)
-        # The messages of each topic are handled in sequence, and one that waits delays no other topic.
-        self.backlogs: dict[str, collections.deque[Message]] = collections.defaultdict(collections.deque)
+        self.inbox = Inbox(f"{database_path}.inbox", bridge_name)
+        # The messages of each topic are handled in sequence, and one that waits delays no other topic. Each has its row in the inbox.
+        self.backlogs: dict[str, collections.deque[tuple[Message, int | None]]] = collections.defaultdict(collections.deque)
         self.last_deferral = ""
 
     def check_handout(self, order_id: str, message: Message) -> str | None:
@@ -131,8 +168,9 @@ class Subscriber:
         """Stop at the first message that must wait. A locked database or a full disk may recover."""
         backlog = self.backlogs[topic]
         while backlog:
+            message, row_id = backlog[0]
             try:
-                if acknowledgement := self.apply_message(backlog[0]):
+                if acknowledgement := self.apply_message(message):
                     call_api(self.data_directory, "POST", f"{self.consumer_path}/ack", acknowledgement)
             except (DeferralError, sqlite3.OperationalError) as error:
                 if self.last_deferral != str(error):
@@ -141,34 +179,39 @@ class Subscriber:
                 return
             except (RefusalError, ValueError) as error:
                 print(f"refused a message: {error}", file=sys.stderr)
+            self.inbox.remove_line(row_id)
             backlog.popleft()
         del self.backlogs[topic]
 
-    def handle_line(self, line: str) -> None:
+    def handle_line(self, line: InboxLine) -> None:
         try:
-            message = parse_message(line)
+            message = parse_message(line.text)
         except (RefusalError, ValueError) as error:
             print(f"refused a message: {error}", file=sys.stderr)
+            message = None
+        if not message:
+            self.inbox.remove_line(line.row_id)
             return
-        if message:
-            self.backlogs[message.topic].append(message)
-            if len(self.backlogs) == 1 and len(self.backlogs[message.topic]) == 1:
-                self.handle_backlog(message.topic)
+        self.backlogs[message.topic].append((message, line.row_id))
+        if len(self.backlogs) == 1 and len(self.backlogs[message.topic]) == 1:
+            self.handle_backlog(message.topic)
 
 
-def read_lines(lines: queue.SimpleQueue[str | None]) -> None:
-    """Pass on the standard input, and then None."""
+def read_lines(inbox: Inbox, lines: queue.SimpleQueue[InboxLine | None]) -> None:
+    """Store and pass on the standard input, and then pass on None."""
     try:
-        for line in sys.stdin:
-            lines.put(line)
+        for text in sys.stdin:
+            lines.put(inbox.add_line(text))
     finally:
         lines.put(None)
 
 
 def run_subscriber(data_directory: str, bridge_name: str, database_path: str) -> None:
     subscriber, has_input, retry_at = Subscriber(data_directory, bridge_name, database_path), True, 0.0
-    lines: queue.SimpleQueue[str | None] = queue.SimpleQueue()
-    threading.Thread(target=read_lines, args=(lines,), daemon=True).start()
+    lines: queue.SimpleQueue[InboxLine | None] = queue.SimpleQueue()
+    for stored_line in subscriber.inbox.list_lines():
+        lines.put(stored_line)
+    threading.Thread(target=read_lines, args=(subscriber.inbox, lines), daemon=True).start()
     while has_input or subscriber.backlogs:
         with contextlib.suppress(queue.Empty):
             if (line := lines.get(timeout=RETRY_INTERVAL_S if subscriber.backlogs else None)) is None:

@@ -217,6 +217,26 @@ func TestExampleSubscriberAppliesNoOrderWhoseExpiryIsUnknown(t *testing.T) {
 	}
 }
 
+// The broker does not repeat a message that mosquitto_sub has acknowledged.
+func TestExampleSubscriberKeepsAWaitingCommandAcrossItsRestart(t *testing.T) {
+	t.Parallel()
+	b, c, databasePath := startPersistentBroker(t), startCluster(t, 2), filepath.Join(t.TempDir(), "state.db")
+	c.startBridge(b)
+	c.publishCurrentOrder(record.Header{Subject: "gate", OneShot: true}, "40", time.Hour)
+	c.waitForForwarding()
+	command := c.buildExampleCommand(databasePath)
+	command.Dir = t.TempDir() // It finds no daemon there.
+	subscriber := c.startExamplePipeline(b, command)
+	subscriber.waitForOutput("keeping a message")
+	b.waitForOutput("Received PUBACK from scada")
+	subscriber.stopClient()
+	_ = subscriber.endWithSignal(syscall.SIGKILL)
+	subscriber = c.startExampleSubscriber(b, databasePath)
+	c.publishCurrentSetpoint("notice", "1")
+	subscriber.waitForOutput("notice")
+	subscriber.expectActions("gate 40", "notice 1")
+}
+
 func TestBrokerThatReturnsToAnEarlierSaveRevertsNothing(t *testing.T) {
 	t.Parallel()
 	for _, flag := range []string{"--retain=true", "--retain=false"} {

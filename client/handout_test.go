@@ -23,6 +23,8 @@ const (
 // from responses, by the last element of their path. The last response of each list repeats, and a missing list gives status 404.
 type scriptedDaemon struct {
 	responses map[string][]string
+	// repetitionCount is the number of returns after which it hands out "siren" again.
+	repetitionCount int
 
 	mutex            sync.Mutex
 	acknowledgements []Acknowledgement
@@ -62,7 +64,7 @@ func (d *scriptedDaemon) ServeHTTP(writer http.ResponseWriter, request *http.Req
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		d.acknowledgements = append(d.acknowledgements, acknowledgement)
-	case key == "next" && len(d.listAcknowledgements()) > 0:
+	case key == "next" && len(d.listAcknowledgements()) > d.repetitionCount:
 		fmt.Fprint(writer, `{"id": "marker", "attempt": 1}`)
 	case key == "next":
 		time.Sleep(2 * maxUncheckedAge)
@@ -129,6 +131,24 @@ func TestNextReturnsOnlyAHandoutWithAFreshAnswer(t *testing.T) {
 			}
 			if acknowledgements := daemon.listAcknowledgements(); err != nil || delivery.ID != expectedID || !slices.Equal(acknowledgements, expectedAcknowledgements) {
 				t.Errorf("order %q, acknowledgements %+v and error %v, expected order %q after %+v", delivery.ID, acknowledgements, err, expectedID, expectedAcknowledgements)
+			}
+		})
+	}
+}
+
+func TestRepeatedHandoutIsCheckedAgainAfterAPause(t *testing.T) {
+	for name, test := range map[string]struct{ secondCheck, expectedID string }{
+		"expired":    {`{"state": "invalid", "reason": "expired"}`, "marker"},
+		"superseded": {`{"state": "invalid", "reason": "superseded"}`, "marker"},
+		"still held": {`{"state": "held", "reason": "clock"}`, "marker"},
+		"valid":      {validCheck, "siren"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			responses := map[string][]string{"handout": {`{"state": "held", "reason": "start"}`, test.secondCheck}}
+			daemon := &scriptedDaemon{responses: responses, repetitionCount: 1}
+			if delivery, err := daemon.openConsumer(t).Next(t.Context()); err != nil || delivery.ID != test.expectedID {
+				t.Errorf("order %q and error %v, expected order %q", delivery.ID, err, test.expectedID)
 			}
 		})
 	}

@@ -35,12 +35,16 @@ const subscriberScript = `
 import hashlib, sys
 sys.path.insert(0, sys.argv[1])
 import mqtt_subscriber
-apply_order = mqtt_subscriber.apply_order
-def apply_and_report_order(database, topic, rank, fence, payload):
-    apply_order(database, topic, rank, fence, int(payload) % 100)
-    with open(sys.argv[2], "w") as pipe:
-        pipe.write(f"acted {rank.rpartition('-')[2]} {hashlib.sha256(payload).hexdigest()}\n")
-mqtt_subscriber.apply_order = apply_and_report_order
+apply_message = mqtt_subscriber.Subscriber.apply_message
+def apply_and_report_message(subscriber, message):
+    change_count = subscriber.database.total_changes
+    acknowledgement = apply_message(subscriber, message)
+    if subscriber.database.total_changes > change_count:
+        with open(sys.argv[2], "w") as pipe:
+            pipe.write(f"acted {message.rank.rpartition('-')[2]} {hashlib.sha256(message.payload).hexdigest()}\n")
+    return acknowledgement
+mqtt_subscriber.Subscriber.apply_message = apply_and_report_message
+mqtt_subscriber.parse_percent = lambda payload: int(payload) % 100
 mqtt_subscriber.run_subscriber(*sys.argv[3:])
 `
 

@@ -7,6 +7,6 @@
 **Fix.** Of two configured witnesses, the evidence of the remaining one suffices. It is in every majority that has stored a token. A wait would gain no head either, since a replacement copies from the same two disks.
 Counting the majority without the revoked witness for every number was rejected: of four, two would suffice while a third valid one could supply a missing head. Nothing changes for any number but two.
 
-**Test.** `TestRevocationKeepsTheEvidenceOfARebuiltWitness`, which also revokes the second witness and expects the evidence to be void.
+**Test.** `TestRevocationKeepsTheEvidenceOfARebuiltWitness`, which also revokes the second witness and expects the evidence to be void, and `TestFenceThatARevocationHasReopenedNeedsOnlyTheOtherOfTwoWitnesses`.
 
-**Cost.** None in traffic. A fence that the remaining witness has not completed still opens again.
+**Cost.** None in traffic. A fence that the remaining witness has not completed still opens again, until that one has. A restart in that time raises the quorum to both again.

@@ -292,3 +292,20 @@ func TestRevokedWitnessReopensOnlyAFenceThatNeedsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestFenceThatARevocationHasReopenedNeedsOnlyTheOtherOfTwoWitnesses(t *testing.T) {
+	inputs := Inputs{Witnesses: Witnesses{Count: 2}, IsConfirmed: true, IsCaughtUp: true, IsFleetCopied: true}
+	revoked, remaining := Answer{Witness: [32]byte{1}, IsDone: true}, Answer{Witness: [32]byte{2}, IsDone: true}
+	tracker, _ := newTracker(0, State{}, 1)
+	tracker.HandleNamed(0)
+	advance(tracker, time.Second, inputs, revoked, Answer{Witness: remaining.Witness, IsRecovering: true, PassedRank: record.MaxRank})
+	if tracker.IsFenceOpen() {
+		t.Fatal("the fence is open, expected the only witness with a disk to close it")
+	}
+	if tracker.DiscardWitness(time.Minute, revoked.Witness, inputs.Witnesses); !tracker.IsFenceOpen() {
+		t.Fatal("the fence is closed after the revocation of its only supplier, expected it to be open")
+	}
+	if advance(tracker, 2*time.Minute, inputs, remaining); tracker.IsFenceOpen() {
+		t.Error("the fence is open, expected the remaining witness to close it")
+	}
+}

@@ -203,11 +203,7 @@ func (s *Service) discardStatements(now time.Duration, key linkKey) {
 	isOther := func(other linkKey) bool { return other != key }
 	s.start.clock.RetainSamples(now, isOther)
 	witnesses := s.describeWitnesses(nil)
-	// Of two witnesses, the remaining one is in every majority, and a replacement could only copy from it and from this peer.
-	if witnesses.Count == 2 && !witnesses.AreNeighbors {
-		witnesses.Count = 1
-	}
-	s.start.registrar.DiscardWitness(key, fence.CountMajority(witnesses.Count))
+	s.start.registrar.DiscardWitness(key, fence.CountMajority(witnesses.OmitRevoked().Count))
 	s.start.tracker.DiscardWitness(now, key, witnesses)
 	s.wakeAt(now)
 	for _, j := range s.confirmations.jobs {

@@ -139,8 +139,6 @@ type openedBundle struct {
 	files   []*record.File
 	ownIDs  []string
 	targets []string
-
-	hasOwnSystemOrder bool
 }
 
 func openBundle(ctx context.Context, dataPath, path string) (opened openedBundle, err error) {
@@ -166,7 +164,6 @@ func openBundle(ctx context.Context, dataPath, path string) (opened openedBundle
 	for _, file := range opened.files {
 		if file.Header().Targets(opened.targets) {
 			opened.ownIDs = append(opened.ownIDs, file.ID().String())
-			opened.hasOwnSystemOrder = opened.hasOwnSystemOrder || record.IsSystemSubject(file.Header().Subject)
 		}
 	}
 	slices.Sort(opened.ownIDs)
@@ -184,9 +181,8 @@ func applyBundle(command *cobra.Command, options *stateOptions, paths []string) 
 	if err := bundle.peer.Call(ctx, http.MethodPost, "/v1/courier/chain", bundle.Authority, &status); err != nil {
 		return fmt.Errorf("%s is not applied: %w", paths[0], err)
 	}
-	bundle.files = courier.SortOrders(bundle.files, getFenceTime(&status))
-	addedCount, failures, err := bundle.storeOrders(ctx)
-	if err == nil && len(failures) == 0 && bundle.hasOwnSystemOrder {
+	addedCount, failures, err := bundle.storeOrders(ctx, getFenceTime(&status))
+	if err == nil && len(failures) == 0 {
 		err = bundle.completeJoin(ctx)
 	}
 	if err != nil {
@@ -200,27 +196,28 @@ func applyBundle(command *cobra.Command, options *stateOptions, paths []string) 
 	return errors.Join(append(failures, bundle.printResults(command))...)
 }
 
-// completeJoin ends the wait for the witnesses' heads that a certificate of the bundle has begun, if the bundle had the orders
-// of the new groups. It leaves the fence of a lost disk open, since only the courier may give up those orders.
-func (b *openedBundle) completeJoin(ctx context.Context) error {
-	var certificateIDs []string
-	for _, file := range b.files {
-		if header := file.Header(); header.Subject == record.CertificateSubject && header.Targets(b.targets) {
-			certificateIDs = append(certificateIDs, file.ID().String())
-		}
+// awaitCertificate reports whether the station has put the highest certificate order of the bundle in force.
+func (b *openedBundle) awaitCertificate(ctx context.Context) (isInForce bool, err error) {
+	orders := courier.ListCertificateOrders(b.files, b.targets)
+	if len(orders) == 0 {
+		return false, nil
 	}
-	if len(certificateIDs) == 0 {
-		return nil
-	}
-	slices.Sort(certificateIDs)
-	certificateIDs = slices.Compact(certificateIDs)
-	isHeld := func(result client.OrderResult) bool { return result.State == client.ReceiptHeld }
 	for deadline := time.Now().Add(certificateTimeout); time.Now().Before(deadline); wait.Sleep(ctx, certificatePollInterval) {
-		if results, err := b.peer.ListOwnResults(ctx, certificateIDs); err != nil {
-			return err
-		} else if !slices.ContainsFunc(results, isHeld) {
-			break
+		results, err := b.peer.ListOwnResults(ctx, []string{orders[len(orders)-1].ID().String()})
+		if err != nil || len(results) == 0 {
+			return false, err
+		} else if results[0].State != client.ReceiptHeld {
+			return results[0].State == client.ReceiptApplied, nil
 		}
+	}
+	return false, nil
+}
+
+// completeJoin ends the wait for the witnesses' heads that the certificate of the bundle has begun, if the bundle had the orders
+// of its groups. It leaves the fence of a lost disk open, since only the courier may give up those orders.
+func (b *openedBundle) completeJoin(ctx context.Context) error {
+	if isInForce, err := b.awaitCertificate(ctx); !isInForce {
+		return err
 	}
 	status, err := b.peer.GetStatus(ctx)
 	isJoining := !status.SnapshotOpen && slices.Contains(status.Evidence.Awaited, string(client.HeldRecovery))
@@ -241,23 +238,29 @@ func getFenceTime(status *client.Status) int64 {
 	return 0
 }
 
-// mayTarget reports whether an order addresses the station, or a group that a certificate of the bundle may give it.
-func (b *openedBundle) mayTarget(header *record.Header) bool {
-	isGroup := func(target string) bool { return !record.IsDeviceTarget(target) }
-	return header.Targets(b.targets) || b.hasOwnSystemOrder && slices.ContainsFunc(header.TargetGroups, isGroup)
+// storeOrders takes the result of getFenceTime.
+func (b *openedBundle) storeOrders(ctx context.Context, fenceTime int64) (addedCount int, failures []error, err error) {
+	isRefused := map[string]bool{}
+	for _, phase := range courier.SplitPhases(b.files, b.targets) {
+		phaseCount, phaseFailures, err := b.storePhase(ctx, courier.SortOrders(phase, fenceTime), isRefused)
+		if err != nil {
+			return 0, nil, err
+		}
+		addedCount, failures = addedCount+phaseCount, append(failures, phaseFailures...)
+	}
+	return addedCount, failures, nil
 }
 
-// storeOrders stores an order of the station only once those before it of its subject are stored, since they may supersede it.
-func (b *openedBundle) storeOrders(ctx context.Context) (addedCount int, failures []error, err error) {
-	isRefused := map[string]bool{}
-	for remaining := b.files; len(remaining) > 0; {
+// storePhase stores an order of the station only once those before it of its subject are stored, since they may supersede it.
+// isRefused has the subjects of the station's refused orders.
+func (b *openedBundle) storePhase(ctx context.Context, files []*record.File, isRefused map[string]bool) (addedCount int, failures []error, err error) {
+	for remaining := files; len(remaining) > 0; {
 		var batch []*record.File
 		for isInBatch := map[string]bool{}; len(remaining) > 0; remaining = remaining[1:] {
-			subject, isOwn := remaining[0].Header().Subject, b.mayTarget(remaining[0].Header())
-			followsSystemOrders := len(batch) > 0 && record.IsSystemSubject(batch[len(batch)-1].Header().Subject) && !record.IsSystemSubject(subject)
-			if isOwn && isInBatch[subject] || followsSystemOrders {
+			subject, isOwn := remaining[0].Header().Subject, remaining[0].Header().Targets(b.targets)
+			if isOwn && isInBatch[subject] {
 				break
-			} else if remaining[0].Header().Targets(b.targets) && isRefused[subject] {
+			} else if isOwn && isRefused[subject] {
 				failures = append(failures, fmt.Errorf("an order for %q is omitted, because the refused one may supersede or precede it", subject))
 				continue
 			}

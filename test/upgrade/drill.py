@@ -139,7 +139,8 @@ class Fleet:
                     "--out=chain1", *self.generate_admin_flags(1))
         for serial, peer in enumerate(self.peers, 1):
             run_command(self.old_program, "device", "enroll", "--chain=chain1", "--enrollment-key=enroll", f"--name={peer.name}",
-                        f"--serial={serial}", f"--data={peer.name}", *(f"--bootstrap={witness.address}" for witness in self.witnesses))
+                        f"--serial={serial}", f"--data={peer.name}", *["--operator"] * (peer in self.control_rooms),
+                        *(f"--bootstrap={witness.address}" for witness in self.witnesses))
             peer.start_daemon()
         self.wait_for_synchronization()
         for station in self.stations:

@@ -28,15 +28,18 @@ type Bundle struct {
 	// Device is the name of the only station that may apply the bundle, or empty.
 	Device string `json:"device,omitempty"`
 	// Targets, with Device, are those whose orders the bundle has. Earlier releases state none.
-	Targets   []string           `json:"targets,omitempty"`
-	Authority client.ChainImport `json:"authority"`
+	Targets []string `json:"targets,omitempty"`
+	// HasAllHeads means that the peer which packed the bundle keeps the heads of all targets, and has omitted none.
+	HasAllHeads bool               `json:"has_all_heads,omitempty"`
+	Authority   client.ChainImport `json:"authority"`
 	// Orders has results of record.File.Encode.
 	Orders [][]byte `json:"orders"`
 }
 
 // CoversGroups reports whether the bundle has every order in force for a station with groups.
 func (b *Bundle) CoversGroups(groups []string) bool {
-	return b.Device == "" || !slices.ContainsFunc(groups, func(group string) bool { return !slices.Contains(b.Targets, group) })
+	isOmitted := func(group string) bool { return b.Device != "" && !slices.Contains(b.Targets, group) }
+	return b.HasAllHeads && !slices.ContainsFunc(groups, isOmitted)
 }
 
 // Encode returns the content of the bundle's file.
@@ -54,24 +57,21 @@ func (b *Bundle) Encode() ([]byte, error) {
 }
 
 // SortOrders returns files in a sequence in which a station runs none that a later one supersedes, withholds or follows.
-// System orders go first, since a certificate changes the targets. The setpoints, the tombstones and the commands that
-// were issued before fenceTime, which never run, then descend by rank. The other commands follow by ascending rank.
+// The setpoints, the tombstones and the commands that were issued before fenceTime, which never run, descend by rank.
+// The other commands follow by ascending rank.
 func SortOrders(files []*record.File, fenceTime int64) []*record.File {
 	ranks := map[*record.File]record.Rank{}
 	for _, file := range files {
-		ranks[file] = file.Header().GetRank(record.OrderID(file.ID()))
+		ranks[file] = getRank(file)
 	}
-	var system, descending, ascending []*record.File
+	var descending, ascending []*record.File
 	for _, file := range slices.SortedFunc(slices.Values(files), func(a, b *record.File) int { return ranks[b].Compare(ranks[a]) }) {
-		switch header := file.Header(); {
-		case record.IsSystemSubject(header.Subject):
-			system = append(system, file)
-		case header.OneShot && header.IssuedAt >= fenceTime:
+		if header := file.Header(); header.OneShot && header.IssuedAt >= fenceTime {
 			ascending = append(ascending, file)
-		default:
+		} else {
 			descending = append(descending, file)
 		}
 	}
 	slices.Reverse(ascending)
-	return slices.Concat(system, descending, ascending)
+	return append(descending, ascending...)
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -85,12 +86,42 @@ func FuzzParseBundle(f *testing.F) {
 	})
 }
 
-func TestSystemOrdersPrecedeHigherOrders(t *testing.T) {
+func TestCertificateFollowsWhatCountsAfterItAndPrecedesWhatItEnds(t *testing.T) {
 	network := credentials.New(1)
-	certificate := network.SignOrder(record.Header{Subject: record.CertificateSubject, System: true, IssuedAt: credentials.Epoch}, nil).File
-	files := []*record.File{network.NewOrder("gate", credentials.Epoch+1, nil).File, certificate}
-	if sorted := SortOrders(files, 0); sorted[0] != certificate {
-		t.Errorf("the first order has the subject %q, expected the certificate", sorted[0].Header().Subject)
+	template := *network.NewDevice(1, record.LinkClass{UplinkKbit: 1000, DownlinkKbit: 1000, MTU: 1500}).Certificate
+	template.Groups = []string{"former", "kept"}
+	targets := template.ListTargets()
+	template.Groups = []string{"gained", "kept"}
+	header := record.Header{Subject: record.CertificateSubject, System: true, IssuedAt: credentials.Epoch, TargetGroups: []string{record.FormatDeviceTarget(template.Name)}}
+	files := []*record.File{network.SignOrder(header, network.Enroll(template).Certificate.Encode()).File}
+	labels := map[*record.File]string{files[0]: "certificate"}
+	for index, label := range []string{"gate kept", "gate gained", "gate former", "pump gained", "pump kept", "pump other"} {
+		subject, group, _ := strings.Cut(label, " ")
+		file := network.SignOrder(record.Header{Subject: subject, IssuedAt: credentials.Epoch + int64(index), TargetGroups: []string{group}}, nil).File
+		files, labels[file] = append(files, file), label
+	}
+	var phases []string
+	for _, phase := range SplitPhases(files, targets) {
+		phases = append(phases, strings.Join(slicesx.Map(phase, func(file *record.File) string { return labels[file] }), ", "))
+	}
+	if expected := []string{"gate gained, pump gained, pump kept, pump other", "certificate", "gate kept, gate former"}; !slices.Equal(phases, expected) {
+		t.Errorf("the phases are %q, expected %q", phases, expected)
+	}
+}
+
+func TestBundleCoversOnlyTheGroupsOfWhichItHasAllHeads(t *testing.T) {
+	for name, test := range map[string]struct {
+		bundle   Bundle
+		expected bool
+	}{
+		"any station":         {Bundle{HasAllHeads: true}, true},
+		"of an ordinary peer": {Bundle{}, false},
+		"that station":        {Bundle{HasAllHeads: true, Device: "gate", Targets: []string{"north", "south"}}, true},
+		"outdated roster":     {Bundle{HasAllHeads: true, Device: "gate", Targets: []string{"north"}}, false},
+	} {
+		if actual := test.bundle.CoversGroups([]string{"south"}); actual != test.expected {
+			t.Errorf("%s: CoversGroups is %t, expected %t", name, actual, test.expected)
+		}
 	}
 }
 

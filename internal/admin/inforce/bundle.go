@@ -11,6 +11,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -45,6 +46,7 @@ func (l *Log) PackBundle(isSelected func(targets []string) bool) (bundle *courie
 		}
 	}
 	bundle = &courier.Bundle{PackedAt: client.NewTimestamp(l.now), Orders: make([][]byte, len(orders))}
+	bundle.HasAllHeads = peer.HasAllHeads(l.snapshot.Store.ReadJournal()) && len(omitted) == 0
 	authority := l.snapshot.Authority
 	var authorityMutex sync.Mutex
 	err = parallel.ForEach(len(orders), func(index int) error {

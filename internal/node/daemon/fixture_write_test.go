@@ -22,7 +22,7 @@ var fixtureOutput = flag.String("write-fixture", "", "new directory in which to 
 var fixtureFilePatterns = []string{
 	"log/*.data", "log/*.index", "log/*.pruned", "state/epoch-*", "journal/values",
 	"state/chain.state", "state/amendments.state", "state/pages-*.state", "state/fork.state", "state/abandoned.state",
-	"state/consumer._journal.state",
+	"state/consumer._journal2.state",
 }
 
 // TestWriteFixture adds a fixture, once for each release that changes a file format.

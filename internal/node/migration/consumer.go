@@ -28,21 +28,33 @@ func (c *consumer) convert(name string) []wire.JournalWrite {
 	entries := c.listMatchingEntries()
 	if !c.Options.IncludeSuperseded {
 		history := actuator.History{FormerTargets: c.findFormerTargets(), UnrecordedBefore: c.unrecordedBefore}
-		return append(c.buildSnapshot(name, entries).EncodeWithHistory(history), c.encodePostdatedFloors(entries)...)
+		return append(c.buildSnapshot(name, entries).EncodeWithHistory(history), c.encodeFloors(entries)...)
 	}
 	snapshot := actuator.Snapshot{Name: name, Options: delivery.ConvertOptions(c.Options), Epoch: c.Epoch}
 	return append(snapshot.Encode(), delivery.EncodeObserver(name, c.convertObserver(entries)))
 }
 
-// encodePostdatedFloors covers the commands that were handed out, although their issue time may not have come yet.
-// A fence would take such a command for a new one.
-func (c *consumer) encodePostdatedFloors(entries []store.Entry) (writes []wire.JournalWrite) {
+// encodeFloors covers the commands that may have run, and that a fence would not find or would take for new ones:
+// those of a former group, and those whose issue time may not have come yet. matching is the result of listMatchingEntries.
+func (c *consumer) encodeFloors(matching []store.Entry) (writes []wire.JournalWrite) {
 	last, _ := c.Log.GetEntry(c.Log.LastSequence())
-	for _, entry := range slices.SortedFunc(slices.Values(entries), func(a, b store.Entry) int { return a.Rank().Compare(b.Rank()) }) {
-		wasHandedOut := c.hasPassed(entry.Sequence) || c.getAttempt(entry.Sequence) > 0
-		if entry.OneShot && wasHandedOut && entry.IssuedAt > last.DeliveredAt && !c.IsAbandoned(entry.ID) {
-			writes = append(writes, actuator.EncodeFloorAbove(entry.Subject, entry.Rank()))
+	isMatching := map[uint64]bool{}
+	for _, entry := range matching {
+		isMatching[entry.Sequence] = true
+	}
+	var commands []store.Entry
+	for entry := range c.Log.Entries(0) {
+		sequence := entry.Sequence
+		hasResult := c.Applied.contains(sequence) || c.Acknowledged.contains(sequence) || c.Failed.contains(sequence)
+		isOfFormerGroup := hasResult && !(&record.Header{TargetGroups: entry.TargetGroups}).Targets(c.Targets)
+		isPostdated := isMatching[sequence] && entry.IssuedAt > last.DeliveredAt && (c.hasPassed(sequence) || c.getAttempt(sequence) > 0)
+		if entry.OneShot && (isOfFormerGroup || isPostdated) && !c.IsAbandoned(entry.ID) {
+			commands = append(commands, entry)
 		}
+	}
+	slices.SortFunc(commands, func(a, b store.Entry) int { return a.Rank().Compare(b.Rank()) })
+	for _, command := range commands { // The highest of a subject is written last.
+		writes = append(writes, actuator.EncodeFloorAbove(command.Subject, command.Rank()))
 	}
 	return writes
 }

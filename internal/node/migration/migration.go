@@ -125,7 +125,7 @@ func (s *Source) convertStates() (writes []wire.JournalWrite) {
 	}
 	encoded, hasDeleted := s.States[deletedStateName]
 	_ = json.Unmarshal(encoded, &deleted) // Any deleted name makes a new one start with a fence.
-	unrecordedBefore, hasConsumer := int64(0), false
+	unrecordedBefore, hasActuator := int64(0), false
 	if restoreEpoch != 0 || logEpoch != 0 && !s.Log.IsNeverRun() {
 		unrecordedBefore = s.findWindowStart()
 	}
@@ -134,12 +134,12 @@ func (s *Source) convertStates() (writes []wire.JournalWrite) {
 		if !isConsumer {
 			continue
 		}
-		hasConsumer = true
 		c := consumer{Source: s, unrecordedBefore: unrecordedBefore}
 		if json.Unmarshal(s.States[stateName], &c.consumerState) != nil {
 			hasDeleted = true
 			continue
 		}
+		hasActuator = hasActuator || !c.Options.IncludeSuperseded
 		// A state from before a restore may be older than what its consumer has done.
 		isStale := c.LogEpoch != logEpoch || restoreEpoch != 0 && c.RestoreEpoch != restoreEpoch
 		if verifiedThrough := c.findVerifiedPosition(); isStale || verifiedThrough < c.Position {
@@ -148,7 +148,7 @@ func (s *Source) convertStates() (writes []wire.JournalWrite) {
 		writes = append(writes, c.convert(name)...)
 	}
 	// The states lack the attempts at superseded orders, as if their consumers had been deleted.
-	if hasDeleted || hasConsumer {
+	if hasDeleted || hasActuator {
 		writes = append(writes, actuator.EncodeDeletedEpoch(deleted.LastEpoch))
 	}
 	state := fence.State{

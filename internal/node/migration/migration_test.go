@@ -241,3 +241,17 @@ func TestCommandThatRanBeforeItsIssueTimeGetsAFloor(t *testing.T) {
 		}
 	}
 }
+
+func TestCommandThatHasRunForAFormerGroupGetsAFloor(t *testing.T) {
+	for state, expectsFloor := range map[string]bool{`{"position":2,"applied":[[1,2]]}`: true, `{"position":2,"applied":[[1,1]]}`: false} {
+		if hasFloor := buildSource("1 2cf", state).ReadJournal()[actuator.EncodeFloorAbove("valve", record.Rank{}).Key] != nil; hasFloor != expectsFloor {
+			t.Errorf("state %s: floor %t, expected %t", state, hasFloor, expectsFloor)
+		}
+	}
+}
+
+func TestObserverAloneLeavesTheFirstActuatorWithoutAFence(t *testing.T) {
+	if buildSource("1", `{"options":{"include_superseded":true}}`).ReadJournal()[actuator.EncodeDeletedEpoch(0).Key] != nil {
+		t.Error("the journal records an earlier actuator")
+	}
+}

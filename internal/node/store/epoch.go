@@ -71,7 +71,7 @@ func (s *Store) readEpochEvidence() (evidence epochEvidence, err error) {
 	if evidence.states, err = s.inspectCriticalStates(); err != nil {
 		return evidence, err
 	}
-	evidence.hasGuardFile = !errors.Is(s.readGuard(), fs.ErrNotExist)
+	evidence.hasGuardFile = s.hasGuard()
 	if evidence.hasDamagedInode, err = s.hasDamagedStateInode(); err != nil {
 		return evidence, err
 	}
@@ -254,8 +254,8 @@ func (s *Store) planEpochWrites(evidence *epochEvidence, isEpochNew bool) (write
 	if string(evidence.savedOwner) != s.config.Owner {
 		writes = append(writes, writeOwner(s.config.Owner))
 	}
-	if !evidence.hasDamagedInode && !errors.Is(s.readGuard(), ErrUnsupportedVersion) {
-		writes = append(writes, func() error { return s.writeGuard(s.buildStatePath(guardStateName)) })
+	if !evidence.hasDamagedInode && !errors.Is(s.readGuard(guardStateName), ErrUnsupportedVersion) {
+		writes = append(writes, s.installGuard)
 	}
 	return writes
 }

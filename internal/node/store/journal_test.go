@@ -410,11 +410,24 @@ func TestEarlierReleasesRefuseADirectoryWithAJournal(t *testing.T) {
 	s := openStore(t, buildConfig(m))
 	m.cutPower()
 	// Each of them fails on this error for a state whose name starts with "consumer".
-	if _, _, err := readStateFile(m, testDirectory+"/state/consumer._journal.state"); !errors.Is(err, ErrUnsupportedVersion) {
+	if _, _, err := readStateFile(m, testDirectory+"/state/consumer._journal2.state"); !errors.Is(err, ErrUnsupportedVersion) {
 		t.Errorf("error %v, expected ErrUnsupportedVersion", err)
 	}
 	if states, err := s.ReadStates(); err != nil || states[guardStateName] != nil {
 		t.Errorf("states %q, error %v, expected neither the guard nor an error", states, err)
+	}
+}
+
+func TestFourthReleaseRefusesADirectoryThatThisOneHasOpened(t *testing.T) {
+	m := buildLegacyDisk(t, true)
+	first := openStore(t, buildConfig(m))
+	requireNoError(t, m.Rename(first.buildStatePath(guardStateName), first.buildStatePath(previousGuardStateName)))
+	m.restartProcess()
+	second := openStore(t, buildConfig(m))
+	m.cutPower()
+	// That release exempts only its own guard from the check of the consumers' states.
+	if err := second.readGuard(guardStateName); !errors.Is(err, ErrUnsupportedVersion) || second.GetEpoch() != first.GetEpoch() {
+		t.Errorf("error %v, expected ErrUnsupportedVersion and the same epoch", err)
 	}
 }
 

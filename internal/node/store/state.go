@@ -211,7 +211,7 @@ func (s *Store) listStateDirectory() ([]string, error) {
 func (s *Store) listStateNames() (names []string, err error) {
 	fileNames, err := s.listStateDirectory()
 	for _, fileName := range fileNames {
-		if name, isState := strings.CutSuffix(fileName, stateExtension); isState && stateNamePattern.MatchString(name) && name != guardStateName {
+		if name, isState := strings.CutSuffix(fileName, stateExtension); isState && stateNamePattern.MatchString(name) && !isGuardState(name) {
 			names = append(names, name)
 		}
 	}

@@ -7,3 +7,5 @@
 **Fix.** The wait ends only if the bundle's certificate is the one in force, and the bundle states that its source keeps all heads and has omitted none.
 
 **Test.** `TestBundleCoversOnlyTheGroupsOfWhichItHasAllHeads`, and `TestBundleMovesAStationToAnotherGroupWithoutRunningASupersededOrder` for the case that must end it. The test of the certificate in force has only the rerun of the script.
+
+**A mistake on the way.** The streaming parser has its own list of members, and dropped `targets` and `has_all_heads`. No bundle then ended a join. The process test showed it, and `TestParsedBundleKeepsItsCoverageOfGroups` now covers it.

@@ -164,3 +164,15 @@ func expandBundle(t *testing.T, content []byte) []byte {
 	}
 	return text.Bytes()
 }
+
+func TestParsedBundleKeepsItsCoverageOfGroups(t *testing.T) {
+	bundle := Bundle{PackedAt: client.NewTimestamp(1), Device: "gate", Targets: []string{"south"}, HasAllHeads: true}
+	content, err := bundle.Encode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	parsed, _, err := ParseBundle(bytes.NewReader(content))
+	if err != nil || !parsed.CoversGroups([]string{"south"}) || parsed.CoversGroups([]string{"north"}) {
+		t.Errorf("parsed %+v with error %v, expected a bundle that covers only south", parsed, err)
+	}
+}

@@ -68,7 +68,10 @@ func (p *bundleParser) expectDelimiter(expected json.Delim) error {
 
 // parseObject reads up to the end of the input, where gzip compares the checksum.
 func (p *bundleParser) parseObject() error {
-	targets := map[any]any{"format": &p.bundle.Format, "packed_at": &p.bundle.PackedAt, "device": &p.bundle.Device, "authority": &p.bundle.Authority}
+	targets := map[any]any{
+		"format": &p.bundle.Format, "packed_at": &p.bundle.PackedAt, "device": &p.bundle.Device, "targets": &p.bundle.Targets,
+		"has_all_heads": &p.bundle.HasAllHeads, "authority": &p.bundle.Authority,
+	}
 	err := p.expectDelimiter('{')
 	for err == nil && p.decoder.More() {
 		var name json.Token

@@ -58,3 +58,27 @@ func TestWidenedFilterRunsNoSetpointBelowAnOmittedOne(t *testing.T) {
 	d.open("a", Options{})
 	d.requireActions("a")
 }
+
+func TestConsumerOfOtherSubjectsPromotesNoGroupFloor(t *testing.T) {
+	lights := Options{Subjects: []string{"lights"}}
+	for name, changeLights := range map[string]func(*testDevice){
+		"deletion":       func(d *testDevice) { d.remove("lights") },
+		"narrower group": func(d *testDevice) { d.open("lights", Options{Subjects: lights.Subjects, Groups: []string{"south"}}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			south := Options{Subjects: []string{"gate"}, Groups: []string{"south"}}
+			d := newTestDevice(t)
+			d.setGroups("north", "south")
+			d.open("lights", lights)
+			d.open("south", south)
+			d.open("north", Options{Subjects: south.Subjects, Groups: []string{"north"}})
+			d.requireActions("south")
+			d.advance(time.Second)
+			d.publish("gate", "close", withTargets("south"))
+			d.publish("gate", "flush", asCommand, withTargets("north"))
+			d.requireActions("north", "flush")
+			changeLights(d)
+			d.requireActions("south", "close")
+		})
+	}
+}

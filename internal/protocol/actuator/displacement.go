@@ -133,10 +133,18 @@ func (s *Set) adoptCursors(a, other *actuator) {
 		if !isAhead || !MatchesSubject(a.View.Subjects, subject) {
 			continue
 		}
+		// A cursor is lowered from the setpoint of a former group, with a fence. SuccessorRank shows that this has happened.
+		order, isKnown := s.config.Device.FindOrder(source.Rank.ID)
+		isFormerSetpoint := isKnown && !source.IsCommand && !order.Targets.Matches(a.View.Targets)
+		if isFormerSetpoint && !source.Rank.IsAbove(own.SuccessorRank) && own.FenceTime > order.IssuedAt {
+			continue
+		}
 		cursor := s.modifyCursor(a, subject)
 		cursor.Rank, cursor.IsCommand, cursor.Result, cursor.Attempt = source.Rank, source.IsCommand, decision.ResultFenced, 1
-		if order, isKnown := s.config.Device.FindOrder(source.Rank.ID); isKnown && source.IsCommand {
+		if isKnown && source.IsCommand {
 			cursor.FenceTime = max(cursor.FenceTime, order.IssuedAt+1) // A report of an earlier fence does not cover this one.
+		} else if isFormerSetpoint && source.Rank.IsAbove(cursor.SuccessorRank) {
+			cursor.SuccessorRank = source.Rank
 		}
 	}
 }

@@ -115,3 +115,24 @@ func TestStatusReadsEachSkippedCommandOnce(t *testing.T) {
 		t.Errorf("%d reports after %d reads, expected %d after at most %d", count, d.readCount, commandCount, 2*commandCount)
 	}
 }
+
+func TestSetpointOfAFormerGroupFencesAnAliasOnlyOnce(t *testing.T) {
+	valve := Options{Equipment: "valve"}
+	d := newTestDevice(t)
+	d.setGroups("north")
+	d.open("a", valve)
+	d.publish("gate", "open")
+	d.requireActions("a", "open")
+	d.publish("gate", "half", withTargets("north"))
+	d.requireActions("a", "half")
+	d.setGroups("south")
+	d.open("a", valve)
+	d.requireActions("a", "open#2")
+	d.open("b", valve)
+	d.requireActions("b", "open#2")
+	d.advance(time.Second)
+	d.publish("gate", "flush", asCommand)
+	d.advance(time.Second)
+	d.open("b", valve)
+	d.requireActions("b", "flush")
+}

@@ -209,3 +209,29 @@ func TestOtherConsumerEndsNoFloorOfADeletedOne(t *testing.T) {
 	d.open("b", Options{Groups: []string{"south"}})
 	d.requireActions("b")
 }
+
+func TestSuccessorOfAGroupEndsACommandOnlyIfItPrecedesThePendingDeparture(t *testing.T) {
+	for name, precedesDeparture := range map[string]bool{"before the certificate order": true, "after it": false} {
+		t.Run(name, func(t *testing.T) {
+			d := newTestDevice(t)
+			d.setGroups("north")
+			d.open("a", Options{})
+			d.advance(time.Second)
+			departureIssuedAt := d.getWallTime() - time.Second.Milliseconds()
+			if precedesDeparture {
+				departureIssuedAt = d.getWallTime() + time.Minute.Milliseconds()
+			}
+			d.config.ListRetainedTargets = func() ([]string, int64) { return d.targets[1:], departureIssuedAt }
+			d.publish("gate", "flush", asCommand)
+			d.publish("gate", "cancel", asTombstone, withTargets("north"))
+			d.RecordSkips(d.now)
+			d.syncJournal()
+			d.setGroups()
+			if d.open("a", Options{}); precedesDeparture {
+				d.requireActions("a")
+			} else {
+				d.requireActions("a", "flush")
+			}
+		})
+	}
+}

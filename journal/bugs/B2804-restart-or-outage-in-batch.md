@@ -11,7 +11,7 @@ The test showed a third cause: once the predecessor's header was known, the wait
 
 Judging an outage without a probe was rejected, since an idle link is as silent as a failed one. Stations of a radio cell do not probe, since 80 probes and answers would take seconds of air time in each batch. That was estimated, not measured.
 
-**Test.** `TestCommandWaitsForItsPredecessorAfterARestart` and `TestOutageDoesNotEndTheWaitForAPredecessor` fail without the fix. `TestCommandWithoutItsPredecessorRunsInALongOutage` bounds the wait.
+**Test.** `TestCommandWaitsForItsPredecessorAfterARestart`, `TestOutageDoesNotEndTheWaitForAPredecessor` and `TestOutageAfterARestartDoesNotEndTheWaitForAPredecessor` fail without the fix. `TestCommandWithoutItsPredecessorRunsInALongOutage` bounds the wait.
 
 **Cost.** Two journal writes for each gap, and one probe of each link for a stalled one. In an outage, a stored command whose predecessor is missing runs up to 130 s late, instead of 10 s.
 

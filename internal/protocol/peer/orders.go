@@ -28,15 +28,12 @@ type KnownOrder struct {
 // ToDecisionOrder returns the input of decision.DecideSubject, without a Fence.
 func (o *KnownOrder) ToDecisionOrder() decision.Order {
 	order := decision.Order{
-		Rank: o.Rank(), IssuedAt: o.IssuedAt, ExpiresAt: o.ExpiresAt, CompletedAt: wire.Past,
+		Rank: o.Rank(), IssuedAt: o.IssuedAt, ExpiresAt: o.ExpiresAt, CompletedAt: wire.Past, ProgressAt: o.GapProgressAt,
 		Kind:       decision.GetKind(&record.Header{OneShot: o.OneShot, Tombstone: o.Tombstone}),
 		IsComplete: o.IsComplete, IsSealAwaited: o.Validity == orderset.SealAwaited, IsLowerOrderMissing: o.IsLowerOrderMissing,
 	}
 	if o.IsAcceptedSinceStart() {
 		order.CompletedAt = time.Duration(o.ArrivedAt) * time.Millisecond
-	}
-	if o.OneShot && o.IsAcceptedSinceStart() { // It could not have run earlier, so its wait for lower orders counts from then.
-		order.CompletedAt = max(order.CompletedAt, o.GapProgressAt)
 	}
 	return order
 }

@@ -70,3 +70,13 @@ func TestCommandWithoutItsPredecessorRunsInALongOutage(t *testing.T) {
 	f.Run(successor.MaxOutageWait + decision.LowerOrderTimeout + time.Second)
 	f.requireActions(f.station, texts[1])
 }
+
+func TestOutageAfterARestartDoesNotEndTheWaitForAPredecessor(t *testing.T) {
+	testGapSurvivesFault(t, func(f *pathFleet) {
+		f.restartStation()
+		f.Run(3 * time.Second)
+		f.setOutage(true)
+		f.Run(2 * decision.LowerOrderTimeout)
+		f.setOutage(false)
+	})
+}

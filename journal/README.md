@@ -151,6 +151,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Checks that end at the consumer](consumer-checks.md)
 - [Fuzz runs of the wire parsers](fuzz-runs.md)
 - [Leads of the second release](leads-of-the-second-release.md)
+- [Leads of the fourth release and its fixes](leads-of-the-fourth-release.md)
 - [Following the manual as a new user](manual-check.md)
 - [The checks of a subject's sequence](ordering-checks.md)
 - [What became of the known issues of 4abc533](outcomes-of-the-known-issues.md)

@@ -75,4 +75,9 @@ a reused unit that keeps `ordered-witnesses`; `wasValidAtUpgrade`; `unsealed_ord
 - `status` shows the hold of B2320 only for each order, not under `evidence.awaited`.
 - The surveys of provisional results (B2601) are not measured at 60,000 stations.
 - A kill between the writes of `receipts.sequence` and of the journal raises the alarm of lost results (B2604).
+- The guard of B3007 misses a cancellation that became fully signed while the inbox was disconnected, or that has failed at the first console, and it does not cover a first send.
+- A list of witnesses that was drafted elsewhere is not checked for revocations when it is proposed.
+- A postdated order interrupts the storing of the rest of its batch.
+- After B2801, a station that has met only two of three witnesses behind one host name counts two, so one vote suffices after a revocation.
+- After B2806, former witnesses that fail to forward after a handover close a new station's first fence.
 - `courier pack` does not say that its bundle cannot end a join, unless it omits an order.

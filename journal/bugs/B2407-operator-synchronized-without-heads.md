@@ -4,6 +4,6 @@
 
 **Cause.** `rotation create` trusted the count of missing orders. Why the peer was `synchronized` is not established: the tester suspects that fetched heads count as live orders, and the script's backdated orders may contribute.
 
-**Fix.** `rotation create` refuses a peer that does not have all heads.
+**Fix.** `rotation create` refuses a peer that has witnesses but not all heads ([B2202](B2202-rotation-omits-old-heads.md)).
 
 **Open.** The false `synchronized` is neither explained nor reproduced by a test.

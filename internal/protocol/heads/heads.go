@@ -93,7 +93,8 @@ type Comparer struct {
 // New returns a Comparer.
 func New(config Config) *Comparer {
 	return &Comparer{
-		config: config, server: newServer(), repairedAt: wire.Past, startedAt: wire.Past, headRequestedAt: wire.Past, deadline: wire.Never,
+		config: config, server: newServer(), deadline: wire.Never,
+		repairedAt: wire.Past, startedAt: wire.Past, headRequestedAt: wire.Past,
 	}
 }
 

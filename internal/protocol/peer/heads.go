@@ -35,7 +35,7 @@ func (p *Peer) newHeadComparer(random *rand.Rand) *heads.Comparer {
 		OnStarted: p.requireSeals, OnProgress: func(now time.Duration) { p.witnesses.Wake(now) },
 		OnCompared: p.handleAllSubjectsChanged, OnRepaired: p.handleHeadsRepaired,
 		OnUnsealed: func(now time.Duration, entry *orderset.Entry) {
-			p.actuators.HandleUnsealedHead(now, entry.Subject.String(), entry.Rank())
+			p.actuators.HandleUnsealedHead(now, entry.Subject.String(), entry.Rank(), entry.OneShot, entry.IssuedAt)
 		},
 		ListWitnessLinks: func(now time.Duration) []*link.Link {
 			if evidence := p.GetEvidence(now); evidence.IsStartAwaited && !evidence.Time.IsKnown { // It would cover the window too.

@@ -153,3 +153,35 @@ func TestWipeUndoesNoPostdatedOmittedOrder(t *testing.T) {
 		f.requireOutcome(nil, "open: fenced")
 	})
 }
+
+// The fence is dated by the start on the empty disk, but the station reaches its witnesses only after the rotation.
+func TestOmittedCommandWithholdsASetpointOnlyIfItPrecedesTheFence(t *testing.T) {
+	for _, testCase := range []struct {
+		name              string
+		hasEarlierCommand bool
+		actions, reports  []string
+	}{
+		{name: "only after the fence", actions: []string{"open again"}},
+		{name: "before and after the fence", hasEarlierCommand: true, reports: []string{"open: fenced"}},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			runPlantTest(t, cellularClass, func(f *plantFleet) {
+				sealed := f.issue("open", plainSetpoint)
+				setOffline(true, f.witnesses[2])
+				if testCase.hasEarlierCommand {
+					f.issue("close", plainCommand)
+				}
+				setOffline(true, f.station)
+				f.wipeStation()
+				f.settle()
+				f.issue("flush", plainCommand)
+				f.rotateAt(f.witnesses[2], sealed)
+				setOffline(false, f.witnesses[2])
+				f.settle()
+				setOffline(false, f.station)
+				f.Run(3 * time.Minute)
+				f.requireOutcome(testCase.actions, testCase.reports...)
+			})
+		})
+	}
+}

@@ -131,6 +131,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [The drill on real machines](cluster-drill.md)
 - [The cluster runner](cluster-runner.md)
 - [Time of the commands and the API](command-timing.md)
+- [What the fifth round of fixes cost](cost-of-the-fifth-round-fixes.md)
 - [What the fixes since f9d45ab cost](cost-of-the-fixes.md)
 - [The old and the new decision on the same seeds](decision-comparison.md)
 - [Why fast links became slower](fast-link-regression.md)

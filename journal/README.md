@@ -176,6 +176,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Review of the last fixes](review-of-the-last-fixes.md)
 - [Review of the last wrong actions](review-of-the-last-wrong-actions.md)
 - [Review of the start exchange](review-of-the-start-exchange.md)
+- [Review of the tests that the fifth round changed](review-of-the-tests-for-the-fifth-round.md)
 - [Review of recovery and of slow-link failover](slow-link-review.md)
 - [Review against specifications, and of changes to tests](specification-review.md)
 - [Following the upgrade procedure](upgrade-drill.md)

@@ -290,3 +290,18 @@ func TestUncertaintyOfAnEarlierReleaseIsRenewedAfterTheUpgrade(t *testing.T) {
 		t.Errorf("the next survey has the orders %q and %d stations, expected the command at the upgraded one", ids, len(stations))
 	}
 }
+
+// The omitted cause may be survey.CauseDiskUnconfirmed, or the skip may be certain.
+func TestUncertainResultWithoutItsReasonIsSurveyedAgain(t *testing.T) {
+	f := newTestFleet(t, 2)
+	dose := f.publish("dose command")
+	f.publish("dose tombstone")
+	for index, reason := range []string{survey.FormatUncertainReason(client.ReasonSuperseded, survey.CauseRecordLost), ""} {
+		s := f.stations[index]
+		f.recordResults(s, []string{dose.ID}, newResults(1, client.ReceiptUncertain, reason), f.advanceTime().Time)
+		f.setState(f.buildState(s.Serial, f.listHeads(s.Serial), nil))
+	}
+	if stations, ids := f.selectDetails(func(*station) bool { return true }); !slices.Equal(stations, f.stations[1:]) || !slices.Equal(ids, []string{dose.ID}) {
+		t.Errorf("the next survey has the orders %q and %d stations, expected the command at the station without a reason", ids, len(stations))
+	}
+}

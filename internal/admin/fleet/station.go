@@ -68,9 +68,10 @@ func (r *row) isResult() bool {
 }
 
 // isFinallyUncertain reports whether no later receipt can tell whether the order has run.
+// The cause is empty, and may be any, if the receipt had no room for the reason.
 func (r *row) isFinallyUncertain() bool {
 	_, cause := survey.SplitReason(r.detail)
-	return r.state == coverage.StateUncertain && cause != survey.CauseDiskUnconfirmed && (cause != survey.CauseEarlierRelease || !r.statesEffects)
+	return r.state == coverage.StateUncertain && cause != "" && cause != survey.CauseDiskUnconfirmed && (cause != survey.CauseEarlierRelease || !r.statesEffects)
 }
 
 // isProvisional reports whether the station may since have stated another result, although a later order has followed.

@@ -15,13 +15,6 @@ import (
 // consolePollIntervalFactor is a multiple of the interval of faults.
 const consolePollIntervalFactor = 4
 
-// stationResult is one order at one station, as state --survey and the console's API give it.
-type stationResult struct {
-	ID, State, Detail string
-	AsOf              time.Time `json:"as_of"`
-	AppliedAt         time.Time `json:"applied_at"`
-}
-
 // recordAnswer ignores the result of an order that the test has not signed, which the rule "authentic" judges.
 func (p *peer) recordAnswer(source string, result stationResult, isSettled bool) {
 	if _, isSigned := p.run.orders.Load(result.ID); isSigned {
@@ -51,8 +44,17 @@ func (p *peer) listHighestOrders() (ids []string) {
 // recordSettledAnswers takes all results that source lists for p, once its consumers have finished.
 func (p *peer) recordSettledAnswers(source string, results []stationResult) {
 	highestIDs := p.listHighestOrders()
+	var settled []stationResult
 	for _, result := range results {
-		p.recordAnswer(source, result, slices.Contains(highestIDs, result.ID))
+		if slices.Contains(highestIDs, result.ID) {
+			settled = append(settled, result)
+		} else {
+			p.recordAnswer(source, result, false)
+		}
+	}
+	p.surveyOmittedReasons(settled)
+	for _, result := range settled {
+		p.recordAnswer(source, result, true)
 	}
 	for _, id := range highestIDs {
 		if !slices.ContainsFunc(results, func(result stationResult) bool { return result.ID == id }) {

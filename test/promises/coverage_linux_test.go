@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 )
 
 // maxSurveyOrderCount is the limit of one coverage command.
@@ -33,7 +34,8 @@ func (report *coverageReport) findState(serial int, id string) (state, reason st
 			continue
 		}
 		if len(report.Orders) == 1 {
-			return station.State, station.Detail
+			reason, _, _ = strings.Cut(station.Detail, "; it had reported applied at ") // A report of several orders has a field for that.
+			return station.State, reason
 		}
 		for _, result := range station.Results {
 			if slices.Contains(result.Orders, orderIndex) {
@@ -42,6 +44,26 @@ func (report *coverageReport) findState(serial int, id string) (state, reason st
 		}
 	}
 	return "", ""
+}
+
+// listResults returns one result for each of ids.
+func (report *coverageReport) listResults(serial int, ids []string) (results []stationResult) {
+	for _, id := range ids {
+		state, reason := report.findState(serial, id)
+		results = append(results, stationResult{ID: id, State: state, Detail: reason})
+	}
+	return results
+}
+
+// surveyOmittedReasons modifies results, which are of p after its consumers have finished.
+func (p *peer) surveyOmittedReasons(results []stationResult) {
+	err := resolveOmittedReasons(results, func(ids []string) []stationResult {
+		report, _ := p.run.runCoverage(ids, []*peer{p})
+		return report.listResults(p.index, ids)
+	})
+	if err != nil {
+		p.run.requireSuccess(fmt.Errorf("%s: %w", getDeviceName(p.index), err))
+	}
 }
 
 func (r *run) getSurveyDesk() *peer {
@@ -111,14 +133,14 @@ func (r *run) surveyWithoutConsumers() {
 func (r *run) surveyOrders(ids []string, devices []*peer) {
 	r.history.append(event{Kind: kindSurveying, OrderIDs: ids})
 	report, exitStatus := r.runCoverage(ids, devices)
-	observed := event{Kind: kindSurveyed, ExitStatus: exitStatus}
 	for _, device := range devices {
-		for _, id := range ids {
-			if issued, isSigned := r.orders.Load(id); isSigned && isTargeted(issued.(order).entry, device.index) {
-				observed.Entry.ID = id
-				observed.Detail, observed.Reason = report.findState(device.index, id)
-				device.recordEvent(observed)
-			}
+		results := report.listResults(device.index, slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
+			issued, isSigned := r.orders.Load(id)
+			return !isSigned || !isTargeted(issued.(order).entry, device.index)
+		}))
+		device.surveyOmittedReasons(results)
+		for _, result := range results {
+			device.recordEvent(event{Kind: kindSurveyed, Entry: entry{ID: result.ID}, Detail: result.State, Reason: result.Detail, ExitStatus: exitStatus})
 		}
 	}
 }

@@ -28,6 +28,7 @@ func TestUncertainAnswerNeedsItsCauseInTheHistory(t *testing.T) {
 		{"intact and uncertain", func(*stationHistory) {}, 20, "uncertain", reasonRecordLost, 1},
 		{"issued before a wipe", wipe, 20, "uncertain", reasonRecordLost, 0},
 		{"issued after a wipe", wipe, 110, "uncertain", reasonRecordLost, 1},
+		{"wiped, with the reason omitted", wipe, 20, "uncertain", omittedReason, 1},
 		{"wiped, with another cause", wipe, 20, "uncertain", reasonInterrupted, 1},
 		{"wiped, and still unconfirmed", wipe, 20, "uncertain", "superseded, but may have run: disk unconfirmed", 1},
 		{"killed while it was due", stopAt(25), 20, "uncertain", reasonInterrupted, 0},

@@ -80,4 +80,8 @@ a reused unit that keeps `ordered-witnesses`; `wasValidAtUpgrade`; `unsealed_ord
 - A postdated order interrupts the storing of the rest of its batch.
 - After B2801, a station that has met only two of three witnesses behind one host name counts two, so one vote suffices after a revocation.
 - After B2806, former witnesses that fail to forward after a handover close a new station's first fence.
+- While a fence has no date, every head that a seal omits raises the floor, also a command from after the fence.
+- A `failed` result whose reason a receipt omits also loses "will be retried", which the console reads.
+- A change of groups at a network's first peer, or at a witness while another is down, and a departure on a radio cell, were not run.
+- A batch's wait for its predecessor (B2804) was not run with an outage of over 2 minutes, a fade in a cell, a gateway without its uplink, or a full disk.
 - `courier pack` does not say that its bundle cannot end a join, unless it omits an order.

@@ -45,3 +45,9 @@ The check does not require the subscriber to apply anything. Both causes predate
 
 From 1954238e to 73bce886, `subscriberScript` named a function that no longer existed, so runs of the promise check in that range show nothing about the subscriber.
 The check should require an action for each kind of bridge in a run, and report the subscriber's exit.
+
+## Changes after the review
+
+- R132 is an expected failure again, and its test searches 30 seeds. It shows on 16 of the first 40, though on none of the first six.
+- A deployment run fails if one of its kinds of bridge has never acted. It still does not report the subscriber's exit.
+- The two checkers that accept `uncertain` with any cause are unchanged.

@@ -412,6 +412,10 @@ func reportVerdict(t *testing.T, events []event, result verdict) {
 			}
 		case kindOffline:
 			faultCounts[observed.Detail]++
+		case kindBridged:
+			if result.actionCounts[observed.Detail] == 0 {
+				t.Errorf("no bridge of kind %q has acted, so the run has not checked it", observed.Detail)
+			}
 		case kindAnswered:
 			answerCounts[observed.Source]++
 		case kindSurveyed:

@@ -52,12 +52,12 @@ func TestWipedStationWithoutUDPFetchesAVeryLongBacklogInTime(t *testing.T) {
 func TestWipedStationsWithoutUDPStartAndCatchUpInTime(t *testing.T) {
 	t.Parallel()
 	var violation error
-	for seedOffset := int64(0); seedOffset < 6 && violation == nil; seedOffset++ { // It depends on which segments TCP loses.
+	for seedOffset := int64(0); seedOffset < 30 && violation == nil; seedOffset++ { // It depends on which segments TCP loses.
 		result := runWipeWithoutUDP(t, 3, 800, seedOffset)
 		requirePass(t, result)
 		if stations := &result.Groups[1]; stations.StartTimeouts > 0 {
 			violation = fmt.Errorf("%d of %d starts timed out, expected none", stations.StartTimeouts, stations.PeerCount)
 		}
 	}
-	knownbug.AllowFailure(t, "R132", violation)
+	knownbug.ExpectFailure(t, "R132", violation)
 }

@@ -56,3 +56,7 @@ Two scripts place their fault by requests that have changed. A developer (a mode
 - **The test of B1315 was weaker than its script.** It had no expiry, which is the script's default. It also ended with a setpoint, which superseded the command by itself. It now has both cases for all five consumers, and ends with a command.
 - **The tests of B1601 check the mechanism, not the outage:** the reset, and the two socket options that make the kernel discard the write. They drop no packets, which needs a network namespace.
   The second read stays, since it finds the servers that close after each reply ([B1607](bugs/B1607-server-closes-after-reply.md)).
+
+## After the check of a rotation's source
+
+S8 drafts a rotation at a peer that is no witness, which `rotation create` now [refuses](bugs/B2202-rotation-omits-old-heads.md). With the draft at a witness and no other change, the script passes.

@@ -57,3 +57,13 @@ if the limit is reached; `packaging/build.sh` fails when it is.
 hand-written HTTP request were removed. With `http.Transport`, a large request waits for "100 Continue", so that a failed write cannot hide a refusal.
 
 **The console and tunnels** took the plain stripped build to 18,546,850 bytes. The limit is now 20 MB, which is the budget set for this release, Modbus included.
+
+**The fixes after the fourth release** took it to 20,316,322 bytes. The limit stays, and the ARMv7 build inlines nothing in the packages that relay and store no orders.
+
+| Without inlining | Bytes |
+|---|---|
+| `admin` and `cli` | 19,988,642 |
+| Those, the bridges, the migration, and the libraries for flags, settings, templates and certificates (chosen) | 19,857,570 |
+| Those, `bbolt`, `regexp` and `archive` | 19,792,034 |
+
+`-tags nethttpomithttp2` was not tried again, since it would change what the console and the webhook speak. The effect on speed was not measured on ARM hardware.

@@ -26,9 +26,18 @@ export SOURCE_DATE_EPOCH
 version=${VERSION:-0.0.$SOURCE_DATE_EPOCH}
 export CGO_ENABLED=0
 
-build_program() { # OUTPUT_FILE 'VARIABLE=VALUE...'
-	# shellcheck disable=SC2086 # The variables are separate words.
-	env $2 go build -trimpath -ldflags "-s -w -X marrowbasin.example/quorumcast/internal/version.release=$version" -o "$1" ./cmd/quorumcast
+module=marrowbasin.example/quorumcast
+# To stay within max_armv7_size, that target inlines nothing in these packages. The daemon relays and stores orders without them.
+compact_packages="$module/internal/admin/... $module/internal/cli/... $module/internal/bridge/... $module/internal/node/migration
+	github.com/spf13/... github.com/pelletier/... text/... html/... crypto/x509/..."
+
+build_program() { # OUTPUT_FILE 'VARIABLE=VALUE...' ['PACKAGE_WITHOUT_INLINING...']
+	compiler_flags=
+	for pattern in ${3:-}; do
+		compiler_flags="$compiler_flags -gcflags=$pattern=-l"
+	done
+	# shellcheck disable=SC2086 # The variables and the flags are separate words.
+	env $2 go build -trimpath $compiler_flags -ldflags "-s -w -X $module/internal/version.release=$version" -o "$1" ./cmd/quorumcast
 }
 
 # Installs what the manual links to outside itself, such as the reference of the settings.
@@ -75,10 +84,11 @@ for shell in bash zsh fish; do
 done
 
 for target in "$@"; do
+	packages_without_inlining=
 	case $target in
 	amd64) variables="GOARCH=amd64" debian_architecture=amd64 ;;
 	arm64) variables="GOARCH=arm64" debian_architecture=arm64 ;;
-	armv7) variables="GOARCH=arm GOARM=7" debian_architecture=armhf ;;
+	armv7) variables="GOARCH=arm GOARM=7" debian_architecture=armhf packages_without_inlining=$compact_packages ;;
 	# Most MIPS routers have no floating-point unit.
 	mipsle) variables="GOARCH=mipsle GOMIPS=softfloat" debian_architecture=mipsel ;;
 	*)
@@ -87,7 +97,7 @@ for target in "$@"; do
 		;;
 	esac
 	binary=$output_directory/quorumcast-linux-$target
-	build_program "$binary" "GOOS=linux $variables"
+	build_program "$binary" "GOOS=linux $variables" "$packages_without_inlining"
 	size=$(wc -c <"$binary")
 	if [ "$target" = armv7 ] && [ "$size" -gt $max_armv7_size ]; then
 		echo "build.sh: $binary has $size bytes, the limit is $max_armv7_size" >&2

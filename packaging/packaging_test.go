@@ -171,10 +171,11 @@ func checkExchange(t *testing.T, native, emulated program) {
 		t.Fatal(err)
 	}
 	for name, author := range map[string]program{"native": native, "emulated": emulated} {
-		author.run(t, "order create --chain chain --payload payload --out order --subject "+name)
-		native.run(t, "sign --chain chain --key ana --yes order")
-		emulated.run(t, "sign --chain chain --key raj --yes order")
-		author.run(t, "publish order --data "+name)
+		orderPath := name + ".order"
+		author.run(t, "order create --chain chain --payload payload --out "+orderPath+" --subject "+name)
+		native.run(t, "sign --chain chain --key ana --yes "+orderPath)
+		emulated.run(t, "sign --chain chain --key raj --yes "+orderPath)
+		author.run(t, "publish "+orderPath+" --data "+name)
 	}
 	for name, peer := range map[string]*client.Client{"native": nativePeer, "emulated": emulatedPeer} {
 		var subjects []string

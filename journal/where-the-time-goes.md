@@ -328,3 +328,10 @@ Before the cut, 99% of small orders on 4G took 0.8 s on the best quarter of the 
 
 The medians and 99th percentiles are those of 01aeb0ad. **The last peers are worse:** a small order took 2.9 s on settled 4G and 7.0 s on LTE-M, against 1.2 and 2.5 s, and 64 KiB 8.1 s on LTE-M, against 4.7.
 Nine of the last ten small orders on LTE-M had asked a faulty source, as in the first table, where the last took 8.6 s. So the 2.5 s was probably chance. They were not traced further.
+
+## After the fifth round's fixes
+
+Questions, set before the runs:
+
+1. What did the safety fixes since 29166018 cost in `basin-flood` at full size, and where is its tail now? The run needs 32 cores and 51 GiB for half an hour, so it gets a machine of its own.
+2. With the daemon's own socket code at the witnesses, do 20,000 real starts after a power cut agree with the simulator? One machine gives honest latencies for about 600 processes.

@@ -114,6 +114,9 @@ func TestEveryStopModeAndDiskPasses(t *testing.T) {
 			t.Errorf("group %s caught up on %d orders, expected about %d", name, count, minCount)
 		}
 	}
+	if result.FastStarts.Count < 4 || result.FindGroup("wiped").FenceClosed.Count != 1 || result.FindGroup("core").Confirmed.Count != 0 {
+		t.Errorf("FastStarts is %+v and FastFences %+v, expected the starts after time 0 and the fence of the wiped peer", result.FastStarts, result.FastFences)
+	}
 	if group := result.FindGroup("killed"); group.ReceivedBytes < group.DeliveredBytes/2 || group.SignatureCheckCount == 0 {
 		t.Errorf("a restarted peer received %d bytes and made %g signature checks", group.ReceivedBytes, group.SignatureCheckCount)
 	}

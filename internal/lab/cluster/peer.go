@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/lab/hostile"
 	"marrowbasin.example/quorumcast/internal/lab/procstat"
+	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/node/daemon"
@@ -45,6 +47,7 @@ type peerProcess struct {
 	logger     *slog.Logger
 	commands   *gob.Decoder
 	socket     *linkSocket
+	gateway    *gateway // nil except at an honest witness
 	fileSystem *labFileSystem
 	daemon     *daemon.Daemon
 	observer   *coreObserver
@@ -60,6 +63,9 @@ type peerProcess struct {
 	mutex  sync.Mutex
 	events *gob.Encoder
 	usage  processUsage
+	// startMeter has been running since startedAt, unless that is 0.
+	startMeter report.StartMeter
+	startedAt  time.Duration
 }
 
 // RunPeer is the main function of the processes that Run starts with Options.PeerCommand. It returns when the
@@ -90,12 +96,17 @@ func RunPeer(commands io.Reader, events, logOutput io.Writer) error {
 	if err := p.startDaemon(); err != nil {
 		return err
 	}
-	results := make(chan error, 3)
+	results := make(chan error, 5)
 	go func() { results <- p.daemon.Run(context.Background()) }()
 	go func() { results <- p.serveCommands() }()
 	if group.IsHonest() {
 		go p.followLog()
+		go p.measureStart()
 		go func() { results <- p.runConsumer() }()
+	}
+	if p.gateway != nil {
+		go func() { results <- p.gateway.forwardIncoming() }()
+		go func() { results <- p.gateway.forwardOutgoing() }()
 	}
 	go p.sampleUsage()
 	return <-results
@@ -144,11 +155,18 @@ func (p *peerProcess) startDaemon() error {
 	}
 	p.enrollmentKey = credentials.New(uint64(p.plan.Scenario.Seed)).EnrollmentKey.Public.Point[:]
 	clockOffset := scenario.ConvertSeconds(p.plan.GetGroup(p.config.PeerIndex).ClockOffsetSeconds)
-	p.daemon, err = daemon.Start(daemon.Options{
+	options := daemon.Options{
 		Directory: directory, Config: config, Logger: p.logger, Socket: p.socket, FileSystem: p.fileSystem,
 		NewCore: p.createCore, DisableAPI: true, IsClockSynchronized: p.plan.GetGroup(p.config.PeerIndex).IsClockSynchronized,
 		Now: func() time.Time { return time.UnixMilli(credentials.Epoch).Add(p.clock.now() + clockOffset) },
-	})
+	}
+	if p.plan.GetGroup(p.config.PeerIndex).IsHonest() && slices.Contains(p.plan.BootstrapPeers, p.config.PeerIndex) {
+		if p.gateway, err = newGateway(p.socket); err != nil {
+			return err
+		}
+		p.gateway.attachToDaemon(&options)
+	}
+	p.daemon, err = daemon.Start(options)
 	return err
 }
 

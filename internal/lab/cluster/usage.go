@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"slices"
@@ -9,6 +10,8 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/procstat"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
 )
 
 const (
@@ -17,6 +20,8 @@ const (
 	loadWindowSeconds = 10
 	// stopReportLead is how long before a planned stop a process reports its usage, since a kill gives no notice.
 	stopReportLead = 50 * time.Millisecond
+	// A start's evidence is polled every startPollInterval, which is therefore the error of its times.
+	startPollInterval = 250 * time.Millisecond
 )
 
 func readCPUTime() time.Duration {
@@ -54,6 +59,18 @@ func (p *peerProcess) sampleUsage() {
 	}
 }
 
+// measureStart returns once the start is complete. It omits a start in the warm-up.
+func (p *peerProcess) measureStart() {
+	for isComplete := p.socket.startedAt < 0; !isComplete; time.Sleep(startPollInterval) {
+		var evidence decision.Evidence
+		p.daemon.Call(func(now time.Duration, core *peer.Peer) { evidence = core.GetEvidence(now) })
+		p.mutex.Lock()
+		p.startMeter.RecordEvidence(evidence)
+		p.startedAt, isComplete = cmp.Or(p.startedAt, p.clock.now()-evidence.Now), p.startMeter.IsComplete()
+		p.mutex.Unlock()
+	}
+}
+
 // reportUsage sends the process's usage since time 0, after addStatus, if not nil, has completed it.
 func (p *peerProcess) reportUsage(addStatus func(*processUsage)) {
 	if p.clock.now() < 0 || p.daemon == nil {
@@ -62,10 +79,14 @@ func (p *peerProcess) reportUsage(addStatus func(*processUsage)) {
 	p.mutex.Lock()
 	p.usage.SyncTimes.merge(p.fileSystem.takeSyncTimes())
 	usage := p.usage
+	if p.startedAt != 0 {
+		p.startMeter.FillUsage(p.clock.now()-p.startedAt, &usage.Usage)
+	}
 	usage.SyncTimes = slices.Clone(usage.SyncTimes)
 	p.mutex.Unlock()
 
 	p.socket.measure(&usage)
+	usage.SocketDropCount += p.gateway.countDrops()
 	usage.SignatureCheckCount, usage.CertificateCheckCount = p.signatureCheckCount.Load(), p.certificateCheckCount.Load()
 	usage.HonestBanCount = int(p.honestBanCount.Load())
 	usage.CPUTime = readCPUTime() - time.Duration(p.cpuBaseline.Load())

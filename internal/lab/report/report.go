@@ -31,8 +31,8 @@ type Usage struct {
 	// the busiest 10 s. MaxHandshakeRate is the rate of handshakes per second, in either role.
 	MaxWitnessKbit, MaxWitnessCPUPercent, MaxHandshakeRate float64
 	// ConfirmedAfter and WaitEndedAfter are the times from the peer's last start to its registration and to the end of its
-	// bounded wait, if that start was after time 0.
-	ConfirmedAfter, WaitEndedAfter time.Duration
+	// bounded wait, if that start was after time 0. FenceClosedAfter is 0 unless that start had an open fence.
+	ConfirmedAfter, WaitEndedAfter, FenceClosedAfter time.Duration
 	// SocketDropCount counts packets that arrived while the socket's receive buffer was full.
 	SocketDropCount int64
 	// AuditedMessageCount counts the envelopes, payloads and pieces that the peer queued, warm-up included,
@@ -66,6 +66,9 @@ type Report struct {
 	checker.Outcomes
 	// Misses has one entry for each checker.MissKind.
 	Misses map[string]Misses `json:"misses"`
+	// FastStarts and FastFences count the last start of each honest peer on LTE-M or a faster link; see countLateStarts.
+	FastStarts LateShare `json:"fast_starts"`
+	FastFences LateShare `json:"fast_fences"`
 	// Groups holds the honest groups.
 	Groups []Group `json:"groups"`
 	// Host is nil in a simulation.
@@ -108,6 +111,7 @@ type Group struct {
 	SettledSmall          Latencies `json:"settled_small_ms"` // only peers that had been running for 30 s
 	Confirmed             Latencies `json:"confirmed_ms"`     // from a start until a majority has stored its token
 	StartWait             Latencies `json:"start_wait_ms"`
+	FenceClosed           Latencies `json:"fence_closed_ms"`
 	SentBytes             int64     `json:"sent_bytes"`
 	ReceivedBytes         int64     `json:"received_bytes"`
 	DeliveredBytes        int64     `json:"delivered_bytes"`         // payload plus 300 bytes for each delivery
@@ -193,6 +197,7 @@ func Build(runner string, plan *scenario.Plan, result *checker.Result, usages []
 		summary := summarizeDeliveries(plan, group.Name, &result.Groups[resultIndex], groupUsages)
 		summary.addUsage(groupUsages, result.Elapsed)
 		summary.addBootstrapLoad(plan, group, usages)
+		r.countLateStarts(&plan.Scenario.Groups[group.GroupIndex], groupUsages)
 		r.Groups = append(r.Groups, summary)
 		r.Add(summary.Outcomes)
 		r.Passed = r.Passed && summary.Missed == 0
@@ -274,6 +279,7 @@ func (g *Group) addUsage(usages []Usage, elapsed time.Duration) {
 		g.MonthlyBytes = int64(float64(g.SentBytes+g.ReceivedBytes) * month.Seconds() / elapsed.Seconds())
 	}
 	g.Confirmed = summarizeStarts(usages, func(u *Usage) time.Duration { return u.ConfirmedAfter })
+	g.FenceClosed = summarizeStarts(usages, func(u *Usage) time.Duration { return u.FenceClosedAfter })
 	g.StartWait = summarizeStarts(usages, func(u *Usage) time.Duration { return u.WaitEndedAfter })
 	var runningCount, neighborCount, hostileCount int
 	for index := range usages {

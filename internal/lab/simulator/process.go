@@ -11,6 +11,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/consumer"
 	"marrowbasin.example/quorumcast/internal/lab/hostile"
+	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
@@ -32,7 +33,7 @@ const (
 
 // process is one run of a peer's daemon, from its start until it is killed.
 type process struct {
-	startMeter startMeter
+	startMeter report.StartMeter
 
 	// core is a peer.Peer, or a hostile peer.
 	core hostile.Peer

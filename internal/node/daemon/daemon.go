@@ -18,6 +18,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -46,7 +47,9 @@ type Options struct {
 	// The remaining fields are hooks for tests and the lab; zero selects the real thing.
 
 	// Socket replaces the one that Config.Listen names. The daemon closes it.
-	Socket     Socket
+	Socket Socket
+	// Gateway, if it is valid, relays every datagram of the socket; see gatewaySocket.
+	Gateway    netip.AddrPort
 	FileSystem store.FileSystem
 	// NewCore replaces peer.New, to instrument the core or to make it hostile.
 	NewCore func(now time.Duration, config peer.Config) (*peer.Peer, error)
@@ -142,6 +145,9 @@ func (d *Daemon) start() (err error) {
 	socket, err := newBatchSocket(d.options.Socket)
 	if err != nil {
 		return err
+	}
+	if d.options.Gateway.IsValid() {
+		socket = &gatewaySocket{batchSocket: socket, gateway: d.options.Gateway}
 	}
 	d.socket = socket
 	config := d.buildPeerConfig(states)

@@ -17,6 +17,9 @@ import (
 // when they got their indexes, start at 1, so that the orders of other stations do not split their ranges. 0 is no index.
 const FirstTargetedIndex = 1 << 31
 
+// initialCapacity holds the ranges of a usual station without a reallocation.
+const initialCapacity = 4
+
 // Value is what a station has stated about an order.
 type Value struct {
 	State  client.ReceiptState
@@ -94,6 +97,9 @@ func (r Ranges) Append(added Range) Ranges {
 	} else if last := len(r) - 1; last >= 0 && r[last].End == added.First && r[last].Result == added.Result {
 		r[last].End = added.End
 		return r
+	}
+	if cap(r) == 0 {
+		r = make(Ranges, 0, initialCapacity)
 	}
 	return append(r, added)
 }
@@ -217,6 +223,9 @@ func Decode(encoded []byte) (decoded Ranges, err error) {
 		zigzag := reader.Uvarint() // binary.AppendVarint has the sign in the lowest bit.
 		if current.Value, current.ReceivedAt = values[code>>1], previous.ReceivedAt+(int64(zigzag>>1)^-int64(zigzag&1)); code&1 != 0 {
 			current.AppliedAt = int64(reader.Uvarint())
+		}
+		if decoded == nil {
+			decoded = make(Ranges, 0, initialCapacity)
 		}
 		decoded, previous = append(decoded, current), current
 	}

@@ -3,9 +3,9 @@ package fleet
 import (
 	"cmp"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -83,7 +83,9 @@ type report struct {
 	ContactAt time.Time `json:",omitzero"`
 }
 
-func (s *station) getReportKey() string { return fmt.Sprintf("%d/%s", s.Serial, s.keyPrefix) }
+func (s *station) getReportKey() string {
+	return strconv.FormatUint(uint64(s.Serial), 10) + "/" + s.keyPrefix
+}
 
 // removeTimes keeps a ReceivedAt, by which a row has a result.
 func removeTimes(result resultrange.Result) resultrange.Result {

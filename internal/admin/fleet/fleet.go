@@ -89,7 +89,7 @@ func (f *Fleet) setRoster(devices *roster.Roster) {
 		}
 		s.Device, s.region = device, devices.GetRegionName(device.Region)
 		if targets := device.GetEffectiveCertificate().ListTargets(); !slices.Equal(targets, s.targets) {
-			s.targets = targets
+			s.targets, s.own = targets, ownOrders{}
 			s.repeatRequest()
 		}
 		f.stations, f.bySerial[device.Serial] = append(f.stations, s), s

@@ -23,6 +23,8 @@ const (
 	recentPeriod = 24 * time.Hour
 	// everyDevice is the target of an order without targets.
 	everyDevice = ""
+	// maxCachedOrderCount bounds ownOrders, since the stations of a group would each hold all of its orders.
+	maxCachedOrderCount = 64
 	// prefixLength is the number of digits by which a receipt names an order.
 	prefixLength = 16
 )
@@ -118,6 +120,15 @@ type orderLog struct {
 	broadcastIndexes []uint32
 	// wasListed has the prefixes of all orders, including the removed ones.
 	wasListed map[uint64]bool
+	// revision is replaced by each change of byTarget. As a pointer, it also differs between two logs.
+	revision *byte
+}
+
+// ownOrders is the result of listOwnOrders for one station, and is valid while its log has revision.
+type ownOrders struct {
+	revision *byte
+	orders   []*order
+	overlaps []string
 }
 
 func newOrderLog() orderLog {
@@ -159,7 +170,7 @@ func (l *orderLog) insertOrder(added *order, surplus []*order) {
 		earlier.isRemoved = true
 	}
 	l.cursor, l.byPrefix[added.prefix], l.orders = added.Cursor, added, append(l.orders, added)
-	l.wasListed[added.prefix] = true
+	l.wasListed[added.prefix], l.revision = true, new(byte)
 	for index, target := range added.listTargets() {
 		if l.byTarget[target] == nil {
 			l.byTarget[target] = map[string][]*order{}
@@ -217,6 +228,16 @@ func (l *orderLog) listSubjectOrders(s *station, subject string) []*order {
 // listOwnOrders returns the orders of the subjects in which s is targeted by name or group.
 // overlaps lists, sorted, those of these subjects that also have an order to every device.
 func (l *orderLog) listOwnOrders(s *station) (orders []*order, overlaps []string) {
+	if s.own.revision != nil && s.own.revision == l.revision {
+		return s.own.orders, s.own.overlaps
+	}
+	if orders, overlaps = l.collectOwnOrders(s); len(orders) <= maxCachedOrderCount {
+		s.own = ownOrders{l.revision, orders, overlaps}
+	}
+	return orders, overlaps
+}
+
+func (l *orderLog) collectOwnOrders(s *station) (orders []*order, overlaps []string) {
 	for _, target := range s.targets {
 		for subject, more := range l.byTarget[target] {
 			if orders = append(orders, more...); len(l.byTarget[everyDevice][subject]) > 0 {
@@ -240,5 +261,5 @@ func (l *orderLog) listBroadcasts(overlaps []string) []*order {
 // listOrders returns every order that targets s.
 func (l *orderLog) listOrders(s *station) []*order {
 	orders, overlaps := l.listOwnOrders(s)
-	return append(orders, l.listBroadcasts(overlaps)...)
+	return slices.Concat(orders, l.listBroadcasts(overlaps))
 }

@@ -34,6 +34,7 @@ type station struct {
 	isSilent, isRevoked bool
 	silentAt, contactAt time.Time
 	profile             *profile
+	own                 ownOrders
 	// summary is nil after a change.
 	summary *summary
 	schedule

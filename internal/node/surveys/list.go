@@ -1,7 +1,6 @@
 package surveys
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -96,20 +95,14 @@ func (s *Store) listChanged(cursor uint64, isSelected func(*station) bool) (page
 	if err := s.getSaveError(); err != nil {
 		listed.SaveError = err.Error()
 	}
-	if cursor == s.lastCursor {
-		return nil, listed
-	}
-	for _, t := range s.stations {
-		if t.cursor > cursor && isSelected(t) {
-			page = append(page, t)
-		}
-	}
-	slices.SortFunc(page, func(a, b *station) int { return cmp.Compare(a.cursor, b.cursor) })
 	size := 0
-	for index, t := range page {
-		if size += len(t.ranges); index+1 == maxPageLength || size >= maxPageRangeSize {
-			listed.Cursor = t.cursor
-			return page[:index+1], listed
+	for _, change := range s.changes[sort.Search(len(s.changes), func(index int) bool { return s.changes[index].cursor > cursor }):] {
+		if change.isOutdated() || !isSelected(change.station) {
+			continue
+		}
+		if page, size = append(page, change.station), size+len(change.station.ranges); len(page) == maxPageLength || size >= maxPageRangeSize {
+			listed.Cursor = change.cursor
+			break
 		}
 	}
 	return page, listed
@@ -174,6 +167,7 @@ func (s *Store) ListRecords(cursor uint64) (listed client.StationRecordList, err
 				listed.OrderIndexes[formatPrefix(added.prefix)] = s.indexes.byPrefix[added.prefix]
 			}
 		}
+		listed.Records = slices.Grow(listed.Records, len(page))
 		for _, t := range page {
 			described, _ := t.describeState()
 			listed.Records = append(listed.Records, client.StationRecord{

@@ -82,6 +82,8 @@ type headLog struct {
 	broadcasts []*headCandidate
 	byTarget   map[string][]*headCandidate
 	subjects   map[string]*subjectHeads
+	// listed is the storage of the result of listOrders.
+	listed []*headCandidate
 }
 
 func newHeadLog(invalidIDs []record.OrderID) headLog {
@@ -101,19 +103,20 @@ func (l *headLog) addOrder(logged *LoggedOrder, index uint32) {
 	}
 }
 
-// listOrders returns the orders of a device with targets, in the sequence of the log.
+// listOrders returns the orders of a device with targets, in the sequence of the log. The result is valid until the next call.
 func (l *headLog) listOrders(targets []string) []*headCandidate {
 	var own []*headCandidate
 	for _, target := range targets {
 		own = append(own, l.byTarget[target]...)
 	}
 	slices.SortFunc(own, func(a, b *headCandidate) int { return cmp.Compare(a.sequence, b.sequence) })
-	orders, broadcasts := make([]*headCandidate, 0, len(own)+len(l.broadcasts)), l.broadcasts
+	orders, broadcasts := l.listed[:0], l.broadcasts
 	for _, order := range slices.Compact(own) {
 		count, _ := slices.BinarySearchFunc(broadcasts, order.sequence, func(other *headCandidate, sequence uint64) int { return cmp.Compare(other.sequence, sequence) })
 		orders, broadcasts = append(append(orders, broadcasts[:count]...), order), broadcasts[count:]
 	}
-	return append(orders, broadcasts...)
+	l.listed = append(orders, broadcasts...)
+	return l.listed
 }
 
 // headDigest is the number of some heads, and the sum of their prefixes.

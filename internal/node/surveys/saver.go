@@ -98,7 +98,7 @@ func (s *Store) loadRecord() error {
 	}
 	hasLoss = hasLoss || contents.GetSequence() < s.readExpectedSequence()
 	s.contents, s.stations, s.indexes, s.log, s.unmatched = contents, map[stationID]*station{}, newIndexTable(), headLog{}, map[*station]int64{}
-	s.unsavedStations, s.unsavedPages, s.assigned = map[*station]bool{}, map[uint32]bool{}, nil
+	s.unsavedStations, s.unsavedPages, s.assigned, s.changes = map[*station]bool{}, map[uint32]bool{}, nil, nil
 	s.firstCursor = uint64(time.Now().UnixNano())
 	s.lastCursor = s.firstCursor
 	values := contents.CopyValues()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/hex"
-	"fmt"
 	"slices"
 
 	"marrowbasin.example/quorumcast/client"
@@ -128,7 +127,34 @@ func (s *Store) decodeHeads(t *station) resultrange.Ranges {
 			t.values[indexes[value.Index]] = value.Text
 		}
 	}
-	return newIndexSorter(indexes).buildRanges(results, state.ReceivedAt)
+	return buildHeadRanges(indexes, results, state.ReceivedAt)
+}
+
+// buildHeadRanges is indexSorter.buildRanges. It sorts runs of consecutive indexes that have one result, such as most orders to
+// every device, and not each order.
+func buildHeadRanges(indexes []uint32, results []client.OrderResult, receivedAt int64) (ranges resultrange.Ranges) {
+	var runs resultrange.Ranges
+	remaining := indexes
+	for _, stated := range results {
+		result, count := resultrange.NewResult(stated), min(stated.Count, len(remaining))
+		result.ReceivedAt = receivedAt
+		for covered := remaining[:count]; len(covered) > 0; {
+			length := 1
+			for length < len(covered) && covered[length] == covered[0]+uint32(length) {
+				length++
+			}
+			runs, covered = runs.Append(resultrange.Range{First: covered[0], End: covered[0] + uint32(length), Result: result}), covered[length:]
+		}
+		remaining = remaining[count:]
+	}
+	slices.SortFunc(runs, func(a, b resultrange.Range) int { return cmp.Compare(a.First, b.First) })
+	for _, run := range runs {
+		if len(ranges) > 0 && run.First < ranges[len(ranges)-1].End { // A faulty device has named one order twice.
+			return newIndexSorter(indexes).buildRanges(results, receivedAt)
+		}
+		ranges = ranges.Append(run)
+	}
+	return ranges
 }
 
 // decodeAgain follows a change of the log or of the targets of t.
@@ -201,4 +227,6 @@ func (s *Store) SetTargets(stations []client.StationTargets) error {
 	})
 }
 
-func formatPrefix(prefix uint64) string { return fmt.Sprintf("%016x", prefix) }
+func formatPrefix(prefix uint64) string {
+	return hex.EncodeToString(binary.BigEndian.AppendUint64(nil, prefix))
+}

@@ -2,7 +2,7 @@ package surveys
 
 import (
 	"encoding/binary"
-	"fmt"
+	"encoding/hex"
 	"slices"
 
 	"marrowbasin.example/quorumcast/client"
@@ -32,7 +32,7 @@ func newStationID(serial uint32, key record.DeviceKey) (id stationID) {
 }
 
 func (id stationID) describe() client.SavedStation {
-	return client.SavedStation{Serial: binary.BigEndian.Uint32(id[:]), KeyPrefix: fmt.Sprintf("%x", id[4:])}
+	return client.SavedStation{Serial: binary.BigEndian.Uint32(id[:]), KeyPrefix: hex.EncodeToString(id[4:])}
 }
 
 // station is the record of one device.
@@ -62,14 +62,25 @@ type recentReceipt struct {
 
 // encodeCoverage returns ranges with one constant result, so that adjacent ones merge.
 func encodeCoverage(ranges resultrange.Ranges) []byte {
-	constant := resultrange.NewResult(client.OrderResult{State: client.ReceiptStored})
-	return slices.Clone(ranges.Transform(func(resultrange.Result) resultrange.Result { return constant }).Encode(nil))
+	return encodeRanges(ranges.Transform(func(resultrange.Result) resultrange.Result { return coverageResult }))
+}
+
+var coverageResult = resultrange.NewResult(client.OrderResult{State: client.ReceiptStored})
+
+// encodeRanges returns an encoding without spare capacity, since each station retains it.
+func encodeRanges(ranges resultrange.Ranges) []byte {
+	var buffer [256]byte
+	return append([]byte(nil), ranges.Encode(buffer[:0])...)
 }
 
 func (t *station) encode() []byte {
 	targetSets := t.listTargetSets()
 	targets := targetSets[len(targetSets)-1]
-	encoded := binary.AppendUvarint(wire.AppendLengthPrefixed(nil, t.state), uint64(len(targets)))
+	size := len(t.state) + len(t.ranges) + 2*binary.MaxVarintLen16
+	for _, target := range targets {
+		size += len(target) + 1
+	}
+	encoded := binary.AppendUvarint(wire.AppendLengthPrefixed(make([]byte, 0, size), t.state), uint64(len(targets)))
 	for _, target := range targets {
 		encoded = wire.AppendLengthPrefixed(encoded, []byte(target))
 	}
@@ -148,7 +159,7 @@ func (t *station) setRanges(ranges resultrange.Ranges) {
 			return !isOpen(a) && (coversHeads || a.ReceivedAt < stateTime == (b.ReceivedAt < stateTime))
 		})
 	}
-	t.ranges = slices.Clone(ranges.Encode(nil))
+	t.ranges = encodeRanges(ranges)
 }
 
 // addResults takes the results of a receipt that has just arrived, so they follow all others, whatever the clock has done.

@@ -47,12 +47,21 @@ type Store struct {
 	unmatched map[*station]int64
 	// firstCursor is the time of loading, so a cursor of an earlier process lists everything.
 	firstCursor, lastCursor uint64
+	// changes has each station at its present cursor, and possibly at earlier ones, in ascending order of cursor.
+	changes []stationChange
 	// assigned has the indexes of this process, in ascending order of cursor.
 	assigned []assignedIndex
 	// lostUntil is the time of the newest result that may be missing, or zero.
 	lostUntil time.Time
 	saver
 }
+
+type stationChange struct {
+	station *station
+	cursor  uint64
+}
+
+func (c stationChange) isOutdated() bool { return c.cursor != c.station.cursor }
 
 type assignedIndex struct{ prefix, cursor uint64 }
 
@@ -129,6 +138,9 @@ func (s *Store) assignIndex(prefix uint64, isTargeted bool) uint32 {
 func (s *Store) advanceCursor(t *station) {
 	s.lastCursor++
 	t.cursor = s.lastCursor
+	if s.changes = append(s.changes, stationChange{t, t.cursor}); len(s.changes) > 2*len(s.stations) {
+		s.changes = slices.DeleteFunc(s.changes, stationChange.isOutdated)
+	}
 }
 
 func (s *Store) markChanged(t *station) {

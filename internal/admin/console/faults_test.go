@@ -41,6 +41,7 @@ func openServerWithPeer(t *testing.T, handlers map[string]http.HandlerFunc) *Ser
 	t.Cleanup(func() { _ = peer.Close() })
 	s := openTestServer(t, directory)
 	s.peer.SkipsConfirmation, s.problems, s.mux = true, map[string]string{}, http.NewServeMux()
+	s.sharedSlots = make(chan struct{}, sharedSlotCount)
 	s.options = Options{StateDirectory: directory, Logger: slog.New(slog.DiscardHandler), GetRoster: func() *roster.Roster { return new(roster.Roster) }}
 	s.sessions, err = newSessionTable([]string{"http://localhost"})
 	requireSuccess(t, err)

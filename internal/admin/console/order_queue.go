@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/admin/drafting"
-	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -36,7 +35,7 @@ func (s *Server) drainQueues(ctx context.Context, queues []*orderQueue, deadline
 	var timeout <-chan time.Time
 	for {
 		changed := s.proposals.signedOrders.getChangeSignal()
-		if err := parallel.ForEachWith(peerRequestCount, len(queues), func(index int) error { return s.storeDueOrders(ctx, queues[index]) }); err != nil {
+		if err := s.forEachRequest(len(queues), func(index int) error { return s.storeDueOrders(ctx, queues[index]) }); err != nil {
 			return err
 		}
 		queues = slices.DeleteFunc(slices.Clone(queues), func(queue *orderQueue) bool { return len(queue.remaining) == 0 })

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -85,12 +86,33 @@ func (s *Server) completePublication(ctx context.Context, id string) {
 	}
 }
 
+// forEachRequest is parallel.ForEach for the requests of one proposal. It always runs one, so that no proposal waits for
+// another. Its further ones take turns with those of all proposals, so that many proposals do not flood the peer.
+func (s *Server) forEachRequest(count int, request func(index int) error) error {
+	ownSlot := make(chan struct{}, 1)
+	var hasFailed atomic.Bool
+	return parallel.ForEachWith(peerRequestCount, count, func(index int) error {
+		select {
+		case ownSlot <- struct{}{}:
+			defer func() { <-ownSlot }()
+		case s.sharedSlots <- struct{}{}:
+			defer func() { <-s.sharedSlots }()
+		}
+		if hasFailed.Load() { // The timeouts of the waiting requests would add up.
+			return nil
+		}
+		err := request(index)
+		if err != nil {
+			hasFailed.Store(true)
+		}
+		return err
+	})
+}
+
 // listDelivered reports for each of files whether it is in the peer's log.
 func (s *Server) listDelivered(ctx context.Context, files []*record.File) ([]bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
 	isDelivered := make([]bool, len(files))
-	return isDelivered, parallel.ForEachWith(peerRequestCount, len(files), func(index int) (err error) {
+	return isDelivered, s.forEachRequest(len(files), func(index int) (err error) {
 		isDelivered[index], err = s.isDelivered(ctx, record.OrderID(files[index].ID()))
 		return err
 	})

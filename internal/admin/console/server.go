@@ -39,6 +39,8 @@ const (
 	peerTimeout = 10 * time.Second
 	// peerRequestCount bounds the concurrent requests to the peer for one batch. Concurrent orders share a sync.
 	peerRequestCount = 16
+	// sharedSlotCount requests of publishing proposals are in progress at once, besides one of each proposal.
+	sharedSlotCount = peerRequestCount - 1
 	// chainKey has the armored chain that the console last used.
 	chainKey = "chain"
 )
@@ -79,6 +81,8 @@ type Server struct {
 	limiter   limiter
 	proposals proposalTable
 	pointMap  mapFile
+	// sharedSlots is a semaphore; see forEachRequest.
+	sharedSlots chan struct{}
 	// descriptions has the running calls of describeProposal.
 	descriptions singleflight.Group
 	// problems has the latest error of each background job that is failing.
@@ -91,7 +95,7 @@ func Open(ctx context.Context, options Options) (_ *Server, err error) {
 	options.StateDirectory = cmp.Or(options.StateDirectory, GetStateDirectory(options.DataDirectory))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{options: options, peer: client.New(options.DataDirectory), mux: http.NewServeMux(), problems: map[string]string{}}
-	s.peer.SkipsConfirmation = true
+	s.peer.SkipsConfirmation, s.sharedSlots = true, make(chan struct{}, sharedSlotCount)
 	if err := cmp.Or(checkWebhookURL(options.WebhookURL), s.pointMap.reload(options.MapPath), s.refreshChain(ctx)); err != nil {
 		return nil, err
 	}

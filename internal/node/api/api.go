@@ -26,6 +26,8 @@ const (
 	// logReadSlotTimeout is longer, because a reader that never reads is noticed only after it has had one of
 	// maxStreamedOrderCount slots. It lets every stream and every read of the log have one.
 	logReadSlotTimeout = slotTimeout + 2*maxConcurrentRequests/maxStreamedOrderCount*stallTimeout
+	// publicationSlotTimeout is longer still, because publications end by themselves, unlike streams.
+	publicationSlotTimeout = 2 * time.Minute
 	// maxJSONRequestSize bounds every request body other than a record.
 	maxJSONRequestSize = 16 << 10
 )
@@ -86,7 +88,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers, sch
 		}
 	}
 	add, addStream, addLogRead := newRequestClass(slotTimeout), newRequestClass(slotTimeout), newRequestClass(logReadSlotTimeout)
-	addWaiting, addPublishing := newRequestClass(slotTimeout), newRequestClass(slotTimeout)
+	addWaiting, addPublishing := newRequestClass(slotTimeout), newRequestClass(publicationSlotTimeout)
 	addPublishing("POST /v1/records", s.servePublish, "wait")
 	addPublishing("POST /v1/batches", s.serveStoreOrders)
 	addPublishing("POST /v1/rotations", s.servePublishRotation, "wait")
@@ -134,11 +136,16 @@ func wrapEndpoint(serve endpoint, parameters []string, slots *connectionPool, ti
 	return func(writer http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithTimeout(request.Context(), timeout)
 		defer cancel()
-		if !slots.acquire(ctx, getConnection(request)) {
+		if !slots.waitForSlot(ctx) {
 			writeError(writer, fmt.Errorf("%d requests are in progress, which is the limit; close unused streams", maxConcurrentRequests))
 			return
 		}
-		defer slots.release(getConnection(request))
+		c := getConnection(request)
+		if timeout == publicationSlotTimeout && c.requestWaitStart.Load() != nil { // The wait for the slot was not the client's.
+			c.requestWaitStart.Store(new(time.Now()))
+		}
+		slots.addHolder(c)
+		defer slots.release(c)
 		if err := httpjson.CheckQuery(request.URL.RawQuery, parameters); err != nil {
 			writeError(writer, err)
 		} else if response, err := serve(writer, request); err != nil {

@@ -95,6 +95,10 @@ func (c *offlineCore) ListOrders(subject string, targets []string, floor record.
 	return slicesx.Map(c.snapshot.index.ListCurrent(orderset.NewSubject(subject), targets, floor, c.snapshot.Authority.GetValidity), c.describeEntry)
 }
 
+func (c *offlineCore) ListLowerOrders(subject string, targets []string, ceiling record.Rank) []actuator.Order {
+	return slicesx.Map(c.snapshot.index.ListBelow(orderset.NewSubject(subject), targets, ceiling, c.snapshot.Authority.GetValidity), c.describeEntry)
+}
+
 func (c *offlineCore) FindOrder(id record.OrderID) (actuator.Order, bool) {
 	if entry, isKnown := c.snapshot.index.Find(id); isKnown {
 		return c.describeEntry(&entry), true

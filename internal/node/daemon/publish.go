@@ -16,12 +16,16 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
+	"marrowbasin.example/quorumcast/internal/wait"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// publishTimeout exceeds every wait of the core, so only a disk that hangs
-// reaches it.
-const publishTimeout = 2 * time.Minute
+const (
+	// publishTimeout exceeds every wait of the core, so only a disk that hangs, or a long queue of publishers, reaches it.
+	publishTimeout = 2 * time.Minute
+	// admissionInterval separates the checks for room in the core's queues, which take far longer to drain.
+	admissionInterval = 5 * time.Millisecond
+)
 
 // Publish hands a record to the core, and returns once it is on disk. A record
 // that fails verification yields an error with client.CodeRefused.
@@ -42,7 +46,7 @@ func (d *Daemon) PublishOrders(ctx context.Context, files []*record.File) ([]cli
 
 func (d *Daemon) publishFiles(ctx context.Context, files []*record.File, options chain.RotationOptions) ([]client.PublishResult, []error) {
 	isDelivered, results := make([]bool, len(files)), make([]client.PublishResult, len(files))
-	accepted, errs := d.submit(ctx, len(files), func(now time.Duration, core *peer.Peer, token uint64, index int) {
+	accepted, errs := d.submit(ctx, files, func(now time.Duration, core *peer.Peer, token uint64, index int) {
 		_, isDelivered[index] = d.store.FindEntry(record.OrderID(files[index].ID())) // The core accepts a damaged or pruned order like a new one.
 		core.PublishRotation(now, token, files[index], options)
 	})
@@ -98,7 +102,7 @@ func findEffect(now time.Duration, core *peer.Peer, id record.OrderID) (effect c
 		}
 	}
 	if effect.SupersededBy != "" {
-		effect.VersionToExceed = core.ListHigherOrders(&order.Entry)[0].Rank().Version
+		effect.VersionToExceed = core.FindHighestVersion(&order.Entry)
 	}
 	return effect
 }
@@ -129,9 +133,9 @@ func (d *Daemon) ListHeads(subjectPatterns []string) (entries []store.Entry) {
 
 // Confirm waits until other peers have the records, or their transfer makes no more progress.
 func (d *Daemon) Confirm(ctx context.Context, ids []record.Hash) ([]client.PublishStatus, error) {
-	results, err := d.collectResults(ctx, len(ids), func(now time.Duration, core *peer.Peer, token uint64, index int) {
+	results, err := d.collectResults(ctx, d.startCalls(len(ids), func(now time.Duration, core *peer.Peer, token uint64, index int) {
 		core.Confirm(now, token, ids[index])
-	})
+	}))
 	statuses := make([]client.PublishStatus, len(results))
 	for index, result := range results {
 		switch {
@@ -150,7 +154,7 @@ func (d *Daemon) Confirm(ctx context.Context, ids []record.Hash) ([]client.Publi
 
 // PinChain makes the peer follow chain, and returns once that is on disk.
 func (d *Daemon) PinChain(ctx context.Context, chain *record.Chain) error {
-	_, errs := d.submit(ctx, 1, func(now time.Duration, core *peer.Peer, token uint64, _ int) { core.Pin(now, token, chain) })
+	_, errs := d.submit(ctx, []*record.File{nil}, func(now time.Duration, core *peer.Peer, token uint64, _ int) { core.Pin(now, token, chain) })
 	if errs[0] != nil {
 		return errs[0]
 	}
@@ -160,12 +164,17 @@ func (d *Daemon) PinChain(ctx context.Context, chain *record.Chain) error {
 	return nil
 }
 
-// submit is collectResults with a timeout, and with an error for each call of start.
-func (d *Daemon) submit(ctx context.Context, count int, start func(now time.Duration, core *peer.Peer, token uint64, index int)) ([]peer.PublishResult, []error) {
+// submit calls start for each of files once the core has room for them, and waits for the results or a timeout.
+// files is the argument of peer.Peer.MustDelayPublications.
+func (d *Daemon) submit(ctx context.Context, files []*record.File, start startFunc) ([]peer.PublishResult, []error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, publishTimeout, fmt.Errorf("timeout after %s", publishTimeout))
 	defer cancel()
-	results, err := d.collectResults(ctx, count, start)
-	errs := make([]error, count)
+	var results []peer.PublishResult
+	calls, err := d.admitPublications(ctx, files, start)
+	if err == nil {
+		results, err = d.collectResults(ctx, calls)
+	}
+	errs := make([]error, len(files))
 	for index := range errs {
 		if err != nil {
 			errs[index] = fmt.Errorf("the record is not confirmed on disk: %w; publish it again, here or at another peer", err)
@@ -176,22 +185,61 @@ func (d *Daemon) submit(ctx context.Context, count int, start func(now time.Dura
 	return results, errs
 }
 
-// collectResults calls start count times, each with a new token, and waits for the core's PublishResults.
-func (d *Daemon) collectResults(ctx context.Context, count int, start func(now time.Duration, core *peer.Peer, token uint64, index int)) ([]peer.PublishResult, error) {
-	var firstToken uint64
-	arrivals, results := make(chan peer.PublishResult, count), make([]peer.PublishResult, count)
+// admitPublications serves the publishers in the sequence of their arrival. Only one of them competes for the core,
+// so that their number does not reduce the share of the packets that spread their orders.
+func (d *Daemon) admitPublications(ctx context.Context, files []*record.File, start startFunc) (pendingCalls, error) {
+	select {
+	case d.publisherSlot <- struct{}{}:
+		defer func() { <-d.publisherSlot }()
+	case <-ctx.Done():
+		return pendingCalls{}, context.Cause(ctx)
+	}
+	for d.mustDelayPublications(files) {
+		if d.ctx.Err() != nil {
+			return pendingCalls{}, errShuttingDown
+		} else if !wait.Sleep(ctx, admissionInterval) {
+			return pendingCalls{}, context.Cause(ctx)
+		}
+	}
+	return d.startCalls(len(files), start), nil
+}
+
+func (d *Daemon) mustDelayPublications(files []*record.File) bool {
+	d.loop.mutex.Lock()
+	defer d.loop.mutex.Unlock()
+	return d.loop.core.MustDelayPublications(files)
+}
+
+// startFunc makes the call of the core with index, which is answered by a peer.PublishResult with token.
+type startFunc func(now time.Duration, core *peer.Peer, token uint64, index int)
+
+// pendingCalls are calls with consecutive tokens. The capacity of arrivals is their number.
+type pendingCalls struct {
+	firstToken uint64
+	arrivals   chan peer.PublishResult
+}
+
+// startCalls calls start count times, each with a new token.
+func (d *Daemon) startCalls(count int, start startFunc) pendingCalls {
+	calls := pendingCalls{arrivals: make(chan peer.PublishResult, count)}
 	d.Call(func(now time.Duration, core *peer.Peer) {
-		firstToken = d.loop.lastToken + 1
+		calls.firstToken = d.loop.lastToken + 1
 		for index := range count {
 			d.loop.lastToken++
-			d.loop.publishWaiters[d.loop.lastToken] = arrivals // The core's result removes the entry, also after ctx has ended.
+			d.loop.publishWaiters[d.loop.lastToken] = calls.arrivals // The core's result removes the entry, also if nobody waits.
 			start(now, core, d.loop.lastToken, index)
 		}
 	})
-	for range count {
+	return calls
+}
+
+// collectResults waits for the core's result of each call.
+func (d *Daemon) collectResults(ctx context.Context, calls pendingCalls) ([]peer.PublishResult, error) {
+	results := make([]peer.PublishResult, cap(calls.arrivals))
+	for range results {
 		select {
-		case result := <-arrivals:
-			results[result.Token-firstToken] = result
+		case result := <-calls.arrivals:
+			results[result.Token-calls.firstToken] = result
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		case <-d.ctx.Done():

@@ -19,9 +19,14 @@ const retirementDelay = 24 * time.Hour
 // pruneLog keeps every order that has not spread, or that an actuator may still get. It keeps the heads too, unless the disk
 // cap leaves no room for them. The core fetches such a head again once an actuator needs it.
 func (d *Daemon) pruneLog() {
-	listUnconfirmed := sync.OnceValue(func() (ids []record.OrderID) {
-		d.Call(func(_ time.Duration, core *peer.Peer) { ids = core.ListUnconfirmedOrders() })
-		return ids
+	indexUnconfirmed := sync.OnceValue(func() map[record.OrderID]bool {
+		isUnconfirmed := map[record.OrderID]bool{}
+		d.Call(func(_ time.Duration, core *peer.Peer) {
+			for _, id := range core.ListUnconfirmedOrders() {
+				isUnconfirmed[id] = true
+			}
+		})
+		return isUnconfirmed
 	})
 	var windowStart int64
 	d.Call(func(now time.Duration, core *peer.Peer) { windowStart = core.GetPruningStart(now) })
@@ -32,7 +37,7 @@ func (d *Daemon) pruneLog() {
 		d.Call(func(now time.Duration, core *peer.Peer) {
 			isNeeded = isRepeated && core.IsHeadKept(id) || core.Actuators().IsOrderNeeded(now, id)
 		})
-		return isNeeded || slices.Contains(listUnconfirmed(), id)
+		return isNeeded || indexUnconfirmed()[id]
 	}
 	isHeadOrNeeded := func(id record.OrderID) (isHead bool) {
 		d.Call(func(_ time.Duration, core *peer.Peer) { isHead = core.IsHeadKept(id) })

@@ -159,6 +159,7 @@ func (c *Consumers) Resume(name string) (client.ConsumerStatus, error) {
 
 func (c *Consumers) openConsumer(name string, options *client.ConsumerOptions) (status client.ConsumerStatus, err error) {
 	var epoch uint64
+	c.finishScan()
 	err = c.awaitCore(func(now time.Duration, core *peer.Peer, finish func(error)) {
 		previous, previousEpoch, _ := core.Actuators().GetOptions(name)
 		if options == nil {

@@ -72,6 +72,7 @@ func (c *Consumers) recordWaitingCall(name string) (endCall func()) {
 // List returns every consumer, sorted by name.
 func (c *Consumers) List() []client.ConsumerStatus {
 	statuses := []client.ConsumerStatus{}
+	c.finishScan()
 	c.callCore(func(now time.Duration, core *peer.Peer) {
 		for _, name := range core.Actuators().ListNames() {
 			status, _ := c.describeConsumer(now, core, name) // The name exists.
@@ -79,6 +80,13 @@ func (c *Consumers) List() []client.ConsumerStatus {
 		}
 	})
 	return statuses
+}
+
+// finishScan completes the core's evaluation of all subjects in short events, which the next call would otherwise do in one.
+func (c *Consumers) finishScan() {
+	for isUnfinished := true; isUnfinished && c.ctx.Err() == nil; {
+		c.callCore(func(now time.Duration, core *peer.Peer) { isUnfinished = core.Actuators().AdvanceScan(now) })
+	}
 }
 
 func (c *Consumers) describeConsumer(now time.Duration, core *peer.Peer, name string) (client.ConsumerStatus, error) {

@@ -159,10 +159,11 @@ func (s *Store) checkNewest(state *State, signedAt int64) error {
 func (s *Scheduler) ListOwnResults(ids []record.Hash) []client.OrderResult {
 	results := make([]client.OrderResult, len(ids))
 	s.Call(func(now time.Duration, core *peer.Peer) {
+		getReceipt := core.Actuators().NewReceiptReader(now)
 		for index, id := range ids {
 			state, reason := survey.StateMissing, ""
 			if core.OrderSet().IsDurable(record.OrderID(id)) {
-				state, reason = core.Actuators().GetReceipt(now, record.OrderID(id))
+				state, reason = getReceipt(record.OrderID(id))
 			}
 			results[index] = client.OrderResult{Count: 1, State: receiptStates[state], Reason: reason}
 		}

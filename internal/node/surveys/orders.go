@@ -115,8 +115,9 @@ func (l *headLog) listOrders(targets []string) []*headCandidate {
 		count, _ := slices.BinarySearchFunc(broadcasts, order.sequence, func(other *headCandidate, sequence uint64) int { return cmp.Compare(other.sequence, sequence) })
 		orders, broadcasts = append(append(orders, broadcasts[:count]...), order), broadcasts[count:]
 	}
-	l.listed = append(orders, broadcasts...)
-	return l.listed
+	orders = append(orders, broadcasts...)
+	l.listed = orders
+	return orders
 }
 
 // headDigest is the number of some heads, and the sum of their prefixes.

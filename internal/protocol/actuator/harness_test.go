@@ -102,6 +102,17 @@ func (d *testDevice) ListOrders(subject string, targets []string, floor record.R
 	return orders
 }
 
+func (d *testDevice) ListLowerOrders(subject string, targets []string, ceiling record.Rank) []Order {
+	orders := d.orders[subject]
+	index, _ := slices.BinarySearchFunc(orders, ceiling, func(o *Order, rank record.Rank) int { return o.Rank.Compare(rank) })
+	for _, order := range slices.Backward(orders[:index]) {
+		if d.readCount++; !d.invalid[order.Rank.ID] && order.Targets.Matches(targets) {
+			return []Order{*order}
+		}
+	}
+	return nil
+}
+
 func (d *testDevice) ListCommands(subject string, targets []string, lowestVersion int64) []Order {
 	isOld := func(order *Order) bool { return order.Rank.Version < lowestVersion }
 	return slices.DeleteFunc(d.listOrders(subject, targets, isOld), func(order Order) bool {

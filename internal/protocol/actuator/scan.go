@@ -43,6 +43,13 @@ func (s *Set) advanceScan(subjectCount int) {
 	s.scan = scan{}
 }
 
+// AdvanceScan evaluates one batch of a scan, and reports whether more remain. A driver repeats it before a call that would
+// evaluate all of those at once, such as GetStatus or Open, and serves other events in between.
+func (s *Set) AdvanceScan(now time.Duration) (isUnfinished bool) {
+	s.refresh(now)
+	return len(s.scan.actuators) > 0
+}
+
 // refreshAll is refresh for a caller that reads the watches or the floors of all subjects.
 func (s *Set) refreshAll(now time.Duration) {
 	s.refresh(now)

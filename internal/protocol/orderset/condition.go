@@ -28,8 +28,13 @@ func (x *Index) omitDamaged() *Index {
 
 // IsStored reports whether the whole order is on disk.
 func (l *OrderSet) IsStored(id record.OrderID) bool {
-	entry, _ := l.index.Find(id)
-	return entry.IsReadable() && l.IsDurable(id)
+	entry, isKnown := l.index.Find(id)
+	return isKnown && l.IsEntryStored(&entry)
+}
+
+// IsEntryStored is IsStored for an entry of the present Index.
+func (l *OrderSet) IsEntryStored(entry *Entry) bool {
+	return entry.IsReadable() && l.isWritten(entry.ID)
 }
 
 // IsRewritePending reports whether the pending write of an order stores it again, and so is no delivery.

@@ -142,5 +142,9 @@ func (e *Entry) CanSupersede(lower *Entry) bool {
 
 // Covers reports whether e can supersede lower, and certainly addresses every reader that lower does.
 func (e *Entry) Covers(lower *Entry) bool {
-	return (e.Targets.isUniversal() || e.Targets == lower.Targets) && e.CanSupersede(lower)
+	return e.addressesReadersOf(lower) && e.CanSupersede(lower)
+}
+
+func (e *Entry) addressesReadersOf(other *Entry) bool {
+	return e.Targets.isUniversal() || e.Targets == other.Targets
 }

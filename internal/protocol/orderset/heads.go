@@ -235,6 +235,13 @@ func (x *Index) ListLower(command *Entry, targets []string, commandCount int, ge
 	return search.searchSubject(command.Subject, targets)
 }
 
+// ListBelow is ListCurrent for the orders below ceiling, with one valid command for each target.
+func (x *Index) ListBelow(subject Subject, targets []string, ceiling record.Rank, getValidity ValidityTest) []*Entry {
+	search := x.newSubjectSearch(getValidity)
+	search.ceiling, search.needsLower = ceiling, func(*Entry) bool { return false }
+	return search.searchSubject(subject, targets)
+}
+
 // ListSuccessors returns by ascending rank, for each of targets, the highest setpoint or tombstone that supersedes lower.
 func (x *Index) ListSuccessors(lower *Entry, targets []string, getValidity ValidityTest) []*Entry {
 	search, key := x.newSubjectSearch(getValidity), seriesKey{subject: lower.Subject}
@@ -250,6 +257,26 @@ func (x *Index) ListHigher(lower *Entry) []*Entry {
 	view, command := x.newSubjectView(), *lower
 	command.OneShot = true
 	return slices.SortedFunc(view.iterateAbove(anyTarget, &command), func(a, b *Entry) int { return CompareRanks(b, a) })
+}
+
+// ListHighest is ListHigher for the selected orders. Its setpoints and tombstones end with the first that addresses every
+// reader of lower, and so do its commands. That is all that SelectOverlapping reads, and does not grow with the history.
+func (x *Index) ListHighest(lower *Entry, isSelected func(*Entry) bool) (highest []*Entry) {
+	view := x.newSubjectView()
+	for _, isCommand := range []bool{false, true} {
+		for entry := range view.iterateSeries(anyTarget, seriesKey{lower.Subject, isCommand}, record.MaxRank) {
+			if CompareRanks(entry, lower) <= 0 {
+				break
+			} else if !isSelected(entry) {
+				continue
+			}
+			if highest = append(highest, entry); entry.addressesReadersOf(lower) {
+				break
+			}
+		}
+	}
+	slices.SortFunc(highest, func(a, b *Entry) int { return CompareRanks(b, a) })
+	return highest
 }
 
 // ListSubjects returns the subjects of the orders in scope, sorted.

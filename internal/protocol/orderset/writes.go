@@ -237,9 +237,14 @@ func (l *OrderSet) AreWritesDelayed() bool {
 
 // IsDurable reports whether the order has been delivered, and no write of it is pending. It may be pruned or damaged.
 func (l *OrderSet) IsDurable(id record.OrderID) bool {
-	_, isUnwritten := l.writes.unwritten[id]
 	_, isKnown := l.index.Find(id)
-	return isKnown && !isUnwritten && !l.writes.evicted[id]
+	return isKnown && l.isWritten(id)
+}
+
+// isWritten is IsDurable for a known order.
+func (l *OrderSet) isWritten(id record.OrderID) bool {
+	_, isUnwritten := l.writes.unwritten[id]
+	return !isUnwritten && !l.writes.evicted[id]
 }
 
 // UnwrittenCount returns the number of held orders that are not on disk yet.

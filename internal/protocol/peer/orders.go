@@ -39,10 +39,14 @@ func (o *KnownOrder) ToDecisionOrder() decision.Order {
 }
 
 func (p *Peer) describeOrder(entry *orderset.Entry) KnownOrder {
+	return p.buildKnownOrder(entry, p.orderSet.IsStored(entry.ID))
+}
+
+func (p *Peer) buildKnownOrder(entry *orderset.Entry, isStored bool) KnownOrder {
 	return KnownOrder{
 		Entry: *entry, Validity: p.chain.GetValidity(entry),
 		// Without the states of a pin, any order in the log may be of an abandoned branch.
-		IsComplete:          p.orderSet.IsStored(entry.ID) && !p.config.IsBranchUnknown,
+		IsComplete:          isStored && !p.config.IsBranchUnknown,
 		IsLowerOrderMissing: p.successors.IsLowerOrderMissing(entry), GapProgressAt: p.successors.GetProgressTime(entry),
 	}
 }
@@ -72,11 +76,16 @@ func (p *Peer) FindOrder(id record.OrderID) (KnownOrder, bool) {
 // ListSubjectOrders returns by ascending rank the known orders of a subject that match targets and are not invalid.
 // It omits most of those that are superseded, and most commands that are not above floor; see orderset.Index.ListCurrent.
 func (p *Peer) ListSubjectOrders(subject string, targets []string, floor record.Rank) []KnownOrder {
+	indexed, others := p.listSubjectEntries(subject, targets, floor)
+	return p.describeOrders(append(indexed, others...))
+}
+
+// listSubjectEntries returns the orders of ListSubjectOrders. Those in the index ascend by rank. The others have no sequence.
+func (p *Peer) listSubjectEntries(subject string, targets []string, floor record.Rank) (indexed, others []*orderset.Entry) {
 	interned := orderset.NewSubject(subject)
-	entries := p.orderSet.Index().ListCurrent(interned, targets, floor, p.chain.GetValidity)
 	for entry := range p.successors.IterateSubject(interned) {
 		if entry.Targets.Matches(targets) {
-			entries = append(entries, entry)
+			others = append(others, entry)
 		}
 	}
 	// A setpoint that is being published here supersedes until it is refused.
@@ -84,10 +93,10 @@ func (p *Peer) ListSubjectOrders(subject string, targets []string, floor record.
 		entry := waiting.verified
 		if entry != nil && entry.Subject == interned && !entry.OneShot && entry.Targets.Matches(targets) &&
 			!p.successors.IsHeaderKnown(entry.ID.Prefix()) && p.chain.GetValidity(entry) != orderset.Invalid {
-			entries = append(entries, entry)
+			others = append(others, entry)
 		}
 	}
-	return p.describeOrders(entries)
+	return p.orderSet.Index().ListCurrent(interned, targets, floor, p.chain.GetValidity), others
 }
 
 // ListSubjects returns the sorted subjects of the known orders that match targets.

@@ -16,6 +16,8 @@ import (
 const (
 	// maxPublicationCount limits the Publish calls that have no result yet.
 	maxPublicationCount = 1024
+	// maxQueuedOverhead exceeds the bytes of a usual unwritten order apart from its payload.
+	maxQueuedOverhead = 2 << 10
 	// publishTimeout is how long a Publish call waits for the chain and the disk.
 	publishTimeout = 30 * time.Second
 	// publishRetryInterval is the interval at which a record that needs a longer chain is tried again.
@@ -59,6 +61,19 @@ func (p *Peer) PublishRotation(now time.Duration, token uint64, file *record.Fil
 func (p *Peer) Pin(now time.Duration, token uint64, chain *record.Chain) {
 	p.setTime(now)
 	p.startPublication(now, &publication{result: PublishResult{Token: token}, pinned: chain, expiresAt: now + publishTimeout})
+}
+
+// MustDelayPublications reports whether files could exceed a limit of the queues, and publications in progress will make room.
+// The driver then waits before it calls Publish. A call without a file, such as Pin, counts as one nil element.
+func (p *Peer) MustDelayPublications(files []*record.File) bool {
+	byteCount := 0
+	for _, file := range files {
+		if file != nil && file.Type() == record.TypeOrder {
+			byteCount += len(file.StoredPayload()) + maxQueuedOverhead
+		}
+	}
+	isBacklogFull := p.orderSet.WriteFailure() == nil && p.orderSet.UnwrittenBytes()+byteCount > orderset.MaxCatchUpBacklogBytes
+	return len(p.publications) > 0 && (len(p.publications)+len(files) > maxPublicationCount || isBacklogFull)
 }
 
 func (p *Peer) startPublication(now time.Duration, waiting *publication) {
@@ -158,11 +173,26 @@ func (p *Peer) recordCarriedAmendment(file *record.File) bool {
 	return true
 }
 
-// ListHigherOrders returns by descending rank the known orders of any targets that outrank entry and are not invalid.
-func (p *Peer) ListHigherOrders(entry *orderset.Entry) []*orderset.Entry {
-	higher := slices.DeleteFunc(slices.AppendSeq(p.orderSet.Index().ListHigher(entry), p.successors.IterateSubject(entry.Subject)), func(other *orderset.Entry) bool {
-		return orderset.CompareRanks(other, entry) <= 0 || p.chain.GetValidity(other) == orderset.Invalid
+// FindHighestVersion returns the version of the highest known order of any targets that outranks entry and is not invalid, or 0.
+func (p *Peer) FindHighestVersion(entry *orderset.Entry) int64 {
+	if higher := p.listHighestOrders(entry, selectAllOrders); len(higher) > 0 {
+		return higher[0].Rank().Version
+	}
+	return 0
+}
+
+func selectAllOrders(*orderset.Entry) bool { return true }
+
+// listHighestOrders is orderset.Index.ListHighest for the known orders that are not invalid.
+func (p *Peer) listHighestOrders(entry *orderset.Entry, isSelected func(*orderset.Entry) bool) []*orderset.Entry {
+	higher := p.orderSet.Index().ListHighest(entry, func(other *orderset.Entry) bool {
+		return isSelected(other) && p.chain.GetValidity(other) != orderset.Invalid
 	})
+	for header := range p.successors.IterateSubject(entry.Subject) {
+		if orderset.CompareRanks(header, entry) > 0 && isSelected(header) {
+			higher = append(higher, header)
+		}
+	}
 	slices.SortFunc(higher, func(a, b *orderset.Entry) int { return orderset.CompareRanks(b, a) })
 	return higher
 }
@@ -185,7 +215,8 @@ func (p *Peer) ListUnexpectedOrders(id record.OrderID) (ids []record.OrderID) {
 	if !isKnown {
 		return nil
 	}
-	overlapping, _ := entry.SelectOverlapping(slices.DeleteFunc(p.ListHigherOrders(&entry), func(other *orderset.Entry) bool { return isPublishedAfter(other, &entry) }))
+	isUnexpected := func(other *orderset.Entry) bool { return !isPublishedAfter(other, &entry) }
+	overlapping, _ := entry.SelectOverlapping(p.listHighestOrders(&entry, isUnexpected))
 	for _, other := range overlapping {
 		ids = append(ids, other.ID)
 	}
@@ -202,7 +233,9 @@ func (p *Peer) findHigherOrder(id record.OrderID, isCommand bool) (higher record
 	if !isKnown {
 		return higher, false
 	}
-	candidates := slices.DeleteFunc(p.ListHigherOrders(&entry), func(other *orderset.Entry) bool { return other.OneShot != isCommand })
+	candidates := slices.DeleteFunc(p.listHighestOrders(&entry, selectAllOrders), func(other *orderset.Entry) bool {
+		return other.OneShot != isCommand
+	})
 	overlapping, isCovered := entry.SelectOverlapping(candidates)
 	isUnexpected := func(other *orderset.Entry) bool { return !isPublishedAfter(other, &entry) }
 	if len(overlapping) == 0 {

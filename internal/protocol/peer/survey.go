@@ -50,8 +50,9 @@ func (p *Peer) buildSurveyConfig(random *rand.Rand) survey.Config {
 	return survey.Config{
 		Endpoint: p.endpoint, OrderSet: p.orderSet, Certificate: p.config.Certificate, DeviceKey: p.config.DeviceKey,
 		Random: random, PublicKeyCost: p.config.PublicKeyCost, VerifySignature: p.config.VerifySignature, DecodeCertificate: p.config.DecodeCertificate,
-		VerifyCertificate: p.chain.VerifyCertificate, IsRevoked: p.chain.IsRevoked, FindResult: p.actuators.GetReceipt, GetAlarms: p.getAlarms,
-		Version: cmp.Or(p.config.Version, "unknown"), GetSavedChain: p.chain.GetSavedChain,
+		VerifyCertificate: p.chain.VerifyCertificate, IsRevoked: p.chain.IsRevoked, GetAlarms: p.getAlarms,
+		NewResultReader: p.actuators.NewReceiptReader,
+		Version:         cmp.Or(p.config.Version, "unknown"), GetSavedChain: p.chain.GetSavedChain,
 		GetOfferRate: p.transfer.GetOfferRate, GetWallTime: p.getSurveyWallTime, ListAbandonedOrders: p.chain.ListAbandonedOrders,
 		MayBeOnlyPath: p.transfer.MayBeOnlyPath, ListHeads: p.listOwnHeads, Channel: p.describeSurveyChannel(),
 		IsBootstrapPeer: func(l *link.Link) bool {

@@ -55,7 +55,9 @@ func TestReceiptStatesEachOrderOfAPartlyHeldBatch(t *testing.T) {
 	leaf := f.addPeer(meteredClass, relays...)
 	states := map[record.OrderID]survey.State{}
 	config := leaf.buildSurveyConfig(rand.New(f.random))
-	config.FindResult = func(_ time.Duration, id record.OrderID) (survey.State, string) { return states[id], "reason" }
+	config.NewResultReader = func(time.Duration) func(record.OrderID) (survey.State, string) {
+		return func(id record.OrderID) (survey.State, string) { return states[id], "reason" }
+	}
 	*leaf.surveyor = *survey.New(config)
 	f.settle()
 	held := f.broadcastBatch(20)[:15]

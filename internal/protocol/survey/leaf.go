@@ -175,7 +175,7 @@ func (s *Surveyor) sendSettledReceipt(now time.Duration, survey *leafSurvey) tim
 	}
 	nextAt := now + max(followInterval, (now+followPeriod-survey.followUntil)/10)
 	if id := survey.unsettledID; id != StateID { // That spares the evaluation of all heads.
-		if state, _ := s.config.FindResult(now, id); !state.isSettled() {
+		if state, _ := s.config.NewResultReader(now)(id); !state.isSettled() {
 			return nextAt
 		}
 	}

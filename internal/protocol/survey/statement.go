@@ -64,14 +64,17 @@ func (s *Surveyor) buildStatement(now time.Duration, prefixes prefixList) (recei
 		return receipt, []record.OrderID{StateID}
 	}
 	listAbandoned := sync.OnceValue(s.indexAbandonedOrders)
+	var findResult func(record.OrderID) (State, string)
 	for _, prefix := range prefixes {
 		id, isFound := orders.Index().FindByPrefix(prefix)
 		if !isFound || !orders.IsDurable(id) {
 			id, isFound = listAbandoned()[prefix]
 		}
 		if isFound {
-			heldIDs = append(heldIDs, id)
-			receipt.Results.addOrder(s.config.FindResult(now, id))
+			if heldIDs = append(heldIDs, id); findResult == nil {
+				findResult = s.config.NewResultReader(now)
+			}
+			receipt.Results.addOrder(findResult(id))
 		} else {
 			receipt.Results.addOrder(StateMissing, "")
 		}

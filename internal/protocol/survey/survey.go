@@ -65,8 +65,8 @@ type Config struct {
 	GetOfferRate func(*link.Link) float64
 	// MayBeOnlyPath reports whether a neighboring relay seems to get orders through this leaf.
 	MayBeOnlyPath func(*link.Link) bool
-	// FindResult returns the state of an order on disk.
-	FindResult func(now time.Duration, id record.OrderID) (state State, reason string)
+	// NewResultReader returns a function that gives the state of an order on disk, and is valid during the present event.
+	NewResultReader func(now time.Duration) func(record.OrderID) (state State, reason string)
 	// ListHeads returns the heads of this device. One that is not on disk has StateMissing.
 	ListHeads func(now time.Duration) []Head
 

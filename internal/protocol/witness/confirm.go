@@ -38,6 +38,10 @@ const (
 	confirmationUplinkShare = 0.15
 	// maxOfferInterval limits the backoff of direct offers.
 	maxOfferInterval = time.Minute
+	// Each event can make a pass over all jobs and waiters due. So each of those beyond maxUndelayedCount delays the next pass
+	// by passDelayPerJob, which is several times its cost. Their number then does not raise the share of the CPU time.
+	maxUndelayedCount = 128
+	passDelayPerJob   = 8 * time.Microsecond
 )
 
 // Confirmation says which other peers have a record on disk.
@@ -99,6 +103,11 @@ type job struct {
 type confirmations struct {
 	jobs    []*job   // oldest first
 	waiters []waiter // oldest first
+	// jobsByPrefix has the same jobs in the same sequence, by the prefix of their IDs. It is nil while there is none.
+	jobsByPrefix map[uint64][]*job
+	// nextPassAt is the earliest time of the next pass over the jobs. neededContacts had isNeeded after the last one.
+	nextPassAt     time.Duration
+	neededContacts []*contact
 	// forwardingCount is the number of jobs that have a client.
 	forwardingCount int
 	// lastSpread and lastConfirmed are the saved state. They and all earlier publications need no more work, or are confirmed.
@@ -215,7 +224,7 @@ func (s *Service) Confirm(now time.Duration, id record.Hash, report func(Confirm
 }
 
 func (s *Service) findJob(id record.Hash) *job {
-	for _, j := range slices.Backward(s.confirmations.jobs) {
+	for _, j := range slices.Backward(s.confirmations.jobsByPrefix[record.OrderID(id).Prefix()]) {
 		if j.id == id && j.client == nil {
 			return j
 		}
@@ -230,15 +239,19 @@ func (s *Service) addJob(now time.Duration, id record.Hash) *job {
 	// A fleet's only relay serves all its neighbors before any has the whole order.
 	copyCount := transferFactor + s.config.Overlay.NeighborCount()
 	j.progressCredit = 2 * copyCount * (j.size / minPieceSize)
-	s.confirmations.jobs = append(s.confirmations.jobs, j)
+	c, prefix := &s.confirmations, record.OrderID(id).Prefix()
+	if c.jobsByPrefix == nil {
+		c.jobsByPrefix = map[uint64][]*job{}
+	}
+	c.jobs, c.jobsByPrefix[prefix] = append(c.jobs, j), append(c.jobsByPrefix[prefix], j)
 	s.wakeAt(now)
 	return j
 }
 
 // HandleOrderDataSent records that a transfer of the order with the given ID prefix is under way.
 func (s *Service) HandleOrderDataSent(now time.Duration, prefix uint64) {
-	for _, j := range s.confirmations.jobs {
-		if record.OrderID(j.id).Prefix() == prefix && j.progressCredit > 0 {
+	for _, j := range s.confirmations.jobsByPrefix[prefix] {
+		if j.progressCredit > 0 {
 			j.progressAt = now
 			j.progressCredit--
 		}
@@ -259,6 +272,12 @@ func (s *Service) advanceConfirmations(now time.Duration) {
 	c := &s.confirmations
 	if len(c.jobs) == 0 {
 		return
+	} else if now < c.nextPassAt {
+		for _, w := range c.neededContacts {
+			w.isNeeded = true
+		}
+		s.wakeAt(c.nextPassAt)
+		return
 	}
 	s.answerWaiters(now)
 	s.removeJobs(s.isJobFinished)
@@ -266,17 +285,31 @@ func (s *Service) advanceConfirmations(now time.Duration) {
 	if len(c.jobs) > 0 {
 		s.askHolders(now, s.selectActiveJobs())
 	}
+	c.neededContacts = nil
+	if delayingCount := len(c.jobs) + len(c.waiters) - maxUndelayedCount; delayingCount > 0 {
+		c.nextPassAt = now + time.Duration(delayingCount)*passDelayPerJob
+		c.neededContacts = slices.DeleteFunc(slices.Clone(s.contacts.list), func(w *contact) bool { return !w.isNeeded })
+	}
 }
 
 func (s *Service) removeJobs(isSelected func(*job) bool) {
 	c := &s.confirmations
 	c.jobs = slices.DeleteFunc(c.jobs, func(j *job) bool {
-		isRemoved := isSelected(j)
-		if isRemoved && j.client != nil {
+		if !isSelected(j) {
+			return false
+		} else if j.client != nil {
 			c.forwardingCount--
 		}
-		return isRemoved
+		prefix := record.OrderID(j.id).Prefix()
+		others := slices.DeleteFunc(c.jobsByPrefix[prefix], func(other *job) bool { return other == j })
+		if c.jobsByPrefix[prefix] = others; len(others) == 0 {
+			delete(c.jobsByPrefix, prefix)
+		}
+		return true
 	})
+	if len(c.jobs) == 0 {
+		c.jobsByPrefix = nil
+	}
 }
 
 // selectActiveJobs returns up to maxActiveJobCount jobs, oldest first. It prefers those that somebody waits for, earliest

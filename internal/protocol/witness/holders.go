@@ -180,7 +180,7 @@ func (s *Service) handleStored(now time.Duration, l *link.Link, body []byte) err
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	for _, j := range s.confirmations.jobs {
+	for _, j := range s.confirmations.jobsByPrefix[record.OrderID(id).Prefix()] {
 		if j.id != id {
 			continue
 		}

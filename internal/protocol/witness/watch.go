@@ -50,9 +50,9 @@ func (s *Service) appendSuccessors(encoded []byte, id record.Hash) []byte {
 	}
 	var candidates []*orderset.Entry
 	targets := entry.Targets.List()
-	for _, later := range index.ListHigher(&entry) {
-		isExamined := len(candidates) < maxExaminedSuccessorCount || later.Targets.Matches(targets)
-		if !isExamined || !later.IsReadable() || !s.config.Chain.IsSealed(*later) {
+	isServable := func(later *orderset.Entry) bool { return later.IsReadable() && s.config.Chain.IsSealed(*later) }
+	for _, later := range index.ListHighest(&entry, isServable) {
+		if len(candidates) >= maxExaminedSuccessorCount && !later.Targets.Matches(targets) {
 			continue
 		}
 		if candidates = append(candidates, later); later.Covers(&entry) {

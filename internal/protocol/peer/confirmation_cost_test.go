@@ -1,0 +1,45 @@
+package peer
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+// measureConfirmationEvents returns the bytes that a publisher allocates for each event of a burst, while it has
+// unconfirmedCount publications. Each pass over those allocates a list of them.
+func measureConfirmationEvents(t *testing.T, unconfirmedCount int) uint64 {
+	const eventCount = 500
+	f := newTestFleet(t, 1)
+	publisher, witnesses, neighbors := f.addPublisher(cellularClass)
+	setOffline(true, append(witnesses, neighbors...)...)
+	f.hasUniqueSubjects = true
+	for index := range unconfirmedCount {
+		if publisher.Publish(f.Now(), uint64(index+1), f.newOrder(8).File); index%100 == 0 {
+			f.Run(20 * time.Millisecond)
+		}
+	}
+	f.Run(time.Second)
+	if count := len(publisher.ListUnconfirmedOrders()); count != unconfirmedCount {
+		t.Fatalf("%d orders are unconfirmed, expected %d", count, unconfirmedCount)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for index := range eventCount {
+		publisher.Confirm(f.Now(), uint64(unconfirmedCount+index+1), record.Hash(publisher.published[0]))
+		publisher.HandleTimer(f.Now())
+		f.Run(50 * time.Microsecond)
+	}
+	runtime.ReadMemStats(&after)
+	return (after.TotalAlloc - before.TotalAlloc) / eventCount
+}
+
+// It is not parallel, since it counts the allocations of the process.
+func TestWorkOfAnEventDoesNotGrowWithTheUnconfirmedOrders(t *testing.T) {
+	few, many := measureConfirmationEvents(t, 50), measureConfirmationEvents(t, 2*maxPublicationCount)
+	if many > 2*few+4096 {
+		t.Errorf("an event allocates %d bytes with %d unconfirmed orders, and %d with 50", many, 2*maxPublicationCount, few)
+	}
+}

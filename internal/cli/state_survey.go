@@ -27,8 +27,12 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 )
 
-// maxFullStateCount is the largest number of stations whose table lists all of them by default.
-const maxFullStateCount = 50
+const (
+	// maxFullStateCount is the largest number of stations whose table lists all of them by default.
+	maxFullStateCount = 50
+	// maxAlignedRowCount rows of the table have common column widths. Each takes 1 kB until it is printed.
+	maxAlignedRowCount = 10_000
+)
 
 // surveyOptions are the flags with which "state" reports what the stations did.
 type surveyOptions struct {
@@ -159,11 +163,18 @@ func writeResultLines(ctx context.Context, output io.Writer, peer *client.Client
 func printResultTable(output io.Writer, states iter.Seq[fleet.Station], summary *fleet.Summary, omitsOK bool) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "STATION\tREGION\tSUBJECT\tID\tPAYLOAD\tSTATE\tAS OF\tNOTES")
-	explanations := map[string]string{}
+	explanations, bufferedRowCount := map[string]string{}, 0
 	for station := range states {
+		if bufferedRowCount >= maxAlignedRowCount {
+			if err := table.Flush(); err != nil {
+				return err
+			}
+			bufferedRowCount = 0
+		}
 		if len(station.Results) == 0 {
 			station.Results = []fleet.Result{{State: "-", Detail: "no order in force", AsOf: station.LastContact}}
 		}
+		bufferedRowCount += len(station.Results)
 		for _, result := range station.Results {
 			fmt.Fprintln(table, strings.Join(listResultCells(&station, &result, summary.Time.Time), "\t"))
 			if result.Explanation != "" {

@@ -35,24 +35,12 @@ func (t *Tracker) HandleCompleted(now time.Duration, l *link.Link, orderPrefix u
 	if t.delayedOrders == nil {
 		t.delayedOrders = map[uint64]*delayedOrder{}
 	}
-	t.delayedOrders[orderPrefix] = &delayedOrder{entry: &header.Entry, source: l, completedAt: now}
+	t.delayedOrders[orderPrefix], t.progress = &delayedOrder{entry: &header.Entry, source: l, completedAt: now}, nil
 	t.wakeAt(now) // The delay is known at the end of the packet.
 }
 
 // AwaitsNames reports whether HandleCompleted holds the order.
 func (t *Tracker) AwaitsNames(orderPrefix uint64) bool { return t.delayedOrders[orderPrefix] != nil }
-
-// GetProgressTime returns the time from which command waits for the lower orders of its subject, or wire.Past.
-// That wait outlasts the hold of each lower order, which is stored and would otherwise be overtaken.
-func (t *Tracker) GetProgressTime(command *orderset.Entry) time.Duration {
-	progressAt := t.getGapProgressTime(command)
-	for _, order := range t.delayedOrders {
-		if order.entry.Subject == command.Subject && orderset.CompareRanks(order.entry, command) < 0 {
-			progressAt = max(progressAt, order.completedAt+releaseMargin)
-		}
-	}
-	return progressAt
-}
 
 func (t *Tracker) advanceDelayedOrders(now time.Duration) {
 	for _, prefix := range slices.Sorted(maps.Keys(t.delayedOrders)) {
@@ -70,6 +58,7 @@ func (t *Tracker) advanceDelayedOrders(now time.Duration) {
 }
 
 func (t *Tracker) releaseDelayedOrder(prefix uint64) {
+	t.progress = nil
 	if delete(t.delayedOrders, prefix); len(t.delayedOrders) == 0 {
 		t.delayedOrders = nil
 	}

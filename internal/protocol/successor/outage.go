@@ -56,7 +56,7 @@ func (t *Tracker) checkOutages(now time.Duration) {
 				t.wakeAt(probeAt + probeTimeout)
 			default:
 				needsProbe, check.isProbed = needsProbe || !check.isProbed, true
-				gaps[index].progressAt = now
+				gaps[index].progressAt, t.progress = now, nil
 				t.wakeAt(now + outagePollInterval)
 			}
 		}

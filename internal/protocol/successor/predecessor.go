@@ -35,16 +35,16 @@ func (g *gap) getJournalKey() string { return gapKeyPrefix + g.command.ID.String
 
 // recordCommand follows the verification of an own command. predecessorPrefix is 0 if it has none.
 func (t *Tracker) recordCommand(now time.Duration, command *orderset.Entry, predecessorPrefix uint64) {
-	gaps := t.gaps[command.Subject]
+	gaps, outage := t.gaps[command.Subject], t.newOutageCheck(now)
 	for index := range gaps {
 		if waiting := gaps[index].command; orderset.CompareRanks(command, waiting) < 0 || command.IssuedAt < waiting.IssuedAt+batchSpan.Milliseconds() {
-			gaps[index].progressAt, gaps[index].outage = now, t.newOutageCheck(now)
+			gaps[index].progressAt, gaps[index].outage, t.progress = now, outage, nil
 		}
 	}
 	if predecessorPrefix == 0 || t.IsHeaderKnown(predecessorPrefix) {
 		return
 	}
-	added := gap{command, predecessorPrefix, now, t.newOutageCheck(now)}
+	added := gap{command, predecessorPrefix, now, outage}
 	t.addGap(added)
 	t.config.WriteJournal(nil, wire.JournalWrite{Key: added.getJournalKey(), Value: binary.BigEndian.AppendUint64(nil, predecessorPrefix)})
 }
@@ -53,7 +53,7 @@ func (t *Tracker) addGap(added gap) {
 	if t.gaps == nil {
 		t.gaps = map[orderset.Subject][]gap{}
 	}
-	t.gaps[added.command.Subject] = append(t.gaps[added.command.Subject], added)
+	t.gaps[added.command.Subject], t.progress = append(t.gaps[added.command.Subject], added), nil
 }
 
 // restoreGaps must follow restoreHeaders, since only the header of a command may be on disk.
@@ -77,32 +77,6 @@ func (t *Tracker) restoreGaps(now time.Duration, journal map[string][]byte) {
 	}
 }
 
-func (t *Tracker) isPredecessorMissing(command *orderset.Entry) bool {
-	return slices.ContainsFunc(t.gaps[command.Subject], func(g gap) bool {
-		return g.command.ID == command.ID && !t.IsHeaderKnown(g.predecessorPrefix)
-	})
-}
-
-// getGapProgressTime returns when the lowest gap at or below command last had progress, or wire.Past. The wait of command
-// counts from then, since a slow link needs longer than one wait for a batch. Orders that are issued later do not extend it.
-func (t *Tracker) getGapProgressTime(command *orderset.Entry) time.Duration {
-	progressAt := wire.Never
-	for _, g := range t.gaps[command.Subject] {
-		if orderset.CompareRanks(g.command, command) <= 0 {
-			progressAt = min(progressAt, g.progressAt)
-		}
-	}
-	if progressAt == wire.Never {
-		progressAt = wire.Past
-	}
-	for _, filled := range t.filledGaps {
-		if filled.command.Subject == command.Subject && orderset.CompareRanks(filled.command, command) <= 0 {
-			progressAt = max(progressAt, filled.progressAt)
-		}
-	}
-	return progressAt
-}
-
 // closeGaps forgets the gaps that are filled or overdue. It reports each, since the predecessor may not target this device.
 func (t *Tracker) closeGaps(now time.Duration) {
 	var closed []gap
@@ -112,7 +86,7 @@ func (t *Tracker) closeGaps(now time.Duration) {
 				t.wakeAt(expiresAt)
 				return false
 			}
-			closed = append(closed, g)
+			closed, t.progress = append(closed, g), nil
 			return true
 		})
 		if len(t.gaps[subject]) == 0 {
@@ -126,7 +100,7 @@ func (t *Tracker) closeGaps(now time.Duration) {
 	for _, g := range closed {
 		if t.IsHeaderKnown(g.predecessorPrefix) {
 			g.progressAt = now
-			t.filledGaps = append(t.filledGaps, g)
+			t.filledGaps, t.progress = append(t.filledGaps, g), nil
 		}
 		t.config.WriteJournal(nil, wire.JournalWrite{Key: g.getJournalKey()})
 		t.config.OnSubjectChanged(g.command)
@@ -136,7 +110,7 @@ func (t *Tracker) closeGaps(now time.Duration) {
 // expireFilledGaps forgets the filled gaps from which no wait counts any more.
 func (t *Tracker) expireFilledGaps(now time.Duration) {
 	t.filledGaps = slices.DeleteFunc(t.filledGaps, func(g gap) bool { return now >= g.progressAt+decision.LowerOrderTimeout })
-	if len(t.filledGaps) == 0 {
+	if t.progress = nil; len(t.filledGaps) == 0 {
 		t.filledGaps = nil
 	} else {
 		t.wakeAt(t.filledGaps[0].progressAt + decision.LowerOrderTimeout)

@@ -84,6 +84,8 @@ type Tracker struct {
 	filledGaps []gap
 	// delayedOrders has the orders whose last message may have named outdated successors, by ID prefix.
 	delayedOrders map[uint64]*delayedOrder
+	// progress indexes the last three fields for one subject. Each change of them must set it to nil.
+	progress *progressIndex
 }
 
 // linkState exists only for links that have used the protocol.

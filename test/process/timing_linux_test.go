@@ -39,6 +39,16 @@ func BenchmarkInterfaces(b *testing.B) {
 			p.timeAudit(h)
 		})
 	}
+	b.Run("commands/6000_of_one_subject", func(b *testing.B) {
+		const commandCount = 6000
+		startedAt := time.Now().Add(-commandCount * time.Minute)
+		h := history{"6000_commands", commandCount, commandCount, func(index int) record.Header {
+			return record.Header{Subject: "dose/1", OneShot: true, IssuedAt: startedAt.Add(time.Duration(index) * time.Minute).UnixMilli()}
+		}}
+		p := newTimedPeer(b, h)
+		p.timeStatus()
+		p.timeLog(h)
+	})
 	for _, count := range []int{10, 60_000} {
 		b.Run(fmt.Sprintf("roster/%d_devices", count), func(b *testing.B) { newTimedPeer(b, history{}).timeRoster(count) })
 	}

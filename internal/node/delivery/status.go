@@ -84,7 +84,8 @@ func (c *Consumers) List() []client.ConsumerStatus {
 
 // finishScan completes the core's evaluation of all subjects in short events, which the next call would otherwise do in one.
 func (c *Consumers) finishScan() {
-	for isUnfinished := true; isUnfinished && c.ctx.Err() == nil; {
+	const timeout = 5 * time.Second // Each change of the chain begins the scan again.
+	for isUnfinished, startedAt := true, time.Now(); isUnfinished && time.Since(startedAt) < timeout; {
 		c.callCore(func(now time.Duration, core *peer.Peer) { isUnfinished = core.Actuators().AdvanceScan(now) })
 	}
 }

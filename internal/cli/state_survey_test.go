@@ -12,7 +12,10 @@ func TestResultTableOfALargeFleetIsNotBufferedWhole(t *testing.T) {
 	var output bytes.Buffer
 	printedCount := 0
 	states := func(yield func(fleet.Station) bool) {
-		for index := 0; index < stationCount && yield(fleet.Station{}); index++ {
+		for range stationCount {
+			if !yield(fleet.Station{}) {
+				return
+			}
 		}
 		printedCount = bytes.Count(output.Bytes(), []byte("no order in force"))
 	}

@@ -11,6 +11,8 @@ import (
 const (
 	// activeLinkCount links of a metered peer keep their NAT mappings at all times.
 	activeLinkCount = 6
+	// provenLinkCount of those must have offered an order before the others become dormant.
+	provenLinkCount = 2
 	// dormancyDelay without an order or an outage lets the other links become dormant.
 	dormancyDelay = 2 * time.Minute
 	// burstOrderCount new orders within burstWindow are a burst.
@@ -36,7 +38,23 @@ func (s *Service) updateDormancy(now time.Duration) {
 		return s.config.Transfer.GetOfferRate(l)
 	}
 	slices.SortStableFunc(links, func(a, b *link.Link) int { return cmp.Compare(computeValue(b), computeValue(a)) })
+	allowsDormancy := s.isQuiet && isServed && s.canRelyOn(links[:min(activeLinkCount, len(links))])
 	for index, l := range links {
-		l.SetDormant(s.isQuiet && isServed && index >= activeLinkCount)
+		l.SetDormant(allowsDormancy && index >= activeLinkCount)
 	}
+}
+
+// canRelyOn reports whether activeLinks can be expected to announce the next order. Before any order, they are a
+// random choice that may have no honest neighbor. The standby links of a slow peer name each order.
+func (s *Service) canRelyOn(activeLinks []*link.Link) bool {
+	if s.config.Endpoint.GetAccessEstimate().IsSlow() {
+		return true
+	}
+	provenCount := 0
+	for _, l := range activeLinks {
+		if s.config.Transfer.HasOfferedRecentOrder(l) {
+			provenCount++
+		}
+	}
+	return provenCount >= provenLinkCount
 }

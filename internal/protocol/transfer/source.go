@@ -152,6 +152,12 @@ func (t *Transfer) GetOfferRate(l *link.Link) float64 {
 	return 0
 }
 
+// HasOfferedRecentOrder reports whether the neighbor at l has offered any of the orders that its offer rate reflects.
+func (t *Transfer) HasOfferedRecentOrder(l *link.Link) bool {
+	n := t.byLink.Get(l)
+	return n != nil && n.offerHistory&(1<<offerRateOrderCount-1) != 0
+}
+
 // getReliability returns the probability that n answers a request for an order that it holds.
 func (t *Transfer) getReliability(now time.Duration, n *neighbor) float64 {
 	return t.estimatePresence(now, n) * n.getScore(now)

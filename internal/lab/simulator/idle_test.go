@@ -84,3 +84,26 @@ func measureNarrowbandBytes(t *testing.T, seed int64, censorCount int) int64 {
 	requirePass(t, result)
 	return result.Groups[0].MonthlyBytes
 }
+
+// Before any order, a metered peer cannot tell which links are worth their keep-alives, so every offer must pass its NAT.
+func TestFirstOrderFindsNoDormantLinkAtMeteredPeers(t *testing.T) {
+	t.Parallel()
+	// The tests of the NAT's timeout cause drops without any order.
+	if dropCount := measureNATDrops(t, true) - measureNATDrops(t, false); dropCount >= 1 {
+		t.Errorf("the order has caused %.1f drops at the NAT of each peer, expected less than 1", dropCount)
+	}
+}
+
+func measureNATDrops(t *testing.T, hasOrder bool) float64 {
+	description, wired := scenario.New("first-order", 630), scenario.NewLink(20000, 50000, 5)
+	metered, bootstrap := scenario.NewGroup("lte_m", 16, scenario.NewLink(200, 300, 100)), scenario.NewGroup("bootstrap", 3, wired)
+	metered.NAT, metered.NATSymmetric, metered.Metered = true, true, true
+	bootstrap.SeedCount = bootstrap.Count
+	description.Groups = []scenario.Group{metered, bootstrap, scenario.NewGroup("wired", 24, wired)}
+	if hasOrder {
+		description.Events = append(description.Events, scenario.NewPublishEvent(600, "wired", 1, scenario.NewStream(1, 128)))
+	}
+	result := finishRun(t, newSimulation(t, description, Options{}))
+	requirePass(t, result)
+	return result.Groups[0].NATDropCount
+}

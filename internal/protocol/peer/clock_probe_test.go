@@ -141,3 +141,53 @@ func TestNeighborWithAFarFastClockHoldsNoNewCommand(t *testing.T) {
 	s.Filter = nil
 	s.expectActions(time.Minute, "flush")
 }
+
+// replaceEarlierLinks leaves the station two later neighbors that do not answer a probe, and returns the older one.
+// That has been linked together with the earlier links.
+func (s *site) replaceEarlierLinks() *testPeer {
+	s.t.Helper()
+	s.LossRate = 0
+	earlierLinks := slices.Collect(s.station.endpoint.Links())
+	var neighbors []*testPeer
+	for range 2 {
+		neighbor := s.addPeer(wiredClass, s.station)
+		neighbor.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != witness.KindTime }
+		neighbors = append(neighbors, neighbor)
+		s.Run(5 * time.Second)
+		s.publishSetpoint(fmt.Sprint("level ", len(neighbors)))
+		s.Run(5 * time.Second)
+	}
+	s.Filter = func(from, to *virtualnet.Host, _ []byte) bool {
+		return to != s.station.host || from == neighbors[0].host || from == neighbors[1].host
+	}
+	for _, l := range earlierLinks {
+		l.Close(link.ReasonReset)
+	}
+	if !s.RunUntil(time.Second, func() bool { return s.getEvidence().IsStartAwaited }) {
+		s.t.Fatal("the station awaits no probe after its earlier links have closed")
+	}
+	s.station.actuator.actions = nil
+	return neighbors[0]
+}
+
+func TestSetpointOnAnOverlappingLinkDoesNotWaitForAProbe(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 0, cellularClass)
+	neighbor := s.replaceEarlierLinks()
+	s.publishAt(s.signOrder("open", record.Header{}), neighbor)
+	s.expectActions(500*time.Millisecond, "open")
+}
+
+func TestSetpointDoesNotEndTheWaitOfACommandForAProbe(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 0, cellularClass)
+	neighbor := s.replaceEarlierLinks()
+	s.publishAt(s.signOrder("dose", record.Header{Subject: "dosing", OneShot: true}), neighbor)
+	s.Run(300 * time.Millisecond)
+	s.publishAt(s.signOrder("open", record.Header{}), neighbor)
+	s.expectActions(2 * time.Second)
+	s.Run(liveDeadline)
+	if actions := s.station.actuator.actions; len(actions) != 2 {
+		t.Errorf("actions %q after the probe, expected both orders", actions)
+	}
+}

@@ -21,12 +21,14 @@ const (
 // probe asks the newest link for its clock if no link from before the last probe shows that the process has run without a gap.
 // A resumed snapshot of a running machine has the clocks of its past, and sees only that its sessions have ended.
 // The actuators wait for the answer. Each round also asks one more link, since the newest may close or stay silent.
-// Until then no other link ends the wait, because an earlier neighbor may have been resumed with this machine.
+// Until then no other link ends the wait of a command, because an earlier neighbor may have been resumed with this machine.
 type probe struct {
 	links               []*link.Link // the newest first, and empty once it has ended
 	request             request
 	beganAt, waitEndsAt time.Duration
 	isAwaited           bool
+	// holdsCommand means that a command has arrived during the probe.
+	holdsCommand bool
 	// hasOtherAnswer means that a link other than the newest has answered.
 	hasOtherAnswer bool
 }
@@ -35,18 +37,46 @@ type probe struct {
 // by reconnecting.
 func (s *Service) beginProbe(now time.Duration) { s.probeUnlessContinuous(now, false) }
 
-// probeForCommand must follow the arrival of an order. For a command, an earlier link counts only if it has been heard since
-// the newest one opened, because an idle link to a silent peer outlasts a snapshot.
-func (s *Service) probeForCommand(now time.Duration, header *record.Header) {
-	if !header.OneShot || !header.Targets(s.config.Certificate.ListTargets()) {
-		return
+// probeAfterClose is beginProbe for the end of l.
+func (s *Service) probeAfterClose(now time.Duration, l *link.Link) {
+	if st := &s.start; len(st.probe.links) == 0 && l.OpenedAt() <= st.probe.beganAt {
+		st.closedLinkHeardAt = max(st.closedLinkHeardAt, l.LastHeard())
 	}
+	s.beginProbe(now)
+}
+
+// probeForOrder must follow the arrival of an order.
+func (s *Service) probeForOrder(now time.Duration, header *record.Header) {
+	p := &s.start.probe
+	if header.OneShot && header.Targets(s.config.Certificate.ListTargets()) {
+		s.probeForCommand(now)
+	} else if p.isAwaited && !p.holdsCommand && s.hasHeardOverlappingLink(p.links[0]) {
+		p.isAwaited = false
+		s.reportEvidence(now)
+	}
+}
+
+// probeForCommand counts an earlier link only if it has been heard since the newest one opened, because an idle link to a
+// silent peer outlasts a snapshot.
+func (s *Service) probeForCommand(now time.Duration) {
 	s.probeUnlessContinuous(now, true)
 	if p := &s.start.probe; len(p.links) > 0 {
-		p.isAwaited, p.waitEndsAt = true, p.beganAt+maxCommandProbeWaitTime
+		p.isAwaited, p.holdsCommand, p.waitEndsAt = true, true, p.beganAt+maxCommandProbeWaitTime
 		s.wakeAt(now)
 		s.reportEvidence(now)
 	}
+}
+
+// hasHeardOverlappingLink reports whether a link that was open while an earlier link was still heard has itself been heard
+// since newest opened. The sessions have then had no gap, unless that earlier neighbor was resumed with this machine.
+// Setpoints would not have waited while its link lasted either, so only commands need the answer in that case.
+func (s *Service) hasHeardOverlappingLink(newest *link.Link) bool {
+	for l := range s.config.Endpoint.Links() {
+		if l.OpenedAt() < s.start.closedLinkHeardAt && l.LastHeard() >= newest.OpenedAt() && !s.config.Chain.IsChainOnly(l) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Service) probeUnlessContinuous(now time.Duration, mustBeHeard bool) {
@@ -71,7 +101,10 @@ func (s *Service) probeUnlessContinuous(now time.Duration, mustBeHeard bool) {
 		}
 	}
 	if newest != nil && heardAt < newest.OpenedAt() {
-		st.probe = probe{links: []*link.Link{newest}, beganAt: now, waitEndsAt: now + maxProbeWaitTime, isAwaited: true}
+		st.probe = probe{
+			links: []*link.Link{newest}, beganAt: now, waitEndsAt: now + maxProbeWaitTime,
+			isAwaited: true, holdsCommand: st.probe.isAwaited && st.probe.holdsCommand,
+		}
 		s.wakeAt(now)
 		s.reportEvidence(now)
 	}

@@ -166,7 +166,7 @@ func (s *Service) HandleLinkUp(now time.Duration, l *link.Link) {
 func (s *Service) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReason) {
 	s.clients.Delete(l)
 	s.contacts.forgetLink(l)
-	s.beginProbe(now)
+	s.probeAfterClose(now, l)
 	s.Wake(now)
 }
 

@@ -11,6 +11,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Who pushes an envelope](envelope-push.md)
 - [What a flood of forged envelopes costs](flood-defense.md)
 - [Late bodies on slow links](late-bodies.md)
+- [The last peer on a fast link](last-fast-peer.md)
 - [The last peer of a 64 KiB order](live-body-latency.md)
 - [One scheduler](one-scheduler.md)
 - [Own orders first](own-orders.md)

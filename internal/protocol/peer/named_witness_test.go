@@ -86,3 +86,25 @@ func TestCutOffGatewayClosesOnlyTheFirstFenceOfAStation(t *testing.T) {
 		}
 	})
 }
+
+// The copy that enrollment made looks like a new device, and only the token at a witness refutes that.
+func TestUncheckedWitnessWithATokenClosesNoFirstFence(t *testing.T) {
+	runSite(t, func(t *testing.T, s *site) {
+		lagging := s.witnesses[2]
+		s.publishSetpoint("open")
+		s.restartStation()
+		s.Run(time.Minute)
+		setOffline(true, lagging)
+		s.publishSetpoint("close")
+		s.Filter = isolateWith(s.station, lagging)
+		setOffline(true, s.witnesses[0], s.witnesses[1], s.relay)
+		setOffline(false, lagging)
+		s.restart(lagging)
+		s.station.config.Index = nil
+		clear(s.station.states)
+		s.enrollAnew(s.station, lagging)
+		if s.expectActions(2*time.Minute, "open", "close"); !s.getEvidence().IsFenceOpen {
+			t.Errorf("evidence %+v, expected an open fence", s.getEvidence())
+		}
+	})
+}

@@ -2,11 +2,14 @@ package peer
 
 import (
 	"fmt"
+	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/fence"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -82,4 +85,42 @@ func TestOrderOnDiskWaitsForTheCatchUpOnlyForALimitedTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+// pausedNode keeps the first datagrams of a pause, as the socket of a stopped process does.
+type pausedNode struct {
+	frozenNode
+	queue []backloggedDatagram
+	// isFull makes it drop further datagrams.
+	isFull bool
+}
+
+func (n *pausedNode) HandlePacket(now time.Duration, from netip.AddrPort, data []byte) {
+	if !n.isFull {
+		n.queue = append(n.queue, backloggedDatagram{now, from, slices.Clone(data)})
+	}
+}
+
+func TestOrderInTheSocketOfAPausedStationDoesNotRunAfterItsCancellation(t *testing.T) {
+	runSite(t, func(_ *testing.T, s *site) {
+		s.publishSetpoint("half")
+		node, socket := s.station.host.Node, new(pausedNode)
+		s.station.host.Node = socket
+		s.requirePublication(s.relay, s.signOrder("open", record.Header{}).File, nil)
+		s.Run(5 * time.Second)
+		socket.isFull = true
+		s.requirePublication(s.relay, s.signOrder("", record.Header{Tombstone: true}).File, nil)
+		s.Run(10 * time.Second)
+		s.station.host.Node = node
+		for _, queued := range socket.queue {
+			s.station.HandleQueuedPacket(s.Now(), queued.from, queued.data, starts.Arrival{Delay: s.Now() - queued.dueAt})
+		}
+		// The cancellation is behind a backlog, so the answers to the start come first.
+		s.Filter = func(_, to *virtualnet.Host, datagram []byte) bool {
+			return to != s.station.host || session.IsSignal(datagram, byte(starts.KindAnswer))
+		}
+		s.Run(8 * time.Second)
+		s.Filter = nil
+		s.expectActions(time.Minute, "half")
+	})
 }

@@ -16,7 +16,8 @@ func (p *Peer) IsRecovering() bool { return p.witnesses.IsRecovering() }
 
 // HandleQueuedPacket is HandlePacket for a driver that knows how long datagram has waited in its socket before now.
 func (p *Peer) HandleQueuedPacket(now time.Duration, from netip.AddrPort, datagram []byte, arrival starts.Arrival) {
-	if p.witnesses.SetArrival(now, arrival); !p.witnesses.IsStale(datagram, arrival) {
+	p.witnesses.SetArrival(now, arrival)
+	if !p.socket.hasWaitedThroughPause(now, arrival.Delay) && !p.witnesses.IsStale(datagram, arrival) {
 		p.HandlePacket(now, from, datagram)
 	}
 	p.witnesses.SetArrival(now, starts.Arrival{})

@@ -139,6 +139,8 @@ const (
 	StatusRecovering
 	// StatusCapped means that the witness has a disk cap, or is metered and does not serve the sender.
 	StatusCapped
+	// StatusUnknownDevice means that the witness stores no token because its own disk is unchecked, and that it has none of the sender.
+	StatusUnknownDevice
 )
 
 // IsRefusal reports whether s says nothing about the witness's tokens.

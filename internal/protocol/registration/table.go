@@ -124,6 +124,12 @@ func (t *Table) FindCertificate(serial uint32) (certificate, wrappedKey []byte) 
 	return nil, nil
 }
 
+// MayHaveToken reports whether a token of serial is in the table, or may have been among those that were unreadable.
+func (t *Table) MayHaveToken(serial uint32) bool {
+	_, isFound := t.findIndex(serial)
+	return isFound || t.hasLostTokens
+}
+
 // setToken returns false if the table is full.
 func (t *Table) setToken(e *entry, token Token) bool {
 	if index, isFound := t.findIndex(e.serial); !isFound {

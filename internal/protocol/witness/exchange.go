@@ -32,8 +32,6 @@ type exchange struct {
 	isAsked bool
 	// status is that of the latest answer to the registration.
 	status registration.Status
-	// isUnavailable means that it was registration.StatusUnavailable, which is also the value of status before any answer.
-	isUnavailable bool
 	// refusals spaces the questions to a witness that refuses the registration, and silences those to one that ignores its link.
 	refusals, silences backoff
 	// contactedAt is the time of the latest visit or answer. keptUntil keeps the link for the next step.
@@ -210,7 +208,6 @@ func (s *Service) handleTokenAnswer(now time.Duration, w *contact, asked *regist
 	}
 	e := &w.exchange
 	e.status, e.contactedAt, e.last.token = answer.Status, now, tokenStep{}
-	e.isUnavailable = answer.Status == registration.StatusUnavailable
 	if answer.Status.IsRefusal() {
 		if !s.isFirstFenceSupplier(w) {
 			if e.comparedLink = nil; !e.isAccepted {

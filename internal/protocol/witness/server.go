@@ -155,6 +155,8 @@ func (s *Service) answerStart(
 		replyWithToken(registration.Answer{Status: registration.StatusUnavailable})
 	case isUnchecked && s.start.tracker.IsStartAwaited(): // The station soon repeats its request.
 		reply(answer)
+	case isUnchecked && !s.server.tokens.MayHaveToken(sender.Serial):
+		replyWithToken(registration.Answer{Status: registration.StatusUnknownDevice})
 	case isUnchecked: // The station backs off.
 		replyWithToken(registration.Answer{Status: registration.StatusUnavailable})
 	default:

@@ -107,6 +107,7 @@ type Endpoint struct {
 	sessionlessBudget wire.Budget
 	// firstEventAt is the earliest argument of SetTime since the last Flush, or wire.Never.
 	firstEventAt time.Duration
+	starvation   starvationMeter
 
 	access   access
 	downlink downlinkMeter
@@ -130,6 +131,7 @@ func NewEndpoint(config Config, handler Handler) *Endpoint {
 	class := config.Session.Link
 	e := &Endpoint{
 		config: config, handler: handler, bySerial: make(map[uint32][]*Link), sendAt: wire.Never, firstEventAt: wire.Never,
+		starvation:            newStarvationMeter(),
 		orderFrameCounts:      make(map[uint64]int),
 		refreshedAt:           distantPast,
 		stall:                 stallDetector{acknowledgedSentAt: distantPast},
@@ -146,7 +148,10 @@ func NewEndpoint(config Config, handler Handler) *Endpoint {
 }
 
 // SetTime tells the Endpoint the time of an event that does not otherwise pass through it.
-func (e *Endpoint) SetTime(now time.Duration) { e.now, e.firstEventAt = now, min(e.firstEventAt, now) }
+func (e *Endpoint) SetTime(now time.Duration) {
+	e.now, e.firstEventAt = now, min(e.firstEventAt, now)
+	e.starvation.recordEvent(now)
+}
 
 // HandleDatagram processes one received UDP payload, which it may modify.
 func (e *Endpoint) HandleDatagram(now time.Duration, from netip.AddrPort, datagram []byte) {
@@ -373,7 +378,7 @@ func (h sessionHost) SendDatagram(to netip.AddrPort, datagram []byte) {
 	if e.isSendingPadded {
 		maxDebt = max(maxDebt, e.access.estimate.Uplink.ComputeBytesIn(maxTrainDebt))
 	}
-	if !e.isSendingBesideUplink && e.pacer.Available(e.now) > -float64(maxDebt) {
+	if !e.isSendingBesideUplink && e.pacer.Available(e.getPacingTime(e.now)) > -float64(maxDebt) {
 		size := len(datagram) + getHeaderSize(to)
 		if !e.isSendingPadded {
 			e.access.growth.sentBytes += size

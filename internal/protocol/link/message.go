@@ -63,6 +63,7 @@ type Message struct {
 	// A retransmission has as many. See Link.ComputeCopies.
 	Copies int
 	// ExpiresAt, unless it is 0, is when an unreliable message that has not been sent is discarded.
+	// Any time for which the process is starved postpones that.
 	ExpiresAt time.Duration
 	// Delay is how long the message may wait to share a packet with others.
 	Delay time.Duration
@@ -185,8 +186,8 @@ func (l *Link) queueMessage(message Message) bool {
 	}
 	template := frame{
 		kind: message.Kind, encodedKind: message.Kind, priority: message.Priority, key: message.Key,
-		copies: uint8(message.Copies), retryCopies: uint8(message.Copies), expiresAt: message.ExpiresAt,
-		rebuildBody: message.RebuildBody,
+		copies: uint8(message.Copies), retryCopies: uint8(message.Copies),
+		expiresAt: l.endpoint.starvation.convertToRunningTime(message.ExpiresAt), rebuildBody: message.RebuildBody,
 	}
 	if message.OrderPrefix != 0 {
 		template.orderMessage = &orderMessage{message, len(wrapper)}

@@ -35,7 +35,7 @@ func (e *Endpoint) Flush(now time.Duration) {
 			priority++
 			continue
 		}
-		if e.pacer.Available(now) < 0 {
+		if e.pacer.Available(e.getPacingTime(now)) < 0 {
 			e.sendAt = e.pacer.ReadyAt(now, 0)
 			break
 		}
@@ -57,12 +57,13 @@ func (e *Endpoint) Flush(now time.Duration) {
 	}
 	clear(e.dirty)
 	e.dirty, e.firstEventAt = e.dirty[:0], wire.Never
+	e.starvation.recordFlush(max(e.NextDeadline(), now))
 }
 
 // discardExpired applies Message.ExpiresAt to the head of one queue. The delay between an event and its Flush does not count:
 // on a saturated host it exceeds the lifetime of a response to a near peer, so that none would ever be sent.
 func (l *Link) discardExpired(now time.Duration, priority Priority) {
-	now = min(now, l.endpoint.firstEventAt)
+	now = l.endpoint.starvation.convertToRunningTime(min(now, l.endpoint.firstEventAt))
 	queue := &l.sender.queues[priority]
 	var discardedNumber uint64
 	for f := queue.peek(); f != nil && f.expiresAt != 0 && now > f.expiresAt; f = queue.peek() {

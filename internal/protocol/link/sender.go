@@ -124,6 +124,7 @@ func (l *Link) RecordRequest() {
 // canSend reports whether the link's own limits allow a packet of the given priority.
 func (l *Link) canSend(now time.Duration, priority Priority) bool {
 	s := &l.sender
+	now = l.endpoint.getPacingTime(now)
 	switch {
 	case l.closed || len(s.packets) >= maxTrackedPacketCount:
 		return false

@@ -30,6 +30,8 @@ type job struct {
 	isOldHead bool
 	// inlinePayloadSize is 0 for an order with a body.
 	inlinePayloadSize int
+	// queuedAt is when it began to wait for the disk.
+	queuedAt time.Duration
 	// isLoaded is set once the order has been read. order is nil if that has failed.
 	isLoaded bool
 	order    *cachedOrder
@@ -116,7 +118,7 @@ func (t *Transfer) startJob(now time.Duration, j *job) bool {
 	if entry.PayloadSize <= record.MaxInlinePayloadSize {
 		j.inlinePayloadSize = int(entry.PayloadSize)
 	}
-	n.jobs = append(n.jobs, j)
+	n.jobs, j.queuedAt = append(n.jobs, j), now
 	t.server.readBytes += readSize
 	t.loadOrder(now, id, func(now time.Duration, order *cachedOrder) {
 		t.server.readBytes -= readSize
@@ -132,6 +134,7 @@ func (t *Transfer) serveLoaded(now time.Duration, n *neighbor) {
 	n.jobs = slices.DeleteFunc(n.jobs, func(j *job) bool {
 		isWaiting[j.priority] = isWaiting[j.priority] || !j.isLoaded
 		if !isWaiting[j.priority] && j.order != nil {
+			j.expiresAt += now - j.queuedAt // Otherwise each read that outlasts the lifetime would be in vain.
 			t.serveOrder(now, j, j.order)
 		}
 		return !isWaiting[j.priority]

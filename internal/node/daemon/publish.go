@@ -25,6 +25,8 @@ const (
 	publishTimeout = 2 * time.Minute
 	// admissionInterval separates the checks for room in the core's queues, which take far longer to drain.
 	admissionInterval = 5 * time.Millisecond
+	// maxDelayPerRecord limits the wait for other peers to store the earlier publications, so that a slow uplink blocks no publisher.
+	maxDelayPerRecord = 5 * time.Millisecond
 )
 
 // Publish hands a record to the core, and returns once it is on disk. A record
@@ -194,7 +196,7 @@ func (d *Daemon) admitPublications(ctx context.Context, files []*record.File, st
 	case <-ctx.Done():
 		return pendingCalls{}, context.Cause(ctx)
 	}
-	for d.mustDelayPublications(files) {
+	for startedAt := time.Now(); d.mustDelayPublications(files, time.Since(startedAt)); {
 		if d.ctx.Err() != nil {
 			return pendingCalls{}, errShuttingDown
 		} else if !wait.Sleep(ctx, admissionInterval) {
@@ -204,10 +206,11 @@ func (d *Daemon) admitPublications(ctx context.Context, files []*record.File, st
 	return d.startCalls(len(files), start), nil
 }
 
-func (d *Daemon) mustDelayPublications(files []*record.File) bool {
+func (d *Daemon) mustDelayPublications(files []*record.File, delay time.Duration) bool {
 	d.loop.mutex.Lock()
 	defer d.loop.mutex.Unlock()
-	return d.loop.core.MustDelayPublications(files)
+	return d.loop.core.MustDelayPublications(files) ||
+		delay < time.Duration(len(files))*maxDelayPerRecord && d.loop.core.IsPublicationBacklogDraining(time.Since(d.loop.origin))
 }
 
 // startFunc makes the call of the core with index, which is answered by a peer.PublishResult with token.

@@ -76,6 +76,9 @@ func (p *Peer) MustDelayPublications(files []*record.File) bool {
 	return len(p.publications) > 0 && (len(p.publications)+len(files) > maxPublicationCount || isBacklogFull)
 }
 
+// IsPublicationBacklogDraining is witness.Service.IsBacklogDraining. The driver then slows its calls of Publish down.
+func (p *Peer) IsPublicationBacklogDraining(now time.Duration) bool { return p.witnesses.IsBacklogDraining(now) }
+
 func (p *Peer) startPublication(now time.Duration, waiting *publication) {
 	if len(p.publications) >= maxPublicationCount {
 		waiting.result.Err = fmt.Errorf("%w: %d published records are waiting for the chain or the disk; try again later", ErrNotStored, maxPublicationCount)

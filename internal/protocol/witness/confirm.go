@@ -42,6 +42,8 @@ const (
 	// by passDelayPerJob, which is several times its cost. Their number then does not raise the share of the CPU time.
 	maxUndelayedCount = 128
 	passDelayPerJob   = 8 * time.Microsecond
+	// maxDrainingPause is the longest time without a confirmation during which a backlog counts as draining.
+	maxDrainingPause = 250 * time.Millisecond
 )
 
 // Confirmation says which other peers have a record on disk.
@@ -108,6 +110,8 @@ type confirmations struct {
 	// nextPassAt is the earliest time of the next pass over the jobs. neededContacts had isNeeded after the last one.
 	nextPassAt     time.Duration
 	neededContacts []*contact
+	// answeredAt is the time at which a holder has last confirmed a record.
+	answeredAt time.Duration
 	// forwardingCount is the number of jobs that have a client.
 	forwardingCount int
 	// lastSpread and lastConfirmed are the saved state. They and all earlier publications need no more work, or are confirmed.
@@ -266,6 +270,12 @@ func (s *Service) ListUnconfirmed() (ids []record.OrderID) {
 		}
 	}
 	return ids
+}
+
+// IsBacklogDraining reports whether more records await their holders than are asked about at once, and answers are arriving.
+// Further publications would then only lengthen the queues of the neighbors.
+func (s *Service) IsBacklogDraining(now time.Duration) bool {
+	return len(s.confirmations.jobs) > maxActiveJobCount && now < s.confirmations.answeredAt+maxDrainingPause
 }
 
 func (s *Service) advanceConfirmations(now time.Duration) {

@@ -194,6 +194,7 @@ func (s *Service) handleStored(now time.Duration, l *link.Link, body []byte) err
 		s.config.OnStored(l, record.OrderID(id).Prefix())
 		h.level, h.updatedAt = min(storageLevel(level), h.getMaxLevel()), now
 		j.recordProgress(now, h)
+		s.confirmations.answeredAt = now
 		if h.isWitness {
 			h.successors = successors
 		}

@@ -56,6 +56,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Driving the core: threads, timers and memory](daemon-runtime.md)
 - [The journal of cursors, results and tokens](journal-of-cursors.md)
 - [The log format](log-format.md)
+- [Work that grew with the square of the history](long-histories.md)
 - [Detecting a restored or shortened store](restore-detection.md)
 - [A log of twenty years](retired-entries.md)
 - [Syncs on slow flash](shared-syncs.md)

@@ -27,6 +27,8 @@ type datagram struct {
 	// receivers lists the stations that do not lose a broadcast. isTransmitted marks the copy for one of them.
 	receivers     []int
 	isTransmitted bool
+	// followsDrop means that the receiver's socket has dropped a datagram since the previous one.
+	followsDrop bool
 	// passage is valid between peers that have a probe.
 	passage passage
 }

@@ -120,9 +120,10 @@ func (n *node) admitDatagram(d *datagram) {
 	case !n.access.Admit(n.now, d.Packet):
 		n.dropDatagram(d, "nat")
 	case n.process.socket.length == maxSocketQueueLength:
-		n.socketDropCount++
+		n.socketDropCount, n.process.hasDropped = n.socketDropCount+1, true
 		n.dropDatagram(d, "socket")
 	default:
+		d.followsDrop, n.process.hasDropped = n.process.hasDropped, false
 		n.process.socket.push(d)
 	}
 }
@@ -136,7 +137,9 @@ func (n *node) dropDatagram(d *datagram, cause string) {
 
 // sendPacket sends a packet as soon as the CPU has produced it.
 func (n *node) sendPacket(packet peer.Packet, tcpSegment *segment, w *worker) {
-	n.cpu.chargePacket(len(packet.Data))
+	if n.cpu.chargePacket(len(packet.Data)); n.witnessLoad != nil {
+		n.cpu.chargeWitnessPacket()
+	}
 	if packet.To == netmodel.BroadcastAddress {
 		n.sendBroadcast(packet.Data, w)
 		return

@@ -15,6 +15,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
@@ -44,7 +45,9 @@ type process struct {
 	startedAt time.Duration
 	isPaused  bool
 	socket    datagramQueue
-	tunnels   *tunnels // nil in a fleet without udp_blocked
+	// hasDropped means that socket has overflowed since its latest datagram.
+	hasDropped bool
+	tunnels    *tunnels // nil in a fleet without udp_blocked
 
 	timerAt           time.Duration
 	overdueTimerCount int
@@ -197,10 +200,13 @@ func (n *node) runProcess(w *worker) {
 		n.cpu.chargePacket(d.Size)
 		n.witnessLoad.countPacket(n.now, d.From, 0)
 		n.probe.setCurrentPacket(d)
-		if p.tunnels == nil {
-			p.core.HandlePacket(now, d.From, d.data)
-		} else {
+		switch {
+		case p.tunnels != nil:
 			p.tunnels.receive(now, d, w)
+		case n.witnessLoad == nil:
+			p.core.HandlePacket(now, d.From, d.data)
+		case p.honestCore.HandleQueuedPacket(now, d.From, d.data, starts.Arrival{Delay: n.now - d.at, FollowsDrop: d.followsDrop}):
+			n.cpu.chargeWitnessPacket()
 		}
 		n.probe.setCurrentPacket(nil)
 		d.release()

@@ -20,6 +20,10 @@ const (
 	orderSyncCost     = 2 * time.Millisecond
 )
 
+// A busy witness spends 23 to 25 µs, apart from public-key work, on each datagram that it handles or sends. That includes the
+// kernel, the garbage collector and the timers of its links (journal/saturated-witnesses.md).
+const witnessPacketsPerOperation = 3
+
 // processor is a peer's single core.
 type processor struct {
 	operationCost time.Duration
@@ -48,6 +52,11 @@ func (p *processor) chargeOperation() { p.charge(p.operationCost) }
 
 func (p *processor) chargePacket(size int) {
 	p.charge(p.operationCost/eventsPerOperation + p.operationCost*time.Duration(size)/hashedBytesPerOperation)
+}
+
+// chargeWitnessPacket adds what a datagram costs a witness beyond chargePacket.
+func (p *processor) chargeWitnessPacket() {
+	p.charge(p.operationCost/witnessPacketsPerOperation - p.operationCost/eventsPerOperation)
 }
 
 func (p *processor) chargeCoding(hashedBytes, codedBytes int) {

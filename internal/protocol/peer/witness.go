@@ -15,12 +15,14 @@ import (
 func (p *Peer) IsRecovering() bool { return p.witnesses.IsRecovering() }
 
 // HandleQueuedPacket is HandlePacket for a driver that knows how long datagram has waited in its socket before now.
-func (p *Peer) HandleQueuedPacket(now time.Duration, from netip.AddrPort, datagram []byte, arrival starts.Arrival) {
+// It reports whether datagram was read, rather than discarded for its age.
+func (p *Peer) HandleQueuedPacket(now time.Duration, from netip.AddrPort, datagram []byte, arrival starts.Arrival) (isRead bool) {
 	p.witnesses.SetArrival(now, arrival)
-	if !p.socket.hasWaitedThroughPause(now, arrival.Delay) && !p.witnesses.IsStale(datagram, arrival) {
+	if isRead = !p.socket.hasWaitedThroughPause(now, arrival.Delay) && !p.witnesses.IsStale(datagram, arrival); isRead {
 		p.HandlePacket(now, from, datagram)
 	}
 	p.witnesses.SetArrival(now, starts.Arrival{})
+	return isRead
 }
 
 // Confirm finds out whether enough other peers have a record that is on this peer's disk.

@@ -42,3 +42,8 @@ func (s *Service) HandleAuthenticAnswer(
 		s.applyAnswer(now, w, nil, signer, builtAfter, &answer)
 	}
 }
+
+// IsSeekingOrders reports whether this peer needs a visit to a witness for what its neighbors do not deliver.
+func (s *Service) IsSeekingOrders(now time.Duration) bool {
+	return slices.ContainsFunc(s.streams, func(w *stream) bool { return now < w.visit.keptUntil })
+}

@@ -47,6 +47,7 @@ type access struct {
 	// measureAt is the time of the next run of runMeasurements.
 	measureAt         time.Duration
 	saveAt, saveDelay time.Duration
+	backlogUntil      time.Duration // see RecordSocketDelay
 	observer          func(now time.Duration, l *Link)
 	// isUplinkReserved is nil, or the argument of ReserveUplink.
 	isUplinkReserved func(now time.Duration) bool
@@ -106,6 +107,7 @@ func (e *Endpoint) initializeAccess() {
 		sharing:       newSharingDetector(),
 		site:          siteAccess{measureAt: wire.Never},
 		meteredBudget: wire.NewBudget(meteredTrainRate, meteredTrainBurst),
+		backlogUntil:  distantPast,
 		announcedAt:   distantPast, measureAt: wire.Never, saveAt: wire.Never, saveDelay: minSaveDelay,
 	}
 	if err := e.restoreAccess(e.config.SavedState); err != nil && e.config.Session.Logger != nil {
@@ -221,7 +223,7 @@ func (e *Endpoint) selectPartner(computeScore func(*Link) float64) (best *Link) 
 		if l.IsInitiator() {
 			score *= dialedWeight
 		}
-		if score > bestScore && l.IsResponsive() && l.isRepresentative() {
+		if score > bestScore && l.IsResponsive() && l.isRepresentative() && !l.isRemoteBusy {
 			best, bestScore = l, score
 		}
 	}

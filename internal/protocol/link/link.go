@@ -36,6 +36,7 @@ type Link struct {
 
 	trainBudget       wire.Budget
 	isRestricted      bool          // see SetRestricted
+	isRemoteBusy      bool          // see MarkRemoteBusy
 	isOnSharedChannel bool          // see MarkSharedChannel
 	isLocal           bool          // see MarkLocal
 	bypassesUplink    bool          // see isBesideUplink

@@ -214,6 +214,9 @@ func (e *Endpoint) recordLoss(now time.Duration, m *rateMeter, l *Link, isLost b
 
 // requestVerification lets trains decide about a sign of overload that may be a neighbor's.
 func (e *Endpoint) requestVerification(now time.Duration, m *rateMeter) {
+	if e.access.hasBacklogSince(now) {
+		return
+	}
 	if m.isVerified && now-m.verifiedAt >= minFadeCheck {
 		e.startVerification(m)
 		e.requestTrain(now, m)
@@ -329,6 +332,10 @@ func (e *Endpoint) confirmQueue(now time.Duration, m *rateMeter) {
 // handleFade takes the rate of a queue that all links share.
 func (e *Endpoint) handleFade(now time.Duration, m *rateMeter, rate Rate, queueDelay time.Duration) {
 	a := &e.access
+	if a.hasBacklogSince(now) {
+		m.queue.delayedCount = 0
+		return
+	}
 	// A fade hits both directions, and the evidence for the uplink waits in the queue of the downlink.
 	if m.direction == directionDown && rate < m.rate/4 && rate < a.uplink.rate {
 		e.lowerRate(now, &a.uplink, rate/2, queueDelay)

@@ -301,6 +301,9 @@ func (e *Endpoint) getBusyDelay(m *rateMeter) time.Duration {
 
 func (e *Endpoint) advanceTrain(now time.Duration, m *rateMeter, t *train) {
 	switch hasEnded, isPaced := !t.link.IsOpen() || e.access.isDue(now, t.deadline), t.packetGap > 0; {
+	case hasEnded && m.hasFirstGuess() && !m.isVerified && e.access.hasBacklogSince(t.startedAt): // It could only refute the rate.
+		m.train = nil
+		e.scheduleNextTrain(now, m)
 	case hasEnded && isPaced:
 		e.evaluatePacedTrain(now, m, t)
 	case hasEnded:

@@ -91,7 +91,7 @@ func (o *Overlay) runRound(now time.Duration, a *attempt) {
 		o.failAttempt(now, a)
 		return
 	}
-	if o.IsConfined() && a.role == roleWitness { // It needs no ping.
+	if o.IsConfined() && a.role == roleWitness || o.isDeferralRetry(now, a) { // It needs no ping.
 		if a.nextRoundAt = wire.Never; !a.isDialing {
 			o.dialCandidate(now, a)
 		}
@@ -106,6 +106,7 @@ func (o *Overlay) runRound(now time.Duration, a *attempt) {
 	}
 	if a.roundCount++; a.roundCount > roundLimit {
 		if a.nextRoundAt = wire.Never; !a.isDialing {
+			o.recordDeferral(now, a, false)
 			o.failAttempt(now, a)
 		}
 		return
@@ -235,12 +236,15 @@ func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
 		a.isDialExtended, timeout = true, minFirstDialTimeout
 	}
 	var retransmitDuration time.Duration
+	if o.isDeferralRetry(now, a) { // Silence means an overflowing socket more often than loss.
+		roundTrip = max(roundTrip, minDeferralDelay)
+	}
 	if o.IsConfined() && a.role == roleWitness { // A whole cell may be dialing.
 		roundTrip, timeout, retransmitDuration = confinedRoundTrip, confinedDialTimeout, 2*confinedRoundTrip
 	}
 	o.reachability.markContacted(a.address)
 	err := o.config.Endpoint.Dial(now, session.DialRequest{
-		Address: a.address, Purpose: o.getPurpose(a), Token: uint64(a.nonce),
+		Address: a.address, Purpose: o.getPurpose(a), Token: uint64(a.nonce), Priority: o.getDialPriority(now, a.address, a.role),
 		Timeout: timeout, ExpectedRoundTrip: roundTrip, FastRetransmitDuration: fastDuration, RetransmitDuration: retransmitDuration,
 	})
 	if err != nil {
@@ -310,6 +314,7 @@ func (o *Overlay) HandleDialFailed(now time.Duration, request session.DialReques
 	if a := o.findAttempt(request.Token); a != nil && errors.Is(err, link.ErrOwnIdentity) {
 		o.abandonOwnAddress(now, a)
 	} else if a != nil {
+		o.recordDeferral(now, a, errors.Is(err, session.ErrBusy))
 		if o.failAttempt(now, a); a.role == roleChosen && errors.Is(err, session.ErrBusy) {
 			o.recordRefusal(now, a.candidate)
 		}
@@ -357,6 +362,7 @@ func (o *Overlay) completeAttempt(now time.Duration, l *link.Link) {
 	switch {
 	case a.role == roleBootstrap || a.role == rolePinned || a.role == roleWitness:
 		c.isOwn = false
+		o.endDeferral(now, a, l)
 		c.setIdentity(certificate)
 	case c.serial != certificate.Serial || !o.confirmStratum(now, c, l):
 		if a.address == c.address {

@@ -46,14 +46,14 @@ func (o *Overlay) HasPongSince(address netip.AddrPort, since time.Duration) bool
 }
 
 // VisitContact starts to open a link to a configured address that has none. The link stays while Config.IsWitnessing.
-// The result is false if another attempt is in progress.
+// The result is false if another attempt is in progress, or the remote peer has deferred the last one.
 func (o *Overlay) VisitContact(now time.Duration, address netip.AddrPort) bool {
 	isUnused := func(c *candidate) bool { return c.address == address && !c.inUse && !o.isAttempting(address) }
 	if a := o.findWaitingAttempt(address); a != nil { // It would wait until the downlink is idle.
 		o.dialCandidate(now, a)
 	} else if index := slices.IndexFunc(o.pinned, isUnused); index >= 0 {
 		o.startAttempt(now, o.pinned[index], rolePinned)
-	} else if index := slices.IndexFunc(o.discovery.bootstrap, isUnused); index >= 0 {
+	} else if index := slices.IndexFunc(o.discovery.bootstrap, isUnused); index >= 0 && now >= o.getDialTime(now, address, roleWitness) {
 		o.startAttempt(now, o.discovery.bootstrap[index], roleWitness)
 	} else {
 		return false

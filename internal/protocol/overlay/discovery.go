@@ -286,7 +286,7 @@ func (o *Overlay) startContact(now time.Duration, c *candidate) bool {
 		o.queryContact(now, c, state)
 		return true
 	}
-	if o.isAttempting(c.address) {
+	if o.isAttempting(c.address) || !o.isDue(now, o.getDialTime(now, c.address, roleBootstrap)) {
 		return false
 	}
 	if c.failureCount > 0 {

@@ -39,6 +39,9 @@ type Config struct {
 	IsWitnessing func(now time.Duration, l *link.Link) bool
 	// GetBusyTime returns until when the witnesses are busy with starts. A peer with addresses spares them its handshakes. It may be nil.
 	GetBusyTime func() time.Duration
+	// AreWitnessesBusy reports whether one has lately answered that. It and GetDialPhase may be nil together.
+	AreWitnessesBusy func(now time.Duration) bool
+	GetDialPhase     func(now time.Duration) DialPhase
 	// HasEnoughSources reports that new orders would arrive in time without further links.
 	HasEnoughSources func(now time.Duration) bool
 	// IsSubscribed reports whether a link pushes new orders to this peer.
@@ -128,6 +131,7 @@ type Overlay struct {
 	selection    selection
 	admission    admission
 	discovery    discovery
+	deferrals    deferrals
 	quality      quality
 	health       health
 	trials       trials

@@ -178,7 +178,7 @@ func (o *Overlay) selectCandidate(now time.Duration, quotas, counts stratumCount
 		if l := o.config.Endpoint.FindLink(c.serial); l != nil && (o.IsNeighbor(l) || o.isAwaitingAnswer(l) || o.isFeeding(now, l) || o.isKeptAsVisit(now, l)) || o.isAttempting(c.address) {
 			continue
 		}
-		if o.isDue(now, retryAt) {
+		if o.isDue(now, max(retryAt, o.getDialTime(now, c.address, roleChosen))) {
 			best, bestPreference, bestOrder = c, preference, order
 		}
 	}

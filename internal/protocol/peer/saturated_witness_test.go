@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // saturatedNode reads as many datagrams as its budget allows, and drops the others like a full socket.
@@ -67,9 +65,7 @@ func TestSaturatedWitnessesServeAMassRecoveryAtTheirRate(t *testing.T) {
 	const packetRate, maxOverheadFactor = 20, 2
 	_, neededCount := recoverStations(t, 1e6, time.Minute)
 	timeout := maxOverheadFactor * time.Duration(neededCount) * time.Second / packetRate
-	var violation error
 	if elapsed, readCount := recoverStations(t, packetRate, timeout); elapsed >= timeout {
-		violation = fmt.Errorf("the recovery is incomplete after %v and %d datagrams, although it needs only %d", elapsed, readCount, neededCount)
+		t.Errorf("the recovery is incomplete after %v and %d datagrams, although it needs only %d", elapsed, readCount, neededCount)
 	}
-	knownbug.ExpectFailure(t, "B1807", violation)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/starts"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
@@ -82,6 +83,10 @@ func (p *Peer) isChainCurrent(now time.Duration) bool {
 
 func (p *Peer) isCaughtUp(now time.Duration) bool {
 	return p.orderSet.UnwrittenCount() == 0 && p.isChainCurrent(now) && p.reconciler.IsCaughtUp(now)
+}
+
+func (p *Peer) getDialPhase(now time.Duration) overlay.DialPhase {
+	return p.witnesses.GetDialPhase(now, p.checkpoints.IsSeekingOrders(now))
 }
 
 func (p *Peer) isWitnessing(now time.Duration, l *link.Link) bool {

@@ -32,7 +32,7 @@ const (
 var (
 	ErrDialTimeout  = errors.New("no handshake response; check the address, the firewall and that both peers have the same genesis record")
 	ErrRefused      = errors.New("the remote refused this device's certificate; check that it is neither revoked nor issued by a retired enrollment key")
-	ErrBusy         = errors.New("the remote's link is overloaded")
+	ErrBusy         = errors.New("the remote peer is overloaded")
 	ErrSelfDial     = errors.New("the address belongs to this device")
 	ErrTooManyDials = errors.New("too many concurrent dials")
 )
@@ -41,8 +41,9 @@ var (
 type DialRequest struct {
 	Address netip.AddrPort
 	// Purpose is sent to the responder. Token stays local.
-	Purpose byte
-	Token   uint64
+	Purpose  byte
+	Token    uint64
+	Priority Priority
 	// Timeout is 20 s if zero.
 	Timeout time.Duration
 	// ExpectedRoundTrip sets the first retransmission. If zero, it comes from earlier dials or the link class.
@@ -73,6 +74,7 @@ func (t *Table) Dial(now time.Duration, request DialRequest) error {
 		initiator: true, purpose: request.Purpose, token: request.Token,
 		handshake: &handshake{
 			noise: state, message: message, ephemeral: [keySize]byte(message), request: request,
+			cookie:    [cookieSize]byte{byte(request.Priority)},
 			startedAt: now, expiresAt: now + timeout, interval: t.chooseFirstInterval(request, len(message)),
 		},
 	}

@@ -42,7 +42,8 @@ func (t *Table) handleInitiation(now time.Duration, from netip.AddrPort, datagra
 		t.handleKnownIndex(now, existing, &request)
 		return
 	}
-	if t.config.IsBusy != nil && t.config.IsBusy() { // a short reply stops the retransmissions
+	// A short reply stops the retransmissions.
+	if t.config.IsBusy != nil && t.config.IsBusy() || t.isDeferred(now, [cookieSize]byte(request.cookie)) {
 		t.countDrop(now, &t.counters.Throttled)
 		t.sendReply(now, typeBusy, &request, nil)
 		return
@@ -184,6 +185,7 @@ func (t *Table) acceptPending(now time.Duration, s *Session, reportedRoundTrip t
 		reportedRoundTrip = now - h.lastSentAt
 	}
 	s.roundTrip = max(min(reportedRoundTrip, maxRoundTrip), minRoundTrip)
+	t.deferral.recordSession(now)
 	t.admission.recordSuccess(now, h.grant, s.address, s.certificate.Serial)
 	t.freeHandshake(s)
 	s.state = stateEstablished

@@ -112,6 +112,7 @@ type Table struct {
 	dials        []*Session // awaiting a response; at most maxDialCount
 	pendingCount int        // awaiting a confirmation; at most maxPendingCount
 	admission    admission
+	deferral     deferral
 
 	uplinkRate                                           float64 // bytes per second
 	dialBudget, responseBudget, replyBudget, staleBudget wire.Budget

@@ -47,8 +47,10 @@ const (
 
 // The queues of a Server.
 const (
+	// queueWitness precedes all others: no witness serves a registration before the others have checked its own disk.
+	queueWitness = iota
 	// queueContinued holds the further requests of the starts that have had an answer, so that no work is left half done.
-	queueContinued = iota
+	queueContinued
 	queueUrgent
 	queueOrdinary
 	queueStranger
@@ -68,6 +70,8 @@ type Config struct {
 	GetUplink     func() link.Rate
 	// IsWitness reports whether stations name this peer.
 	IsWitness func() bool
+	// IsOwnWitness reports whether the device with a serial number is a witness of this peer. It may be nil.
+	IsOwnWitness func(serial uint32) bool
 	// FindCertificate returns the encoded certificate of the stored token of a serial number, or nil,
 	// and any result of Server.WrapClientKey that an earlier run has saved with it.
 	FindCertificate func(serial uint32) (certificate, wrappedKey []byte)
@@ -167,9 +171,12 @@ type Arrival struct {
 	FollowsDrop bool
 }
 
+// ShowsOverload reports whether the receiver does not keep up with its socket.
+func (a Arrival) ShowsOverload() bool { return a.FollowsDrop || a.Delay >= minBusyDelay }
+
 // SetArrival describes the packet whose event is at now. The zero Arrival must follow that event.
 func (s *Server) SetArrival(now time.Duration, arrival Arrival) {
-	if s.socketDelay = arrival.Delay; arrival.FollowsDrop || arrival.Delay >= minBusyDelay {
+	if s.socketDelay = arrival.Delay; arrival.ShowsOverload() {
 		s.overloadedUntil = now + overloadTime
 	}
 }
@@ -271,6 +278,8 @@ func (s *Server) HandleCertificateRequest(now time.Duration, from netip.AddrPort
 func (s *Server) enqueue(update *job) {
 	update.receivedAt, update.queue = s.now-s.socketDelay, queueOrdinary
 	switch c := update.client; {
+	case (c != nil || update.link != nil) && s.config.IsOwnWitness != nil && s.config.IsOwnWitness(update.Serial):
+		update.queue = queueWitness
 	case update.key.isStranger:
 		update.queue = queueStranger
 	case c != nil && c.answerKey != nil && c.ephemeralKey == update.EphemeralKey, update.Token != nil && update.Token.Token != nil:
@@ -301,7 +310,7 @@ func (s *Server) enqueue(update *job) {
 func (s *Server) estimateDelay(queue, precedingCount int) time.Duration {
 	count := float64(precedingCount)
 	switch queue {
-	case queueContinued:
+	case queueWitness, queueContinued:
 	case queueUrgent:
 		count *= 1 + s.continuedRatio
 	default:
@@ -342,7 +351,7 @@ func (s *Server) HandleTimer(now time.Duration) {
 
 // dequeue requires a job.
 func (s *Server) dequeue() (j *job) {
-	for j == nil {
+	for j = s.takeJob(queueWitness); j == nil; {
 		if s.continuedCount < continuedPerTurn {
 			if j = s.takeJob(queueContinued); j != nil {
 				s.continuedCount++

@@ -339,3 +339,20 @@ func TestBusyWitnessSaysSoBeforeItEscalatesALargeAnswer(t *testing.T) {
 		t.Errorf("first answer %+v, expected an authentic delay", delay)
 	}
 }
+
+func TestOwnWitnessPrecedesEveryQueueUnlessItsRequestIsForged(t *testing.T) {
+	const stationCount, witnessSerial, forgedSerial = 100, 100, 99
+	w := newTestWitness(stationCount)
+	w.config.IsOwnWitness = func(serial uint32) bool { return serial >= forgedSerial }
+	w.askAll()
+	for serial := uint32(1); serial < forgedSerial; serial++ {
+		w.ask(serial, nil, Request{IsUrgent: true})
+	}
+	w.HandleSignal(w.now, getAddress(forgedSerial), new(Key).SealRequest(forgedSerial, w.stored[forgedSerial], w.ephemeralKey, &Request{}))
+	if w.ask(witnessSerial, nil, Request{}); len(w.queues[queueWitness]) != 1 {
+		t.Errorf("queueWitness has %d jobs, expected only the authentic one", len(w.queues[queueWitness]))
+	}
+	if w.run(time.Minute); slices.Index(w.served, witnessSerial) != 0 {
+		t.Errorf("the witness was served at index %d, expected 0", slices.Index(w.served, witnessSerial))
+	}
+}

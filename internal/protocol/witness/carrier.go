@@ -80,10 +80,10 @@ type sentRequest struct {
 	isDatagram bool
 	witness    *record.Certificate
 	// These describe the device when it built Request.Heads. A routine digest has no round.
-	round          int
-	chainHash      record.Hash
-	wasCaughtUp    bool
-	hasCertificate bool
+	round, orderCount int
+	chainHash         record.Hash
+	wasCaughtUp       bool
+	hasCertificate    bool
 	// isQueued means that a datagram with Answer.RetryAfter has arrived, so any further one is a copy.
 	isQueued bool
 	// isLate means that recentSentCount further requests have followed without its answer.
@@ -142,7 +142,7 @@ func (s *Service) sendQuestion(now time.Duration, w *contact) {
 	}
 	if needsDigest {
 		sent.Heads, sent.chainHash = new(s.config.Heads.BuildDigest(now, s.convertScope(now), sent.GetSalt())), s.config.Chain.Chain().HeadHash()
-		if sent.wasCaughtUp = s.config.IsCaughtUp(now); !st.needsHeads {
+		if sent.wasCaughtUp, sent.orderCount = s.config.IsCaughtUp(now), s.config.OrderSet.Count(); !st.needsHeads {
 			sent.round = 0
 		}
 	}
@@ -205,7 +205,7 @@ func (s *Service) takeDatagramTurn(now time.Duration, w *contact) bool {
 		if !s.start.registrar.HasToken() && !s.config.Overlay.IsConfined() {
 			silenceLimit = unregisteredSilenceCount
 		}
-		if e.silenceCount++; e.silenceCount > silenceLimit && !s.areWitnessesBusy(now) {
+		if e.silenceCount++; e.silenceCount > silenceLimit && !s.AreWitnessesBusy(now) {
 			e.silenceCount = 0
 			s.visit(now, w, s.start.maxRetryDelay)
 		}
@@ -279,12 +279,18 @@ func (s *Service) isUnanswered() bool {
 
 // mayBeOverloaded includes a witness whose downlink may be too full for a request to get through.
 func (s *Service) mayBeOverloaded(now time.Duration, w *contact) bool {
-	return s.areWitnessesBusy(now) || w.exchange.silenceCount > 1 && s.isUnanswered()
+	return s.AreWitnessesBusy(now) || w.exchange.silenceCount > 1 && s.isUnanswered()
 }
 
 // GetQuietTime returns until when other packages should spare the witnesses their queries: while a start's datagrams,
-// which ask for a checkpoint too, may be on their way, and while the witnesses are busy.
-func (s *Service) GetQuietTime() time.Duration { return max(s.start.busyUntil, s.start.quietUntil) }
+// which ask for a checkpoint too, may be on their way, and while the witnesses are busy. A confirmed peer resumes before GetBusyTime,
+// since its neighbors cannot serve it a proof until it has asked, and it would take that for an eclipse.
+func (s *Service) GetQuietTime() time.Duration {
+	if s.isConfirmed() {
+		return max(s.start.busyUntil-busyTime/2, s.start.quietUntil)
+	}
+	return max(s.start.busyUntil, s.start.quietUntil)
+}
 
 // GetBusyTime returns until when the witnesses count as busy with starts. A start that none has answered yet presumes that.
 func (s *Service) GetBusyTime() time.Duration {
@@ -294,7 +300,8 @@ func (s *Service) GetBusyTime() time.Duration {
 	return s.start.busyUntil
 }
 
-func (s *Service) areWitnessesBusy(now time.Duration) bool { return now < s.start.busyUntil }
+// AreWitnessesBusy reports whether one has lately answered that it is busy.
+func (s *Service) AreWitnessesBusy(now time.Duration) bool { return now < s.start.busyUntil }
 
 func (e *exchange) findSent(tag starts.Tag) int {
 	return slices.IndexFunc(e.sent, func(sent sentRequest) bool { return sent.GetTag() == tag })

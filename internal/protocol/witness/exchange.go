@@ -43,6 +43,8 @@ type exchange struct {
 	hasVerdict          bool
 	deferrals           backoff
 	wasDeferredCaughtUp bool
+	// verdictOrderCount orders were in the log when that digest was built.
+	verdictOrderCount int
 	// comparedLink carries the comparison of the heads for start.scope, and answer is its progress.
 	comparedLink *link.Link
 	answer       fence.Answer
@@ -140,7 +142,7 @@ func (s *Service) askForTokens(now time.Duration, count int, progressAt time.Dur
 		_, isNeeded := st.registrar.BuildRequest(w.key)
 		return isNeeded && s.mayRegister(now, w)
 	}
-	if s.areWitnessesBusy(now) && len(slices.DeleteFunc(slices.Clone(distinct), func(w *contact) bool { return !isStoring(w) })) >= count {
+	if s.AreWitnessesBusy(now) && len(slices.DeleteFunc(slices.Clone(distinct), func(w *contact) bool { return !isStoring(w) })) >= count {
 		hasQuestion = isStoring
 		s.wakeAt(st.busyUntil)
 	} else if st.maxRetryDelay < maxIdleRetryDelay && !s.config.Overlay.IsConfined() {

@@ -93,7 +93,7 @@ func (s *Service) askForHead(now time.Duration) {
 		switch {
 		case !e.hasHead || s.config.Chain.HasAllOf(e.head) && (!isAwaiting || e.askedAt < startedAt):
 			continue
-		case s.areWitnessesBusy(now):
+		case s.AreWitnessesBusy(now):
 			visitAt = e.statedAt + busyTime
 		case s.config.Chain.HasAllOf(e.head):
 			visitAt = e.statedAt + minEscalationDelay

@@ -24,6 +24,9 @@ const (
 	// A witness reads no datagram that has waited for over maxBacklogDelay in its socket, or maxStartBacklogDelay for those of starts.
 	maxBacklogDelay      = 1500 * time.Millisecond
 	maxStartBacklogDelay = 3 * time.Second
+	// Beyond sheddingDelay it reads only one in sheddingDivisor, which ends the growth of all but the worst backlogs.
+	sheddingDelay   = 750 * time.Millisecond
+	sheddingDivisor = 3
 	// Listing headsPerOperation heads takes about as long as a public-key operation.
 	headsPerOperation    = 100
 	defaultPublicKeyCost = 100 * time.Microsecond
@@ -43,8 +46,8 @@ func (s *Service) newServer(tokens *registration.Table) server {
 	endpoint, chain := s.config.Endpoint, s.config.Chain
 	startServer := starts.NewServer(starts.Config{
 		PublicKeyCost: cmp.Or(s.config.PublicKeyCost, defaultPublicKeyCost), IsWitness: s.IsNamed, FindCertificate: tokens.FindCertificate,
-		Certificate: s.config.Certificate,
-		GetUplink:   func() link.Rate { return endpoint.GetAccessEstimate().Uplink },
+		Certificate: s.config.Certificate, IsOwnWitness: s.hasWitnessWithSerial,
+		GetUplink: func() link.Rate { return endpoint.GetAccessEstimate().Uplink },
 		CheckCertificate: func(certificate *record.Certificate, wasVerified bool) error {
 			if wasVerified {
 				return chain.RecheckCertificate(certificate)
@@ -66,20 +69,28 @@ func (s *Service) newServer(tokens *registration.Table) server {
 	return server{tokens: tokens, refusedAt: wire.Past, starts: startServer}
 }
 
-// SetArrival is starts.Server.SetArrival.
+// SetArrival is starts.Server.SetArrival, and also tells the links and the handshakes of a backlog.
 func (s *Service) SetArrival(now time.Duration, arrival starts.Arrival) {
 	s.server.starts.SetArrival(now, arrival)
+	if s.config.Endpoint.RecordSocketDelay(now, arrival.Delay, arrival.FollowsDrop); arrival.ShowsOverload() {
+		s.config.Endpoint.Sessions().HandleOverload(now)
+	}
 }
 
 // IsStale reports whether a witness should discard datagram unread. Its sender has repeated it by now, and a longer backlog
 // would keep a station from hearing that the witness is busy before its wait ends. A slow link cannot afford the repetition.
 func (s *Service) IsStale(datagram []byte, arrival starts.Arrival) bool {
-	if arrival.Delay <= maxBacklogDelay || !s.IsNamed() || s.isLinkCostly() {
+	if arrival.Delay <= sheddingDelay || len(datagram) == 0 || !s.IsNamed() || s.isLinkCostly() {
 		return false
 	}
-	isStartSignal := func(kind wire.Kind) bool { return session.IsSignal(datagram, byte(kind)) }
-	kinds := []wire.Kind{starts.KindRequest, starts.KindAnswer, starts.KindCertificateRequest, starts.KindEscalation}
-	return arrival.Delay > maxStartBacklogDelay || !slices.ContainsFunc(kinds, isStartSignal)
+	isShed := datagram[len(datagram)-1]%sheddingDivisor != 0 // That byte is of a MAC, which differs for each repetition.
+	switch isSignal := func(kind wire.Kind) bool { return session.IsSignal(datagram, byte(kind)) }; {
+	case isSignal(starts.KindAnswer) || isSignal(starts.KindEscalation): // Every station waits for this witness's own start.
+		return arrival.Delay > maxStartBacklogDelay
+	case isSignal(starts.KindRequest) || isSignal(starts.KindCertificateRequest):
+		return arrival.Delay > maxStartBacklogDelay || isShed
+	}
+	return arrival.Delay > maxBacklogDelay || isShed
 }
 
 // CanServe reports whether the peer may answer a registration or a request for heads.
@@ -142,7 +153,9 @@ func (s *Service) answerStart(
 		}
 		reply(answer)
 	}
-	isOwnWitness := func(w *contact) bool { return w.key == sender.LinkKey }
+	isOwnWitness := func(w *contact) bool {
+		return w.key == sender.LinkKey || IsSameDevice(s.FindWitness(w.Address), sender)
+	}
 	isUnchecked := s.isDiskUnchecked() && !slices.ContainsFunc(s.contacts.list, isOwnWitness)
 	switch {
 	case request.Token == nil:
@@ -167,6 +180,10 @@ func (s *Service) answerStart(
 		operationCount += float64(s.server.tokens.GetCheckCount() - checkCount)
 	}
 	return operationCount
+}
+
+func (s *Service) hasWitnessWithSerial(serial uint32) bool {
+	return slices.ContainsFunc(s.directory, func(w rememberedWitness) bool { return w.certificate.Serial == serial })
 }
 
 // needsConsent reports whether this peer is metered, and neither a witness yet nor among its own bootstrap peers.

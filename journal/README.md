@@ -87,6 +87,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Changes of groups, filters, names and validity](group-changes.md)
 - [The evidence of a start](evidence-of-a-start.md)
 - [Busy witnesses](busy-witnesses.md)
+- [Saturated witnesses](saturated-witnesses.md)
 - [When a floor ends, and which orders raise one](floor-deletion.md)
 - [The last four wrong actions](floors-and-alternating-names.md)
 - [A cgroup for each attempt, and other platform conventions](handler-cgroups.md)

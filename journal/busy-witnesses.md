@@ -45,6 +45,6 @@ Nearly all deadlines are missed there in both versions. The 81 further misses at
 
 ## What remains
 
-- A station that hears no answer within its first wait cannot tell saturation from silence. At 25 ms, 121 of the 140 were on NB-IoT or UHF. The simulator reports no backlog to its witnesses.
-- The witnesses still collapse in a mass recovery (B1807). In `TestSaturatedWitnessesServeAMassRecoveryAtTheirRate`, 40 stations need 1,191 datagrams at one witness. They took 8,938 at 20 a second, and 18,179 at 10.
+- A station that hears no answer within its first wait cannot tell saturation from silence. At 25 ms, 121 of the 140 were on NB-IoT or UHF. The simulator then reported no backlog to its witnesses.
+- The witnesses still collapsed in a mass recovery (B1807, [since fixed](saturated-witnesses.md)). In `TestSaturatedWitnessesServeAMassRecoveryAtTheirRate`, 40 stations need 1,191 datagrams at one witness. They took 8,938 at 20 a second, and 18,179 at 10.
 - A neighbor that was resumed with a station still hides the snapshot (K90). Beginning a start when the newest link fails would not help, since that neighbor's link stays up. Asking every new link for its clock would let any neighbor force starts.

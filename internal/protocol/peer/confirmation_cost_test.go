@@ -2,6 +2,7 @@ package peer
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,7 +54,7 @@ func TestBacklogSlowsPublishersOnlyWhileItDrains(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t, 1)
 	publisher, witnesses, neighbors := f.addPublisher(wiredClass)
-	others := append(witnesses, neighbors...)
+	others := slices.Concat(witnesses, neighbors)
 	setOffline(true, others...)
 	if f.publishUnconfirmed(publisher, maxPublicationCount+200); publisher.IsPublicationBacklogDraining(f.Now()) {
 		t.Fatal("the backlog of a peer that is cut off is draining")

@@ -77,7 +77,9 @@ func (p *Peer) MustDelayPublications(files []*record.File) bool {
 }
 
 // IsPublicationBacklogDraining is witness.Service.IsBacklogDraining. The driver then slows its calls of Publish down.
-func (p *Peer) IsPublicationBacklogDraining(now time.Duration) bool { return p.witnesses.IsBacklogDraining(now) }
+func (p *Peer) IsPublicationBacklogDraining(now time.Duration) bool {
+	return p.witnesses.IsBacklogDraining(now)
+}
 
 func (p *Peer) startPublication(now time.Duration, waiting *publication) {
 	if len(p.publications) >= maxPublicationCount {

@@ -123,6 +123,7 @@ const (
 	ProblemListenFailed    ProblemCode = "listen_failed"
 	// ProblemSystemOrderUnapplied means that a system order is invalid, has waited for 10 minutes, or took effect without the old witnesses.
 	ProblemSystemOrderUnapplied ProblemCode = "system_order_unapplied"
+	ProblemBundleIncomplete     ProblemCode = "bundle_incomplete"
 	ProblemCellFault            ProblemCode = "cell_fault"
 	ProblemNoNeighbors          ProblemCode = "no_neighbors"
 	ProblemNotCurrent           ProblemCode = "not_current"

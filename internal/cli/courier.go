@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -24,6 +23,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/internal/wait"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -177,21 +177,25 @@ func applyBundle(command *cobra.Command, options *stateOptions, paths []string) 
 	if err != nil {
 		return err
 	}
-	var status client.Status
-	if err := bundle.peer.Call(ctx, http.MethodPost, "/v1/courier/chain", bundle.Authority, &status); err != nil {
+	orders := slicesx.Map(courier.SortOrders(bundle.files), (*record.File).Encode)
+	result, err := bundle.peer.ApplyBundle(ctx, client.EncodeBundle(bundle.Authority, courier.ListPossibleTargets(bundle.files, bundle.targets), orders))
+	switch {
+	case client.HasCode(err, client.CodeNotFound):
+		return fmt.Errorf("%s is not applied: the running peer is of an earlier release; restart it with this one", paths[0])
+	case client.HasCode(err, client.CodeRefused):
 		return fmt.Errorf("%s is not applied: %w", paths[0], err)
-	}
-	addedCount, failures, err := bundle.storeOrders(ctx, getFenceTime(&status))
-	if err == nil && len(failures) == 0 {
+	case err == nil && result.FailureCount == 0:
 		err = bundle.completeJoin(ctx)
 	}
-	if err != nil {
-		return fmt.Errorf("%s is applied only in part: %w; apply it again", paths[0], err)
+	status, statusErr := bundle.peer.GetStatus(ctx)
+	if err = cmp.Or(err, statusErr); err != nil {
+		return fmt.Errorf("%s may not be applied: %w; apply it again", paths[0], err)
 	}
 	fmt.Fprintf(command.OutOrStdout(), "%s, packed %s: generation %d, %s, %d of %s new\n", display.Escape(paths[0]), formatAge(bundle.PackedAt.Time, time.Now()),
-		status.Generation, formatCount(status.RevokedDeviceCount, "revoked device"), addedCount, formatCount(len(bundle.files), "order"))
-	if len(failures) > maxListedItemCount {
-		failures = append(failures[:maxListedItemCount], fmt.Errorf("%d more are not stored", len(failures)-maxListedItemCount))
+		status.Generation, formatCount(status.RevokedDeviceCount, "revoked device"), result.AddedCount, formatCount(len(bundle.files), "order"))
+	failures := slicesx.Map(result.Failures[:min(len(result.Failures), maxListedItemCount)], errors.New)
+	if result.FailureCount > len(failures) {
+		failures = append(failures, fmt.Errorf("%d more are not stored", result.FailureCount-len(failures)))
 	}
 	return errors.Join(append(failures, bundle.printResults(command))...)
 }
@@ -225,61 +229,6 @@ func (b *openedBundle) completeJoin(ctx context.Context) error {
 		_, err = b.peer.CloseSnapshot(ctx)
 	}
 	return err
-}
-
-// getFenceTime returns the issue time before which a station runs no command. It is the maximum while the fence awaits its date.
-func getFenceTime(status *client.Status) int64 {
-	switch {
-	case !status.Evidence.FenceTime.IsZero():
-		return status.Evidence.FenceTime.UnixMilli()
-	case status.Recovering || status.Evidence.LatestTime.IsZero():
-		return math.MaxInt64
-	}
-	return 0
-}
-
-// storeOrders takes the result of getFenceTime.
-func (b *openedBundle) storeOrders(ctx context.Context, fenceTime int64) (addedCount int, failures []error, err error) {
-	isRefused := map[string]bool{}
-	for _, phase := range courier.SplitPhases(b.files, b.targets) {
-		phaseCount, phaseFailures, err := b.storePhase(ctx, courier.SortOrders(phase, fenceTime), isRefused)
-		if err != nil {
-			return 0, nil, err
-		}
-		addedCount, failures = addedCount+phaseCount, append(failures, phaseFailures...)
-	}
-	return addedCount, failures, nil
-}
-
-// storePhase stores an order of the station only once those before it of its subject are stored, since they may supersede it.
-// isRefused has the subjects of the station's refused orders.
-func (b *openedBundle) storePhase(ctx context.Context, files []*record.File, isRefused map[string]bool) (addedCount int, failures []error, err error) {
-	for remaining := files; len(remaining) > 0; {
-		var batch []*record.File
-		for isInBatch := map[string]bool{}; len(remaining) > 0; remaining = remaining[1:] {
-			subject, isOwn := remaining[0].Header().Subject, remaining[0].Header().Targets(b.targets)
-			if isOwn && isInBatch[subject] {
-				break
-			} else if isOwn && isRefused[subject] {
-				failures = append(failures, fmt.Errorf("an order for %q is omitted, because the refused one may supersede or precede it", subject))
-				continue
-			}
-			batch, isInBatch[subject] = append(batch, remaining[0]), isInBatch[subject] || isOwn
-		}
-		for index, publish := range bundleOrders(ctx, b.peer, batch, bundleRotations(ctx, b.peer, batch, false)) {
-			switch result, err := publish(); {
-			case client.HasCode(err, client.CodeRefused):
-				header := batch[index].Header()
-				isRefused[header.Subject] = isRefused[header.Subject] || header.Targets(b.targets)
-				failures = append(failures, fmt.Errorf("the order for %q is refused: %w", header.Subject, err))
-			case err != nil:
-				return 0, nil, err
-			case !result.Duplicate:
-				addedCount++
-			}
-		}
-	}
-	return addedCount, failures, nil
 }
 
 // printResults counts the station's orders by what it has done with them so far.

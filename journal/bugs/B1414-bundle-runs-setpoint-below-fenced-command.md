@@ -6,4 +6,4 @@
 
 **Fix.** Commands from before the station's fence never run, so they are stored among the setpoints, by descending rank.
 
-**Test.** `TestBundleRunsNoSetpointBelowAFencedCommand`, `TestSetpointsAndFencedCommandsDescendAndThenOtherCommandsAscend`.
+**Test.** `TestBundleRunsNoSetpointBelowAFencedCommand`, and those of [the transaction](../bundle-transaction.md), which has replaced this fix.

@@ -6,4 +6,4 @@
 
 **Fix.** A bundle is stored in [three phases](B2705-sequence-of-a-bundle-with-a-certificate.md). A pending certificate holds the orders of the groups that it removes, and a join holds older orders until the heads are known. `courier apply` ends that wait once it has stored a whole bundle that covers the new groups, which a bundle now states.
 
-**Test.** `TestCertificateFollowsWhatCountsAfterItAndPrecedesWhatItEnds`, `TestBundleMovesAStationToAnotherGroupWithoutRunningASupersededOrder`.
+**Test.** `TestCarriedCertificateTakesEffectWithTheWholeBundle` ([a transaction](../bundle-transaction.md) has replaced this fix), `TestBundleMovesAStationToAnotherGroupWithoutRunningASupersededOrder`.

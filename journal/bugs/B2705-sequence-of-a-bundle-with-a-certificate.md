@@ -6,4 +6,4 @@
 
 **Fix.** A bundle is stored in three phases: the orders that do not target the station yet, and those that count both before and after and that no gained order outranks; then the system orders; then the rest.
 
-**Test.** `TestCertificateFollowsWhatCountsAfterItAndPrecedesWhatItEnds`.
+**Test.** `TestCarriedCertificateTakesEffectWithTheWholeBundle` ([a transaction](../bundle-transaction.md) has replaced this fix).

@@ -56,17 +56,16 @@ func (b *Bundle) Encode() ([]byte, error) {
 	return content.Bytes(), err
 }
 
-// SortOrders returns files in a sequence in which a station runs none that a later one supersedes, withholds or follows.
-// The setpoints, the tombstones and the commands that were issued before fenceTime, which never run, descend by rank.
-// The other commands follow by ascending rank.
-func SortOrders(files []*record.File, fenceTime int64) []*record.File {
+// SortOrders returns files in a sequence in which each follows those that may supersede or precede it, so that a station can omit
+// it if one of those is refused. The setpoints and the tombstones descend by rank, and then the commands ascend.
+func SortOrders(files []*record.File) []*record.File {
 	ranks := map[*record.File]record.Rank{}
 	for _, file := range files {
 		ranks[file] = getRank(file)
 	}
 	var descending, ascending []*record.File
 	for _, file := range slices.SortedFunc(slices.Values(files), func(a, b *record.File) int { return ranks[b].Compare(ranks[a]) }) {
-		if header := file.Header(); header.OneShot && header.IssuedAt >= fenceTime {
+		if file.Header().OneShot {
 			ascending = append(ascending, file)
 		} else {
 			descending = append(descending, file)

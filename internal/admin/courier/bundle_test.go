@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -28,16 +27,14 @@ func encodeSample(t testing.TB) []byte {
 	return content
 }
 
-func TestSetpointsAndFencedCommandsDescendAndThenOtherCommandsAscend(t *testing.T) {
+func TestSetpointsDescendAndThenCommandsAscend(t *testing.T) {
 	_, files, err := ParseBundle(bytes.NewReader(encodeSample(t)))
-	for fenceTime, expected := range map[int64]string{0: "1234", credentials.Epoch + 1: "1234", credentials.Epoch + 3: "1423"} {
-		subjects := ""
-		for _, file := range SortOrders(files, fenceTime) {
-			subjects += file.Header().Subject
-		}
-		if subjects != expected {
-			t.Errorf("fence at %d: the sequence is %q with error %v, expected %s", fenceTime, subjects, err, expected)
-		}
+	subjects := ""
+	for _, file := range SortOrders(files) {
+		subjects += file.Header().Subject
+	}
+	if subjects != "1234" {
+		t.Errorf("the sequence is %q with error %v, expected 1234", subjects, err)
 	}
 }
 
@@ -86,7 +83,7 @@ func FuzzParseBundle(f *testing.F) {
 	})
 }
 
-func TestCertificateFollowsWhatCountsAfterItAndPrecedesWhatItEnds(t *testing.T) {
+func TestPossibleTargetsIncludeThoseOfACarriedCertificate(t *testing.T) {
 	network := credentials.New(1)
 	template := *network.NewDevice(1, record.LinkClass{UplinkKbit: 1000, DownlinkKbit: 1000, MTU: 1500}).Certificate
 	template.Groups = []string{"former", "kept"}
@@ -94,18 +91,9 @@ func TestCertificateFollowsWhatCountsAfterItAndPrecedesWhatItEnds(t *testing.T) 
 	template.Groups = []string{"gained", "kept"}
 	header := record.Header{Subject: record.CertificateSubject, System: true, IssuedAt: credentials.Epoch, TargetGroups: []string{record.FormatDeviceTarget(template.Name)}}
 	files := []*record.File{network.SignOrder(header, network.Enroll(template).Certificate.Encode()).File}
-	labels := map[*record.File]string{files[0]: "certificate"}
-	for index, label := range []string{"gate kept", "gate gained", "gate former", "pump gained", "pump kept", "pump other"} {
-		subject, group, _ := strings.Cut(label, " ")
-		file := network.SignOrder(record.Header{Subject: subject, IssuedAt: credentials.Epoch + int64(index), TargetGroups: []string{group}}, nil).File
-		files, labels[file] = append(files, file), label
-	}
-	var phases []string
-	for _, phase := range SplitPhases(files, targets) {
-		phases = append(phases, strings.Join(slicesx.Map(phase, func(file *record.File) string { return labels[file] }), ", "))
-	}
-	if expected := []string{"gate gained, pump gained, pump kept, pump other", "certificate", "gate kept, gate former"}; !slices.Equal(phases, expected) {
-		t.Errorf("the phases are %q, expected %q", phases, expected)
+	expected := slices.Sorted(slices.Values(append([]string{"gained"}, targets...)))
+	if possible := ListPossibleTargets(files, targets); !slices.Equal(possible, expected) {
+		t.Errorf("the targets are %q, expected %q", possible, expected)
 	}
 }
 

@@ -65,6 +65,7 @@ var checkOrder = []string{checkConfiguration, checkIdentity, checkDaemon, checkC
 
 var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemDiskWriteFailed:    checkDisk,
+	client.ProblemBundleIncomplete:   checkDisk,
 	client.ProblemDiskCapExceeded:    checkDisk,
 	client.ProblemPinDamaged:         checkDisk,
 	client.ProblemWitnessConflict:    checkCheckpoint,

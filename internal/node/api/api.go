@@ -5,6 +5,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -55,6 +56,8 @@ type Peer interface {
 	PinChain(context.Context, *record.Chain) error
 	// ImportChain returns once the chain, pages and amendments of a courier are on disk.
 	ImportChain(context.Context, *chain.Import) error
+	// ApplyBundle stores the result of client.EncodeBundle as one transaction.
+	ApplyBundle(context.Context, io.Reader) (client.BundleResult, error)
 }
 
 type server struct {
@@ -94,6 +97,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers, sch
 	addPublishing("POST /v1/rotations", s.servePublishRotation, "wait")
 	addPublishing("POST /v1/confirmations", s.serveConfirmations)
 	add("POST /v1/effects", s.serveEffects)
+	addPublishing("POST /v1/courier/bundle", s.serveBundle)
 	addPublishing("POST /v1/courier/chain", s.serveChainImport)
 	add("POST /v1/courier/results", s.serveOwnResults)
 	add("POST /v1/courier/signatures", s.serveCourierSignatures)

@@ -2,7 +2,10 @@ package api
 
 import (
 	"cmp"
+	"errors"
+	"io"
 	"net/http"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
@@ -10,6 +13,38 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
+// maxBundleRequestSize holds the largest bundle, with the targets of its header.
+const maxBundleRequestSize = 257 << 20
+
+func (s *server) serveBundle(writer http.ResponseWriter, request *http.Request) (any, error) {
+	if request.ContentLength < 0 {
+		return nil, client.NewError(client.CodeInvalidRequest, "the request needs a Content-Length")
+	} else if request.ContentLength > maxBundleRequestSize {
+		return nil, newTooLargeError(maxBundleRequestSize)
+	}
+	connection := getConnection(request)
+	connection.requestWaitStart.Store(nil) // The wait for another bundle is not the client's.
+	return s.peer.ApplyBundle(request.Context(), timeoutReader{progressReader{request.Body, connection}, http.NewResponseController(writer)})
+}
+
+// timeoutReader limits each read to largeRecordTimeout, so that a stopped courier does not delay the next.
+type timeoutReader struct {
+	io.Reader
+	controller *http.ResponseController
+}
+
+func (r timeoutReader) Read(buffer []byte) (int, error) {
+	if err := r.controller.SetReadDeadline(time.Now().Add(largeRecordTimeout)); err != nil {
+		return 0, err
+	}
+	count, err := r.Reader.Read(buffer)
+	if err == nil || errors.Is(err, io.EOF) { // After a timeout, the server must not wait for the rest either.
+		err = cmp.Or(r.controller.SetReadDeadline(time.Time{}), err)
+	}
+	return count, err
+}
+
+// serveChainImport serves the courier of an earlier release, which then publishes the orders by itself.
 func (s *server) serveChainImport(writer http.ResponseWriter, request *http.Request) (any, error) {
 	imported, err := parseRecordBody(s, writer, request, func(content []byte) (imported chain.Import, err error) {
 		body, bodyErr := decodeJSON[client.ChainImport](content)

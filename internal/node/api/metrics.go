@@ -15,7 +15,7 @@ import (
 var problemCodes = []client.ProblemCode{
 	client.ProblemDiskCapExceeded, client.ProblemPinDamaged, client.ProblemListenFailed, client.ProblemWitnessConflict,
 	client.ProblemSystemOrderUnapplied,
-	client.ProblemUploadExcessive, client.ProblemDiskWriteFailed, client.ProblemLogDamaged, client.ProblemNoNeighbors, client.ProblemFork,
+	client.ProblemBundleIncomplete, client.ProblemUploadExcessive, client.ProblemDiskWriteFailed, client.ProblemLogDamaged, client.ProblemNoNeighbors, client.ProblemFork,
 	client.ProblemCertificateRefused, client.ProblemUnsealedOrders, client.ProblemPagesMissing,
 	client.ProblemRevocationsOmitted, client.ProblemNotCurrent, client.ProblemOrdersUnavailable, client.ProblemCellFault,
 	client.ProblemConsumerDead, client.ProblemOrderFailed, client.ProblemCommandSkipped,

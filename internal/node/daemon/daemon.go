@@ -91,6 +91,7 @@ type Daemon struct {
 	writer *diskWriter
 	// publisherSlot is a semaphore of capacity 1; see admitPublications.
 	publisherSlot chan struct{}
+	bundle        bundleImport
 
 	// ctx ends when the daemon starts to shut down, or fails with a cause.
 	ctx        context.Context
@@ -159,6 +160,7 @@ func (d *Daemon) start() (err error) {
 		return fmt.Errorf("start the peer in %s: %w", d.options.Directory, err)
 	}
 	d.fileSystem.EndStartup() // The core has read its pages.
+	d.resumeBundle(core)
 	timer, err := newEventTimer()
 	if err != nil {
 		return err
@@ -185,6 +187,7 @@ func (d *Daemon) start() (err error) {
 	d.goroutines.Go(d.runScrubber)
 	d.goroutines.Go(d.runDamageTracker)
 	d.goroutines.Go(d.runStallMonitor)
+	d.goroutines.Go(d.runBundleRetries)
 	d.Call(func(_ time.Duration, core *peer.Peer) { d.watchContacts(core) })
 	return nil
 }

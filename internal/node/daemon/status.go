@@ -43,6 +43,7 @@ func (d *Daemon) GetStatus() client.Status {
 	}
 	consumers := d.consumers.List()
 	describeWitnesses(&status, &core.Witnesses, len(consumers) > 0)
+	d.describeBundle(&status)
 	describeOverdueOrders(&status, core.OverdueOrders)
 	d.describeSystemOrders(&status, core.UnappliedSystemOrders, uptime)
 	status.DeviceFingerprint = certificate.ComputeFingerprint().String()

@@ -73,15 +73,15 @@ func (p *Peer) startCell(now time.Duration) {
 	switch {
 	case config.IsBase():
 		p.cell.base = cell.NewBase(now, config)
-		p.cell.role = p.cell.base
+		p.cell.role, p.timers = p.cell.base, append(p.timers, broadcastTimer{p.cell.base, &p.bundle})
 	case config.IsStation():
 		p.cell.station = cell.NewStation(now, config)
-		p.cell.role = p.cell.station
+		p.cell.role, p.timers = p.cell.station, append(p.timers, p.cell.station)
 		p.chain.SetScheduler(stationScheduler{p.transfer, p.chain})
 	default:
 		return
 	}
-	p.protocols, p.timers = append(p.protocols, p.cell.role), append(p.timers, p.cell.role)
+	p.protocols = append(p.protocols, p.cell.role)
 }
 
 // stationScheduler leaves the latest rotation to the base's broadcast. If that fails, the chain fetches it on the link.

@@ -7,7 +7,13 @@ import (
 )
 
 // GetEvidence returns what the device knows about its time and its disk. It has no side effects.
-func (p *Peer) GetEvidence(now time.Duration) decision.Evidence { return p.witnesses.GetEvidence(now) }
+// A bundle that is being stored holds the orders like the wait of a start.
+func (p *Peer) GetEvidence(now time.Duration) decision.Evidence {
+	evidence := p.witnesses.GetEvidence(now)
+	evidence.IsStartAwaited = evidence.IsStartAwaited || p.bundle.isActive
+	evidence.StartWaitEndedAt = max(evidence.StartWaitEndedAt, p.bundle.endedAt)
+	return evidence
+}
 
 // DateStart returns the date of a discontinuity at the monotonic time at, once the time is known. It has no side effects.
 func (p *Peer) DateStart(at time.Duration) (unixMilliseconds int64, isKnown bool) {
@@ -37,7 +43,7 @@ func (p *Peer) CompareWitnesses(now, since time.Duration) (pendingCount int) {
 func (p *Peer) handleCommandHandedOut(now time.Duration) { p.witnesses.RepeatRegistration(now) }
 
 // canServeHeads reports whether the peer may answer a station's request for heads.
-func (p *Peer) canServeHeads() bool { return p.witnesses.CanServe() }
+func (p *Peer) canServeHeads() bool { return p.witnesses.CanServe() && !p.bundle.isActive }
 
 // IsUsedAsWitness reports whether stations name this peer as their witness, so that it keeps the heads of all targets.
 func (p *Peer) IsUsedAsWitness() bool { return p.witnesses.IsNamed() }

@@ -8,7 +8,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/cell"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
@@ -187,17 +186,12 @@ func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire
 	return err
 }
 
-// isWithheld keeps the messages that offer or carry an order from a certificate that a retirement may exclude.
-// A digest would make the remote peer request those orders, and then back off.
+// isWithheld keeps orders from a certificate that a retirement may exclude, and a part of a bundle from every peer.
 func (p *Peer) isWithheld(l *link.Link, kind wire.Kind) bool {
 	if p.cell.role != nil && p.cell.role.IsWithheld(p.now, l, kind) {
 		return true
 	}
-	switch kind {
-	case transfer.KindOffer, transfer.KindEnvelope, transfer.KindPiece, successor.KindHeader, reconcile.KindDigest:
-		return p.chain.IsPageAwaited(l)
-	}
-	return false
+	return p.bundle.withholdMessage(l, kind) || revealsOrder(kind) && p.chain.IsPageAwaited(l)
 }
 
 // handlePageWaitEnded makes up for the messages that isWithheld has dropped.

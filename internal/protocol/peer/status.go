@@ -91,6 +91,7 @@ func (p *Peer) Status(now time.Duration) Status {
 		Chain: p.chain.Status(), CatchUp: p.reconciler.Status(now), Sessions: p.endpoint.Sessions().Counters(), Counters: p.counters,
 		Surveys: p.surveyor.Counters(), Witnesses: p.witnesses.GetStatus(now), OverdueOrders: p.successors.ListOverdue(now),
 	}
+	status.Witnesses.Evidence.IsStartAwaited = status.Witnesses.Evidence.IsStartAwaited || p.bundle.isActive
 	status.Access, status.NAT, status.CloneReporters = p.endpoint.GetAccessStatus(), p.overlay.GetNATKind(), p.overlay.ListCloneReporters(now)
 	for l := range p.endpoint.Links() {
 		if !p.isNeighbor(l) {

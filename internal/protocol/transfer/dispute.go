@@ -44,7 +44,7 @@ func (b *partialBody) takeHypothesis() [][]byte {
 	return pieces
 }
 
-// listHypotheses suspects each sender alone, and together those without a good record.
+// listHypotheses suspects each sender alone, together those that have sent least, and those without a good record.
 func (b *partialBody) listHypotheses() (hypotheses [][]*neighbor) {
 	var senders []*neighbor
 	for _, piece := range b.unproven {
@@ -52,11 +52,25 @@ func (b *partialBody) listHypotheses() (hypotheses [][]*neighbor) {
 			senders, hypotheses = append(senders, piece.sender), append(hypotheses, []*neighbor{piece.sender})
 		}
 	}
+	hypotheses = append(hypotheses, b.listMinorSenderSets(senders)...)
 	if senders = slices.DeleteFunc(senders, func(n *neighbor) bool { return n.hasSentTruePieces }); len(senders) > 1 {
 		hypotheses = append(hypotheses, senders)
 	}
 	// Leaving out every piece saves nothing, and there may be no other source.
 	return slices.DeleteFunc(hypotheses, func(senders []*neighbor) bool { return b.countPiecesFrom(senders) == b.heldCount })
+}
+
+// listMinorSenderSets returns the two senders with the fewest pieces, the three, and so on, while they have sent at most
+// half. A few pieces of two forgers would otherwise cost the whole body again, in fragments if the MTU is small.
+func (b *partialBody) listMinorSenderSets(senders []*neighbor) (sets [][]*neighbor) {
+	senders = slices.Clone(senders)
+	slices.SortStableFunc(senders, func(x, y *neighbor) int {
+		return b.countPiecesFrom([]*neighbor{x}) - b.countPiecesFrom([]*neighbor{y})
+	})
+	for count := 2; count <= len(senders) && 2*b.countPiecesFrom(senders[:count]) <= b.heldCount; count++ {
+		sets = append(sets, senders[:count])
+	}
+	return sets
 }
 
 // disputeBody follows a mismatch of the payload's hash. With a few more pieces, the erasure code can leave out

@@ -62,3 +62,31 @@ func TestDisputedEnvelopeIsRequestedAtOnceAfterItsRelease(t *testing.T) {
 		t.Errorf("isDisputed is %t and the last request has form %d, expected true and FormWholeEnvelope", it.isDisputed, last.Form)
 	}
 }
+
+// Regression: leaving out one sender at a time failed, and the whole body was fetched again with proofs.
+func TestTwoForgersOfFewPiecesSpoilOnlyTheirOwnShares(t *testing.T) {
+	f, order := newFixture(t, uhfClass, slices.Repeat([]record.LinkClass{wiredClass}, 5)...), newOrder(0, 16384)
+	for index := range f.links {
+		f.receivePush(index, order, 0)
+	}
+	f.waitForRequests(1)
+	it := f.missing.byPrefix[order.ID.Prefix()]
+	shards, err := EncodeCompactShards(order.Payload)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const forgerCount, falseCount = 2, 4
+	for index := range it.body.dataCount + falseCount {
+		sourceIndex := forgerCount + index%3
+		if index < falseCount {
+			sourceIndex, shards[index] = index%forgerCount, make([]byte, len(shards[index]))
+		}
+		n := f.byLink.Get(f.links[sourceIndex])
+		it.findHolder(n).pieceCredit++
+		n.explainedPieceCount++
+		f.receiveMessage(sourceIndex, Piece{Prefix: it.prefix, Index: index, Data: shards[index]}.BuildMessage())
+	}
+	if isHeld := f.isHeld(it.prefix); !isHeld || !slices.Equal(f.accused, f.links[:forgerCount]) {
+		t.Errorf("isHeld is %t and %d links were reported, expected true and the first %d", isHeld, len(f.accused), forgerCount)
+	}
+}

@@ -60,7 +60,7 @@ func (t *Transfer) estimatePendingCount(requests []*request) (packetCount, byteC
 func (p *pass) forecastCreditBytes() int {
 	enqueuedUntil, availableAt := p.config.Endpoint.GetDownlinkProgress()
 	downlink, arrivesAt := p.getAccess().Downlink, p.now+p.ranking.getResponseTime()
-	byteCount := float64((downlink - p.getAvailableRate()).ComputeBytesIn(arrivesAt - enqueuedUntil))
+	byteCount := float64(p.computeBackgroundReserve(arrivesAt - enqueuedUntil))
 	for _, n := range p.neighbors {
 		_, pendingBytes := p.estimatePendingCount(n.requests)
 		byteCount += pendingBytes
@@ -72,6 +72,16 @@ func (p *pass) forecastCreditBytes() int {
 	target := scaleDuration(spread, minQueueSpreads*float64(p.queueLimit)/float64(p.getQueueTarget())) +
 		scaleDuration(max(spread, p.getQueueTarget()), urgency)
 	return downlink.ComputeBytesIn(arrivesAt+target-availableAt) - int(byteCount)
+}
+
+// computeBackgroundReserve returns the bytes that are kept free for the pushes and offers of the given duration.
+// They come at random, and the downlink idles whenever none does, so a live body may take the room of the first envelope.
+func (p *pass) computeBackgroundReserve(duration time.Duration) int {
+	byteCount := (p.getAccess().Downlink - p.getAvailableRate()).ComputeBytesIn(duration)
+	if p.isOther || p.headers.missingBytes > 0 || len(p.missing.getQueue(stageLiveBody, false)) == 0 {
+		return byteCount
+	}
+	return max(byteCount-typicalEnvelopeSize, 0)
 }
 
 // usesForecast reports whether a slow downlink is receiving a burst. Otherwise its queue delays no envelope, and the plain

@@ -114,3 +114,24 @@ landed beside them, none of 33 fresh seeds had a miss.
 
 A single pusher during a backlog of bodies saved 2% of the bytes, and made bodies 3% later. A longer grace period, and a lower priority
 for successor headers, changed nothing.
+
+## The misses at full size
+
+Reduced fleets with the same seeds show these causes. The link's rate forces none of them. The shares are of the downlink, from the publication until the deadline.
+
+| Scenario, seed | Misses | Pieces; first envelopes | Duplicates; offers | Idle | Cause |
+|---|---|---|---|---|---|
+| `insiders`, 32 | 23 on NB-IoT | 54; 14 | 11; 8 | 4 | 20 are one command of 16 KiB at the end of a backlog, which a liar then holds for 10 s. 15 of them had their body in time |
+| `slow-burst`, 2 | 8 on NB-IoT | 48; 9 | 15; 4 | 16 | A backlog that follows the second power cut of the hubs |
+| `basin-plan`, 22 | 1 on UHF | 57; 11 | 5; 15 | 0 | 16 KiB take 15.8 s of the 32 that they have, and the offers and envelopes of the plan take too much of the rest |
+
+`slow-burst` missed nothing on seed 31 with 60 peers on each slow link, nor `fading-links` on seed 1 with 27 faded routers, whose last body took 19 s. Those two remain untraced.
+
+Two attempts failed, on 16 seeds of 24 NB-IoT peers beside lying hubs, with a fifth of the orders as commands. They have 69 misses.
+
+- **A command that awaits a lower order ranks 10 s earlier,** and so do the named orders: 69 misses. In `insiders` it moved them from the command to the other bodies of its backlog.
+- **One pusher while bodies are urgent:** 53 and 54 misses, by the threshold, which is within the spread. The p99 of small orders rose from 12.5 s to 14.0 and 13.2.
+
+**Two forgers on UHF.** Compact shards have no proofs, and a disputed body left out one sender at a time. So a few shards from two forgers cost the whole body again, in fragments: one peer at 16 kbit/s lacked it after 156 s instead of 55.
+It now also leaves out the two, three and more senders with the fewest pieces, up to half of the pieces (`TestTwoForgersOfFewPiecesSpoilOnlyTheirOwnShares`). That costs one more decoding for each sender, after a dispute only.
+With 12 forgers beside 28 honest relays, it and the [smaller reserve](queue-forecast.md#one-large-order-in-a-burst) took the misses of 8 seeds from 12 to 7, which is within the spread. Two forgers with large shares still cost the whole body.

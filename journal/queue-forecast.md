@@ -96,3 +96,37 @@ Fetching superseded bodies last was not built: they have the same deadline. Nor 
 On NB-IoT, one trade remains. Loss is upstream of the modem, and a request takes 3.5 s, so only a queue keeps the link busy; with bursts of loss it needs 3 s. A lost push crosses that queue twice.
 A deadline at half the rate needs 57% of the link for first copies. Duplicate envelopes take 11%, surplus pieces 8% and control packets 10%, and a peer whose sources die loses 10 s more.
 The tail of 12 s is available to an operator who accepts late bodies, which the promise does not.
+
+## One large order in a burst
+
+**The regression.** A fleet of 12 wired peers, 16 routers, 10 hostile hubs and 82 slow stations gets 50 small orders at 25 a minute, and one of 64 KiB after 10 s. A run takes 6 s.
+On UHF, that body took 14 to 18% longer than at 4abc533. Of seven builds in between, on two similar fleets, all before the forecast (b6acf422) have the old time, and all from it on the new one.
+The same bytes arrived, but the downlink idled for 15% of the time. The forecast kept the recent mean of the pushes and offers free, and they come at random.
+
+A difference of a quarter, as reported for another fleet, occurred only in single runs with forgers and leeches. Without those, NB-IoT at 25 kbit/s had no regression. At 60 kbit/s it has one of 8%, which remains.
+
+**Decision.** While no envelope is missing, an own live body may take the room of one envelope of that reserve. On six fresh seeds, on UHF:
+
+| Small orders a minute | Build | 64 KiB: median / p99 | Small: median / p99 / last |
+|---|---|---|---|
+| 25 | 4abc533 | 104.7 / 114.2 | 2.05 / 8.9 / 12.9 |
+| | before | 119.4 / 128.4 | 1.50 / 7.8 / 11.1 |
+| | after | 109.1 / 119.1 | 1.76 / 7.9 / 11.6 |
+| 50 | 4abc533 | 123.6 / 133.2 | 2.38 / 11.2 / 14.5 |
+| | before | 133.0 / 140.3 | 1.84 / 9.4 / 13.1 |
+| | after | 127.4 / 134.9 | 2.18 / 9.6 / 13.6 |
+
+So two thirds are won back. **The cost** is 0.3 s in the median small order on UHF while a body is missing. Their tail is unchanged within the spread.
+
+| Attempt, on seeds 1 to 8 or 1 to 6 | 64 KiB: p99 | Small: median / p99 | Elsewhere |
+|---|---|---|---|
+| none | 123.4 | 1.52 / 7.8 | |
+| kept | 115.0 | 1.72 / 7.9 | |
+| no reserve at all | 108.7 | 1.79 / 8.3 | |
+| no reserve while no envelope is missing | 112.3 | 1.79 / 7.8 | In S and I, the p99 of small orders on NB-IoT rose by 1.6 and 2.2 |
+| a reserve only above 35% of background traffic | 113.9 | 1.75 / 8.0 | |
+| a target that is 0.5 s longer | 110.7 | 1.82 / 8.4 | |
+| a pending probability for each piece instead of each request; a higher pacing gain | 125.4; 126.5, against 125.4 | 1.54 / 8.1; 1.54 / 7.8 | |
+
+All lie near one line, 0.1 s of the median for 3 to 4% of the body's time. Losses thin the responses before the modem, so only a queue keeps it busy, and every push waits in that queue.
+Only fewer bytes move that line: offers take 10% of this downlink.

@@ -19,3 +19,4 @@ Under forced CPU pressure, 6 of 51 runs fail; 4abc533 failed 1 of 33 under a lig
 
 The shard cache lives exactly as long as the longest retry delay, so each retry can encode the body again and expire again. With a forced delay of 10 s and 400 ms of encoding,
 both versions failed 5 of 5 runs, and with 5 s none. A cache of 15 s (1a970481) cut that to 1 of 5. It is not on main: it is a partial fix, and the simulator has not run with it.
+The expiry itself was [fixed later](bugs/B1043-responses-expire-at-a-starved-source.md).

@@ -67,3 +67,20 @@ Failed attempt: the fixes reduce the late orders, and three further changes did 
 | Three of the fixes, with and without a pause of the publisher's catch-up | 10 and 7 of 36 |
 
 In the late cases that were traced, the relay with the turn had died. A round trip takes 3 to 5 s then, so the publisher sends it pieces for about 10 s before it can know.
+
+## A second attempt
+
+At 6362f89f with the fix for [starved sources](../starved-source.md), 5 of 18 orders took over 30 s on real processes, the latest 46 s. The link does not force that: nine pieces and the envelope
+are 5.1 kB on the wire, or 5.3 s at 9.6 kbit/s and 20% loss. In a simulated trace, the publisher's downlink had a queue of 4 s from its own catch-up, its requests and acknowledgements went
+ahead of its pieces, and both relays that had a turn were dead for 10 s or more before their resets came through that queue.
+
+The figures are simulated, with undeclared links, on 24 seeds: the mean of the latest order in seconds, and the misses at the two witnesses. Nothing was kept.
+
+| Attempt | Relays restart | No relay restarts | Why it was dropped |
+|---|---|---|---|
+| None | 38.5; 152 | 26.1; 6 | |
+| The publisher fetches only live envelopes until a relay has the body | 37.4; 124 | 25.2; 2 | Within the spread |
+| It fetches nothing | 34.4; 86 | 22.9; 0 | Its own small orders would wait for up to 30 s |
+| A witness takes over the turn | 33.9; 50 | 32.6; 52 | It discards the upload so far, and gains only because the script spares the witnesses |
+| No presumed request to a slow peer if another claims the body; none at all | 38.9; 150 and 38.6; 142 | 27.2; 12 and 24.5; 4 | Within the spread |
+| No copies of such requests | 38.8; 138 | 26.4; 10 | Within the spread |

@@ -26,7 +26,7 @@ Now the time for which a flush is more than 30 ms late does not count against an
 It is charged as usual, so the mean rate holds. The time of a disk read does not count against a response either ([B1043](bugs/B1043-responses-expire-at-a-starved-source.md)).
 
 **Real processes,** on loopback and a host with a load of 35 to 60: `compare-burst` cut to 14 or 19 peers and 16 orders, with SIGSTOP and SIGCONT at random intervals for 24 s.
-The figures are the seconds until the last 4G peer had the worst order. It takes 0.7 without pauses.
+The figures are the seconds until the last 4G peer had the worst order. It takes 0.7 without pauses. Each figure is one run.
 
 | Paused | Stopped / running, ms | Before | After |
 |---|---|---|---|
@@ -43,5 +43,5 @@ After 29 s in which it ran every 1 or 3 s, its backlog is gone in 0.7 and 1.4 s,
 **What remains** is capacity. A slice sends at most 50 ms of the uplink, so a peer that runs every 0.33 s has a sixth of its rate. In the third row, the publisher has 1% of a core and needs 3 s to store a publication.
 A lead of 25 ms left the fifth row at 20.5 s. One above 50 ms was not tried, since it could overflow a modem's queue.
 
-**Wrong guess:** that the clients' retry delays keep a source behind. Any piece resets them, and single long pauses were made up for at once even before.
+**Wrong guess:** that the clients' retry delays keep a source behind. Any piece resets them, and pauses of 2 s were made up for at once even before.
 The run of 27.9 s on a disturbed host left no trace, so only its symptom has been reproduced.

@@ -25,6 +25,8 @@ type namedOrder struct {
 	earliestAt, latestAt time.Duration
 	// isOverdue means that the neighbors have had their time for the header.
 	isOverdue bool
+	// hasNotice means that latestAt is an estimate. That of a checkpoint is only a bound.
+	hasNotice bool
 	mark      transfer.Mark
 }
 
@@ -45,6 +47,28 @@ func (s *Service) IsNamed(prefix uint64) bool {
 	return slices.ContainsFunc(s.streams, func(w *stream) bool { return w.findNamedOrder(prefix) != nil })
 }
 
+// HasLiveWitness reports whether a witness has lately issued a checkpoint.
+func (s *Service) HasLiveWitness(now time.Duration) bool {
+	return now < s.findNewestIssueTime(now)+MaxCurrentAge
+}
+
+// IsNamedByOther is IsNamed without the witness at l.
+func (s *Service) IsNamedByOther(prefix uint64, l *link.Link) bool {
+	return slices.ContainsFunc(s.streams, func(w *stream) bool { return w.Link != l && w.findNamedOrder(prefix) != nil })
+}
+
+// GetNamedTime returns the latest time at which a witness claims to have received the missing order with the given
+// ID prefix, or wire.Past without a notice of it.
+func (s *Service) GetNamedTime(prefix uint64) time.Duration {
+	latestAt := wire.Past
+	for _, w := range s.streams {
+		if order := w.findNamedOrder(prefix); order != nil && order.hasNotice {
+			latestAt = max(latestAt, order.latestAt)
+		}
+	}
+	return latestAt
+}
+
 // GetNamedUntil returns the time up to which a standby link should have named all orders, or wire.Past if none works.
 func (s *Service) GetNamedUntil() time.Duration {
 	heardAt := wire.Past
@@ -62,7 +86,7 @@ func (s *Service) GetNamedUntil() time.Duration {
 func (s *Service) addNamedOrder(now time.Duration, w *stream, order namedOrder) {
 	if known := w.findNamedOrder(order.prefix); known != nil {
 		known.earliestAt, known.latestAt = max(known.earliestAt, order.earliestAt), min(known.latestAt, order.latestAt)
-		known.mark = max(known.mark, order.mark)
+		known.mark, known.hasNotice = max(known.mark, order.mark), known.hasNotice || order.hasNotice
 		s.wakeAt(now)
 	} else if !s.isSettled(order.prefix) {
 		w.named = append(w.named[max(0, len(w.named)+1-maxNamedCount):], order)
@@ -95,7 +119,7 @@ func (s *Service) applyNotice(now time.Duration, w *stream, offer transfer.Offer
 	w.standby.attemptCount = 0
 	s.config.Transfer.HandleHolder(w.standby.link, offer.Prefix)
 	s.addNamedOrder(now, w, namedOrder{
-		prefix: offer.Prefix, earliestAt: arrivedAt, latestAt: arrivedAt, mark: offer.Mark.Resolve(w.standby.link),
+		prefix: offer.Prefix, earliestAt: arrivedAt, latestAt: arrivedAt, mark: offer.Mark.Resolve(w.standby.link), hasNotice: true,
 	})
 }
 

@@ -31,6 +31,8 @@ const (
 	probePacketCount = 2
 	// maxProbeSize limits the data in those packets, which may be what overloads a faded link.
 	maxProbeSize = 256
+	// maxSilentProbeSize replaces it for a slow peer that has stopped answering. It leaves room for a lone offer.
+	maxSilentProbeSize = 32
 	// minTimestampedSize spares short packets a timestamp: they do not fill a queue.
 	minTimestampedSize = 200
 	// idleDeadTimeoutCount replaces deadTimeoutCount for a metered peer behind NAT. One lost keep-alive
@@ -160,6 +162,15 @@ func (l *Link) isProbingOnly(priority Priority) bool {
 	return l.lastHeardAt <= s.lastTimeoutAt || !l.endpoint.isSlow() && s.expectedAt <= s.lastTimeoutAt
 }
 
+// getProbeSize returns the limit of the data in a probe. A silent peer may have restarted, and then receives and discards
+// the probes of all its former neighbors while it opens new links.
+func (l *Link) getProbeSize(priority Priority) int {
+	if priority != PriorityControl && l.claims.remote.IsSlow() && !l.isOnSharedChannel && l.CountSilentTimeouts() > 0 {
+		return maxSilentProbeSize
+	}
+	return maxProbeSize
+}
+
 // hasPacketReady reports whether the link would send a packet if the scheduler chose it at the given priority.
 func (l *Link) hasPacketReady(now time.Duration, priority Priority) bool {
 	if priority == PriorityControl && !l.closed {
@@ -193,7 +204,7 @@ func (l *Link) fillPacket(now time.Duration, plaintext []byte, lastPriority Prio
 				l.splitFrame(queue)
 				continue
 			}
-			if len(extended) > l.maxPlaintextSize || len(extended) > maxProbeSize && l.isProbingOnly(priority) {
+			if len(extended) > l.maxPlaintextSize || l.isProbingOnly(priority) && len(extended) > l.getProbeSize(priority) {
 				break
 			}
 			plaintext, frames = extended, append(frames, queue.pop())

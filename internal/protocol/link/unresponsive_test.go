@@ -56,3 +56,27 @@ func TestControlResponsePassesAnUnresponsiveLink(t *testing.T) {
 		t.Errorf("%d messages arrived within the one-way delay, expected 1", len(receiver.messages))
 	}
 }
+
+// Regression: former neighbors took a third of a restarted station's downlink with offers for sessions that it had lost.
+func TestProbesToASilentSlowPeerCarryLittleData(t *testing.T) {
+	const messageCount, maxPacketSize = 30, 100
+	network := virtualnet.New(1, 0)
+	sender, receiver := newTestNode(network, 1, cellular), newTestNode(network, 2, radio)
+	l := connect(t, network, sender, receiver)
+	network.Run(2 * time.Minute)
+	receiver.host.Offline = true
+	for range messageCount {
+		l.Send(Message{Kind: testKind, Priority: PriorityOrder, Body: make([]byte, 9)})
+	}
+	for l.IsResponsive() {
+		network.Run(10 * time.Millisecond)
+	}
+	sender.maxSentSize = 0
+	if network.Run(20 * time.Second); sender.maxSentSize == 0 || sender.maxSentSize > maxPacketSize {
+		t.Errorf("the largest probe has %d bytes, expected 1 to %d", sender.maxSentSize, maxPacketSize)
+	}
+	receiver.host.Offline = false
+	if network.Run(20 * time.Second); len(receiver.messages) != messageCount {
+		t.Errorf("%d messages arrived after the outage, expected %d", len(receiver.messages), messageCount)
+	}
+}

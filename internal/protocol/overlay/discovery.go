@@ -49,6 +49,8 @@ type discovery struct {
 	missingAnswerCount int
 	hasJoined          bool // the address book holds the sample of a bootstrap peer
 	hasSampleFailed    bool // see recordSampleOutcome
+	// isRestartRound says that the current round is the one with which a slow peer opens its standby links.
+	isRestartRound bool
 	// answeredAt is the time of the last answer of a bootstrap peer, or 0.
 	answeredAt time.Duration
 
@@ -73,6 +75,7 @@ type contact struct {
 	// registeredAs is the stratum in which the bootstrap peer lists this peer, or stratumCount.
 	registeredAs            stratum
 	needsLeaves, isAnswered bool
+	omitsSample             bool
 }
 
 func (o *Overlay) startDiscovery(now time.Duration) {
@@ -85,6 +88,7 @@ func (o *Overlay) startDiscovery(now time.Duration) {
 	}
 	if d.hasJoined && o.access.IsSlow() { // Its former neighbors may be dead, and these visits become its standby links.
 		o.startRound(joinAnswerCount)
+		d.isRestartRound = true
 	}
 	d.refreshAt = now + o.addJitter(o.pace.refresh)
 	o.restartPollTimer(now)
@@ -103,7 +107,7 @@ func (o *Overlay) getJoinAnswerCount() int {
 func (o *Overlay) startRound(answerCount int) {
 	d := &o.discovery
 	if d.missingAnswerCount == 0 {
-		d.missingAnswerCount = answerCount
+		d.missingAnswerCount, d.isRestartRound = answerCount, false
 		d.contacts = slices.DeleteFunc(d.contacts, func(c *contact) bool { return c.isAnswered })
 		o.config.Random.Shuffle(len(d.bootstrap), func(i, j int) { d.bootstrap[i], d.bootstrap[j] = d.bootstrap[j], d.bootstrap[i] })
 	}
@@ -320,7 +324,10 @@ func (o *Overlay) startVisit(now time.Duration, state *linkState) {
 
 func (o *Overlay) queryContact(now time.Duration, c *candidate, state *linkState) {
 	c.setIdentity(state.link.Certificate())
-	queried := &contact{candidate: c, state: state, queriedAt: now, registeredAs: o.sendQuery(state, queryRegistry|querySample)}
+	// Three samples take seconds of a slow downlink. If links are still missing later, needsBetterSample causes another round.
+	omitsSample := o.discovery.isRestartRound && !o.IsIsolated() && o.config.Endpoint.IsDownlinkBusy()
+	queried := &contact{candidate: c, state: state, queriedAt: now, omitsSample: omitsSample}
+	queried.registeredAs = o.sendQuery(state, queryRegistry|encodeBool(!omitsSample)*querySample)
 	o.discovery.contacts = append(o.discovery.contacts, queried)
 	o.wakeAt(now + o.getVisitTimeout())
 }

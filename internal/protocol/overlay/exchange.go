@@ -128,6 +128,11 @@ func (o *Overlay) handleAnswer(now time.Duration, state *linkState, body []byte)
 	l, source := state.link, state.link.Certificate().Serial
 	o.noteObservation(l, reply.observed)
 	index := slices.IndexFunc(o.discovery.contacts, func(c *contact) bool { return c.state == state && !c.isAnswered })
+	if index >= 0 && o.discovery.contacts[index].omitsSample {
+		o.countAnswer(now, o.discovery.contacts[index], 0)
+		o.wakeAt(now)
+		return nil
+	}
 	isTrusted := index >= 0 && o.completeContact(now, o.discovery.contacts[index], &reply)
 	if state.candidate != nil && !state.role.isNeighbor() {
 		state.candidate.failureCount = 0
@@ -177,16 +182,21 @@ func countStratum(descriptors []descriptor, s stratum) (count int) {
 	return count
 }
 
+// countAnswer ends the part of c in the current round.
+func (o *Overlay) countAnswer(now time.Duration, c *contact, requeryDelay time.Duration) {
+	c.isAnswered, c.candidate.failureCount = true, 0
+	o.discovery.missingAnswerCount = max(0, o.discovery.missingAnswerCount-1)
+	o.scheduleRequery(now, requeryDelay)
+}
+
 // completeContact records the answer of a bootstrap peer, and reports whether its sample represents the fleet.
 func (o *Overlay) completeContact(now time.Duration, c *contact, reply *answer) (isTrusted bool) {
 	d := &o.discovery
-	c.isAnswered, c.candidate.failureCount = true, 0
 	c.needsLeaves, d.answeredAt = reply.needsLeaves, now
 	if !d.hasJoined {
-		d.requeryAt, d.requeryDelay = wire.Never, 0
+		d.hasJoined, d.requeryAt, d.requeryDelay = true, wire.Never, 0
 	}
-	d.hasJoined, d.missingAnswerCount = true, max(0, d.missingAnswerCount-1)
-	o.scheduleRequery(now, reply.requeryDelay)
+	o.countAnswer(now, c, reply.requeryDelay)
 	d.population = max(d.population, reply.population)
 	// A registry that has shrunk was lost with its disk, and attackers are the first to register again.
 	isTrusted = reply.population >= int(c.candidate.population/2)

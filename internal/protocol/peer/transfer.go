@@ -86,6 +86,18 @@ func (p *transferObserver) MayHold(key orderset.Key) bool { return p.checkpoints
 func (p *transferObserver) IsNamed(prefix uint64) bool    { return p.checkpoints.IsNamed(prefix) }
 func (p *transferObserver) GetNamedUntil() time.Duration  { return p.checkpoints.GetNamedUntil() }
 
+func (p *transferObserver) IsAnyAlive(now time.Duration) bool {
+	return p.checkpoints.HasLiveWitness(now)
+}
+
+func (p *transferObserver) IsNamedByOther(prefix uint64, l *link.Link) bool {
+	return p.checkpoints.IsNamedByOther(prefix, l)
+}
+
+func (p *transferObserver) GetNamedTime(prefix uint64) time.Duration {
+	return p.checkpoints.GetNamedTime(prefix)
+}
+
 func (p *transferObserver) HandleOrderOffered(now time.Duration, l *link.Link, isFirst bool) {
 	p.overlay.HandleOrderOffered(now, l, isFirst)
 }

@@ -152,7 +152,8 @@ func (r *Reconciler) advanceComparisons(now time.Duration) {
 // has once been confirmed is mostly that backlog, and the answer would only delay it. Own bodies precede
 // the listing of any partner, which would name mostly other orders.
 func (r *Reconciler) yieldsToLiveOrders(now time.Duration, p *partner) bool {
-	hasBacklog := p.isConfirmed && r.transfer.HasLiveBacklog(now) || r.transfer.HasOwnBodyBacklog()
+	hasBacklog := r.transfer.HasLiveBacklog(now) && (p.isConfirmed || r.transfer.MayPostponeNewPartners(now)) ||
+		r.transfer.HasOwnBodyBacklog()
 	return hasBacklog && now < max(r.queriedAt, p.comparison.startedAt)+maxYieldTime
 }
 

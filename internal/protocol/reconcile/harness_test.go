@@ -204,10 +204,13 @@ func (n *node) HandlePacket(now time.Duration, from netip.AddrPort, datagram []b
 // noWitnesses is a transfer.Witnesses without a standby link.
 type noWitnesses struct{}
 
-func (noWitnesses) IsWorkingStandby(*link.Link) bool { return false }
-func (noWitnesses) MayHold(orderset.Key) bool        { return false }
-func (noWitnesses) IsNamed(uint64) bool              { return false }
-func (noWitnesses) GetNamedUntil() time.Duration     { return wire.Past }
+func (noWitnesses) IsWorkingStandby(*link.Link) bool       { return false }
+func (noWitnesses) MayHold(orderset.Key) bool              { return false }
+func (noWitnesses) IsAnyAlive(time.Duration) bool          { return false }
+func (noWitnesses) IsNamedByOther(uint64, *link.Link) bool { return false }
+func (noWitnesses) GetNamedTime(uint64) time.Duration      { return wire.Past }
+func (noWitnesses) IsNamed(uint64) bool                    { return false }
+func (noWitnesses) GetNamedUntil() time.Duration           { return wire.Past }
 
 func (n *node) HandleTimer(now time.Duration) {
 	n.endpoint.HandleTimer(now)

@@ -9,6 +9,16 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
+// A deferral suspends the requests for at most deferralAttemptCount attempts, since several neighbors can invent a successor.
+const deferralAttemptCount = 3
+
+// deferral is a complete copy of an envelope that waits for the headers of successors.
+type deferral struct {
+	sender     *neighbor
+	successors []uint64
+	expiresAt  time.Duration
+}
+
 // HandleDeferred records that a message of l with order data has arrived, and waits for the headers of successors.
 // Those become as urgent as that order.
 func (t *Transfer) HandleDeferred(now time.Duration, l *link.Link, kind wire.Kind, body []byte, successors []uint64) {
@@ -45,6 +55,7 @@ func (t *Transfer) HandleDeferred(now time.Duration, l *link.Link, kind wire.Kin
 		_ = t.handleEnvelopePart(now, n, body)
 	case isEnvelope:
 		t.verifyEarly(now, it, n, part)
+		t.recordDeferral(now, it, n, successors)
 		t.awaitRelease(now, it, n, part, isCorroborated)
 	case kind != KindPiece || it.body == nil || !it.isRequestedFrom(n):
 	case it.body.heldCount+1 >= it.body.dataCount:
@@ -73,6 +84,37 @@ func (t *Transfer) awaitRelease(now time.Duration, it *item, n *neighbor, part E
 		t.wakeAt(now)
 		t.pauseItem(now, it, isCorroborated)
 	}
+}
+
+// recordDeferral keeps an earlier deferral that is from n or still suspends the requests, so that no neighbor can prolong it.
+func (t *Transfer) recordDeferral(now time.Duration, it *item, n *neighbor, successors []uint64) {
+	h := it.findHolder(n)
+	isExpected := h != nil && (h.wasRequested || n.mayPush(now))
+	isKept := it.deferral != nil && it.deferral.sender == n || t.awaitsRealSuccessors(now, it)
+	if t.getAccess().IsSlow() && isExpected && !isKept {
+		it.deferral = &deferral{n, slices.Clone(successors), now + deferralAttemptCount*t.GetAttemptTime()}
+	}
+}
+
+// awaitsRealSuccessors reports whether a copy of the envelope of it waits only for successors that a second party claims
+// too, and that are still being fetched. Every honest source would name those, so a further copy would wait as well.
+func (t *Transfer) awaitsRealSuccessors(now time.Duration, it *item) bool {
+	if it.deferral == nil || now >= it.deferral.expiresAt || !it.deferral.sender.link.IsOpen() {
+		return false
+	}
+	sender, isWaiting := it.deferral.sender, false
+	isSecondClaim := func(h holder) bool { return h.claim != claimNone && h.neighbor != sender && h.neighbor.isAnswering() }
+	for _, prefix := range it.deferral.successors {
+		successor := t.missing.byPrefix[prefix]
+		if successor == nil || successor.order != nil || successor.isVerifiedEarly {
+			continue
+		}
+		if !t.config.Witnesses.IsNamedByOther(prefix, sender.link) && !slices.ContainsFunc(successor.holders, isSecondClaim) {
+			return false
+		}
+		isWaiting = true
+	}
+	return isWaiting
 }
 
 // pauseItem awaits the release of a deferred message. It does so once, since the message may be false.

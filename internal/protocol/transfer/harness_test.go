@@ -62,11 +62,25 @@ type fakeWitnesses struct {
 	standby    *link.Link
 	named      []uint64
 	namedUntil time.Duration
+	namedTimes map[uint64]time.Duration
+	isAnyAlive bool
 }
 
 func (w *fakeWitnesses) IsWorkingStandby(l *link.Link) bool { return l == w.standby }
+func (w *fakeWitnesses) IsAnyAlive(time.Duration) bool      { return w.isAnyAlive }
 func (w *fakeWitnesses) MayHold(orderset.Key) bool          { return false }
 func (w *fakeWitnesses) IsNamed(prefix uint64) bool         { return slices.Contains(w.named, prefix) }
+
+func (w *fakeWitnesses) IsNamedByOther(prefix uint64, l *link.Link) bool {
+	return l != w.standby && w.IsNamed(prefix)
+}
+
+func (w *fakeWitnesses) GetNamedTime(prefix uint64) time.Duration {
+	if namedAt, isDated := w.namedTimes[prefix]; isDated {
+		return namedAt
+	}
+	return wire.Past
+}
 
 func (w *fakeWitnesses) GetNamedUntil() time.Duration {
 	if w.standby == nil {

@@ -104,6 +104,10 @@ func (p *pass) requestHeader(it *item) outcome {
 		p.wakeAt(readyAt)
 		return outcomeCovered
 	}
+	if p.awaitsRealSuccessors(p.now, it) {
+		p.wakeAt(it.deferral.expiresAt)
+		return outcomeCovered
+	}
 	if it.computeMissRate() < 1 || p.addHeaderRequest(it) {
 		return outcomeCovered
 	}
@@ -121,7 +125,7 @@ func (t *Transfer) computeReadyAt(it *item) time.Duration {
 
 // hedgeHeader asks further sources until the envelope of it is as likely to arrive as its deadline requires.
 func (p *pass) hedgeHeader(it *item) outcome {
-	if it.computeMissRate() == 1 || it.isSuspect(p.now) || !p.isCredible(p.now, it) {
+	if it.computeMissRate() == 1 || it.isSuspect(p.now) || !p.isCredible(p.now, it) || p.awaitsRealSuccessors(p.now, it) {
 		return outcomeCovered
 	}
 	copyTime := p.getAccess().Downlink.ComputeTransmitTime(it.estimateEnvelopeSize())

@@ -63,6 +63,8 @@ type item struct {
 	addedAt, publishedAt time.Duration
 	// neededSince is the publication time of the oldest live order that waits for its header, or wire.Never.
 	neededSince time.Duration
+	// namedAt is when the witnesses claim to have received it, or wire.Past. See dateNamedHeaders.
+	namedAt time.Duration
 	// readyAt ends the wait for a push, or that in stageWaiting.
 	readyAt time.Duration
 	// progressAt is the time of the last recordProgress, and retriedAt that of its last turn as a stalled body.
@@ -79,6 +81,7 @@ type item struct {
 	holders  []holder
 	requests []*request
 
+	deferral  *deferral // nil unless a slow peer has had a complete envelope wait for successors
 	parts     *envelopeParts
 	postponed *postponedData
 	order     *record.VerifiedOrder
@@ -221,7 +224,7 @@ func (t *Transfer) computeRank(it *item) int64 {
 	case it.stage == stageOldHeader:
 		return math.MinInt64
 	}
-	return int64(it.getHeaderDeadline())
+	return int64(t.computeLiveHeaderRank(it))
 }
 
 // computeUrgentRank is below the rank of every other old order, and lowest for the newest.
@@ -290,7 +293,7 @@ func deleteSorted(items []*item, it *item, compare func(x, y *item) int) []*item
 
 // addItem adds it, whose prefix must be new, to the missing set. It counts as old until applyAge.
 func (t *Transfer) addItem(now time.Duration, it *item) *item {
-	it.addedAt, it.publishedAt, it.neededSince = now, now-MaxAge, wire.Never
+	it.addedAt, it.publishedAt, it.neededSince, it.namedAt = now, now-MaxAge, wire.Never, wire.Past
 	if t.missing.byPrefix == nil {
 		t.missing.byPrefix = make(map[uint64]*item)
 	}

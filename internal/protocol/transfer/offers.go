@@ -67,6 +67,30 @@ func (t *Transfer) isOnlySource(now time.Duration, n *neighbor) bool {
 	})
 }
 
+// isCorroborated reports whether an offer of n may exceed the allowance of a slow peer, because a witness has named
+// the order too. That allowance is smaller than a backlog, and the scheduler cannot put first what it does not know.
+func (t *Transfer) isCorroborated(now time.Duration, n *neighbor, prefix uint64) bool {
+	return t.getAccess().IsSlow() && n.unverifiedCount < maxOfferAllowance && !n.hasFalseOffers(now) &&
+		t.config.Witnesses.IsNamedByOther(prefix, n.link)
+}
+
+// admitKnownOffers applies the queued offers of n that no longer need its allowance.
+func (t *Transfer) admitKnownOffers(now time.Duration, n *neighbor) {
+	for index := 0; index < len(n.queuedOffers); {
+		if queued := n.queuedOffers[index]; t.missing.byPrefix[queued.Prefix] != nil || t.isCorroborated(now, n, queued.Prefix) {
+			t.admitOffer(now, n, queued)
+		} else {
+			index++
+		}
+	}
+}
+
+func (t *Transfer) admitOffer(now time.Duration, n *neighbor, queued queuedOffer) {
+	n.queuedOffers = slices.DeleteFunc(n.queuedOffers, func(other queuedOffer) bool { return other == queued })
+	queued.Age += now - queued.receivedAt
+	t.addOffer(now, n, queued.Offer)
+}
+
 // admitQueuedOffers applies the offers for which verified or dropped orders have freed the allowance.
 func (t *Transfer) admitQueuedOffers(now time.Duration) {
 	if !t.hasQueuedOffers {
@@ -74,13 +98,13 @@ func (t *Transfer) admitQueuedOffers(now time.Duration) {
 	}
 	t.hasQueuedOffers = false
 	for _, n := range t.neighbors {
+		if t.getAccess().IsSlow() {
+			t.admitKnownOffers(now, n)
+		}
 		for len(n.queuedOffers) > 0 && t.hasOfferAllowance(now, n) {
-			queued := slices.MaxFunc(n.queuedOffers, func(x, y queuedOffer) int {
+			t.admitOffer(now, n, slices.MaxFunc(n.queuedOffers, func(x, y queuedOffer) int {
 				return cmp.Compare(x.receivedAt-x.Age, y.receivedAt-y.Age)
-			})
-			n.queuedOffers = slices.DeleteFunc(n.queuedOffers, func(other queuedOffer) bool { return other == queued })
-			queued.Age += now - queued.receivedAt
-			t.addOffer(now, n, queued.Offer)
+			}))
 		}
 		if len(n.queuedOffers) == 0 {
 			n.queuedOffers = nil
@@ -221,7 +245,7 @@ func (t *Transfer) addOfferedItem(now time.Duration, n *neighbor, offer Offer) *
 		n.otherOfferCount++
 		return t.addItem(now, &item{prefix: offer.Prefix, creator: n, isOtherOffer: true, isFirstOther: isFirst, readyAt: readyAt})
 	}
-	if !t.hasOfferAllowance(now, n) {
+	if !t.hasOfferAllowance(now, n) && !t.isCorroborated(now, n, offer.Prefix) {
 		isQueued := slices.ContainsFunc(n.queuedOffers, func(queued queuedOffer) bool { return queued.Prefix == offer.Prefix })
 		if len(n.queuedOffers) == maxQueuedOfferCount {
 			n.chargeExcessOffer(now)

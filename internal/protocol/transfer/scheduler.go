@@ -63,6 +63,7 @@ func (t *Transfer) schedule(now time.Duration) {
 	for _, it := range t.missing.queues[stageWaiting] {
 		t.wakeAt(it.readyAt)
 	}
+	t.dateNamedHeaders()
 	t.weighEvidence()
 	t.updateWindow(now)
 	target := t.getQueueTarget()
@@ -148,7 +149,9 @@ const (
 func (p *pass) serveQueue(s stage, serve func(*item) outcome) {
 	blockedCount, queue := 0, p.missing.getQueue(s, p.isOther)
 	// After an outage, only the newest orders are due, and the others may wait for them as successors.
-	isNewestFirst := s == stageLiveHeader && len(queue) > maxOldestFirstCount && p.now < p.resumedAt+liveDeadline
+	// After a start, all live orders are due, and a slow downlink would reach the oldest too late.
+	isSlowStart := p.resumedAt < p.startedAt+liveDeadline && p.getAccess().IsSlow()
+	isNewestFirst := s == stageLiveHeader && len(queue) > maxOldestFirstCount && p.now < p.resumedAt+liveDeadline && !isSlowStart
 	for index, it := range queue {
 		if isNewestFirst {
 			it = queue[len(queue)-1-index]

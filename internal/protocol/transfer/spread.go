@@ -23,14 +23,17 @@ const (
 	pushBurstCount  = 3
 	// Subscriptions on visits, such as standby links, may take visitorPushShare of the uplink at the peak rate of orders.
 	visitorPushShare = 0.05
+	// During a burst, a new link offers a slow leaf initialOfferCount recent orders, and the others once that subscribes.
+	initialOfferCount = 4
 )
 
 // subscriber is this peer's record of a neighbor as a receiver of new orders.
 type subscriber struct {
 	subscription Subscription
 	// offerPhase, from 0 to 1, differs between the neighbors of a peer, so one of them is always about to send.
-	offerPhase              float64
-	offeredAt               time.Duration
+	offerPhase float64
+	offeredAt  time.Duration
+	// hasUnacknowledgedOffers is also set if offers have been omitted.
 	hasUnacknowledgedOffers bool
 	// pushDebts has a bit like source.offerHistory for each push that it owes.
 	pushDebts uint64
@@ -244,8 +247,16 @@ func (t *Transfer) RepeatOffers(now time.Duration, l *link.Link) {
 // offerRecentOrders tells a new neighbor of the orders that are still due. Reconciliation would take them for
 // orders in flight, and wait for offers that nobody is going to make.
 func (t *Transfer) offerRecentOrders(now time.Duration, n *neighbor) {
-	for _, order := range t.recent.orders {
-		isReceiver := order.isForwarded || !n.link.GetRemoteAccess().IsRelay
+	orders, remote := t.recent.orders, n.link.GetRemoteAccess()
+	// The same list from each neighbor would take the first seconds of a restarted leaf. Its witnesses send one too.
+	// Without them, these lists are what reveals a pusher that censors.
+	isFirstList := n.subscription.Version == 0 && !n.hasUnacknowledgedOffers
+	isBusyLeaf := remote.IsSlow() && !remote.IsRelay && t.recent.isBurstFor(now, remote.Downlink)
+	if isFirstList && isBusyLeaf && t.getAccess().IsRelay && t.config.Witnesses.IsAnyAlive(now) {
+		orders, n.hasUnacknowledgedOffers = orders[:min(len(orders), initialOfferCount)], true
+	}
+	for _, order := range orders {
+		isReceiver := order.isForwarded || !remote.IsRelay
 		if isReceiver && now-order.publishedAt < liveDeadline && t.HasHeader(order.prefix) && !t.isUnsupported(n, order.prefix) {
 			if offer, hasRoom := t.MarkOffer(now, n.link, t.buildOffer(now, order.prefix)); hasRoom {
 				n.link.Send(offer.buildMessage(now))

@@ -120,6 +120,12 @@ func (t *Transfer) IsBusy(now time.Duration, l *link.Link) bool {
 // HasLiveBacklog reports whether live envelopes have lately waited for a full downlink.
 func (t *Transfer) HasLiveBacklog(now time.Duration) bool { return now < t.window.backlogUntil }
 
+// MayPostponeNewPartners reports whether a backlog has precedence over the first comparison with a neighbor too. A slow
+// downlink has no room for that listing, and witnesses name what the other neighbors withhold.
+func (t *Transfer) MayPostponeNewPartners(now time.Duration) bool {
+	return t.getAccess().IsSlow() && t.config.Witnesses.IsAnyAlive(now)
+}
+
 // ListPendingHeaders returns the orders whose headers are verified, and whose bodies are missing.
 func (t *Transfer) ListPendingHeaders() (entries []orderset.Entry) {
 	for _, it := range t.missing.listed {

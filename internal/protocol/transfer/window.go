@@ -14,6 +14,11 @@ const (
 	queueTargetBytes = 1200
 	// The window is windowFactor times a response time and the queue target, since lost packets hold credit longer.
 	windowFactor = 1.5
+	// Links that open behind a queue take it for their round trip, and a window of that size would keep it full. So the window
+	// of live envelopes is at most busyWindow once a slow downlink has been busy for minBusyTime. If that is too little,
+	// the downlink becomes idle, which lifts the limit.
+	busyWindow  = 2500 * time.Millisecond
+	minBusyTime = time.Second
 	// Background traffic is averaged over backgroundAttemptCount attempts, and leaves at least minAvailableShare.
 	backgroundAttemptCount = 2
 	minAvailableShare      = 0.5
@@ -147,6 +152,9 @@ func (p *pass) getCreditBytes() int {
 	responseTime := min(p.ranking.getResponseTime(), 2*max(p.ranking.roundTrip, minRoundTrip))
 	if p.isUrgent {
 		duration := scaleDuration(responseTime+p.getQueueTarget(), windowFactor)
+		if p.getAccess().IsSlow() && p.now-p.config.Endpoint.GetDownlinkIdleAt() > minBusyTime {
+			duration = min(duration, busyWindow)
+		}
 		return p.getAccess().Downlink.ComputeBytesIn(duration) - p.headers.awaitedBytes
 	}
 	byteLimit := p.getAvailableRate().ComputeBytesIn(scaleDuration(responseTime+p.queueLimit, windowFactor)) - p.window.awaitedBytes

@@ -17,14 +17,22 @@ const (
 	stalledFailureCount = 3
 	// A source withholds after withholdingRoundCount rounds of requests in a row have brought nothing.
 	withholdingRoundCount = 3
+	// A live envelope that the witnesses date before the start of this peer ranks as if it had come earlierOrderDelay later.
+	earlierOrderDelay = 2 * liveDeadline
 )
 
 // Witnesses reports what the witnesses have said on standby links, on which they name each new order.
 type Witnesses interface {
 	// IsWorkingStandby reports whether l is such a link, and is not known to fail.
 	IsWorkingStandby(l *link.Link) bool
+	// IsAnyAlive reports whether a witness has lately issued a checkpoint, and so can name orders that neighbors withhold.
+	IsAnyAlive(now time.Duration) bool
 	// IsNamed reports whether a witness has named the missing order with the given ID prefix.
 	IsNamed(prefix uint64) bool
+	// IsNamedByOther is IsNamed without the witness at l.
+	IsNamedByOther(prefix uint64, l *link.Link) bool
+	// GetNamedTime returns the latest time at which a witness claims to have received that order, or wire.Past.
+	GetNamedTime(prefix uint64) time.Duration
 	// MayHold reports whether a checkpoint suggests that its witness has the missing order at key.
 	MayHold(key orderset.Key) bool
 	// GetNamedUntil returns the time up to which the offered orders should have been named, or wire.Past without such a link.
@@ -60,6 +68,37 @@ func (t *Transfer) weighEvidence() {
 		default:
 			it.evidence = evidenceRefuted
 		}
+	}
+}
+
+// dateNamedHeaders updates item.namedAt for the live envelopes of a slow peer, whose order decides which meet their deadline.
+func (t *Transfer) dateNamedHeaders() {
+	if !t.getAccess().IsSlow() {
+		return
+	}
+	var changed []*item
+	for _, it := range t.missing.getQueue(stageLiveHeader, false) {
+		if namedAt := t.config.Witnesses.GetNamedTime(it.prefix); namedAt != wire.Past && namedAt != it.namedAt {
+			it.namedAt, changed = namedAt, append(changed, it)
+		}
+	}
+	for _, it := range changed {
+		t.requeueItem(it)
+	}
+}
+
+// computeLiveHeaderRank prefers the witnesses' date to a later one. The youngest claim makes an order live, so a queue or
+// one neighbor can make all orders of an outage seem new. Those from before the start follow the ones that are due.
+func (t *Transfer) computeLiveHeaderRank(it *item) time.Duration {
+	switch deadline := it.getHeaderDeadline(); {
+	case it.namedAt == wire.Past:
+		return deadline
+	case it.namedAt >= t.startedAt-t.GetTimeout()/4:
+		return min(deadline, it.namedAt+headerDeadline)
+	case it.isAwaited:
+		return deadline
+	default:
+		return deadline + earlierOrderDelay
 	}
 }
 

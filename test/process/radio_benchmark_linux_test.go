@@ -29,6 +29,28 @@ func BenchmarkRadioCell(b *testing.B) {
 	})
 }
 
+// BenchmarkRadioRestart takes about 20 minutes. It restarts the base of a narrow cell, and then all its stations.
+func BenchmarkRadioRestart(b *testing.B) {
+	if !enterBenchmarkNamespaces(b) {
+		return
+	}
+	channel := &radioChannel{kbit: 9.6, lossPercent: lossPercent, delay: 155 * time.Millisecond, jitter: 300 * time.Millisecond}
+	c := newRadioCell(b, channel, 20, record.LinkClass{UplinkKbit: channel.kbit, DownlinkKbit: channel.kbit, MTU: radioMTU})
+	c.bases = c.bases[:1]
+	c.startBases(radioBroadcast)
+	c.startPeers(c.stations, radioBases)
+	c.waitForService(radioTimeout, nil)
+	for index, restart := range []func(){func() { c.startBases(radioBroadcast) }, func() { c.startPeers(c.stations, radioBases) }} {
+		restart()
+		startTime := time.Now()
+		fmt.Printf("restart of %s: ", []string{"the base", "all stations"}[index])
+		c.measureOrders(5*time.Second, slices.Repeat([]int{128}, 6)...)
+		c.waitForStations(radioTimeout, func(status client.Status) bool { return status.Cell.State == client.CellServed })
+		fmt.Printf("each station has a link and is served: %.1f s\n", time.Since(startTime).Seconds())
+		c.waitForService(radioTimeout, nil)
+	}
+}
+
 // enterBenchmarkNamespaces is enterNamespaces without its timeout, and passes the output on.
 func enterBenchmarkNamespaces(b *testing.B) bool {
 	if os.Getenv(namespaceVariable) != "" {

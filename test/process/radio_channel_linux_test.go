@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 const (
 	ethernetHeaderSize = 14
 	radioMTU           = 576
+	initiationType     = 0x01
 	radioOverhead      = 20 * time.Millisecond
 	radioQueueLimit    = 4 * time.Second
 	// maxFramesInFlight exceeds what the queue and the delay can hold.
@@ -28,6 +30,8 @@ const (
 type radioChannel struct {
 	kbit, lossPercent float64
 	delay, jitter     time.Duration
+	// dropsInitiations keeps each link across the channel from opening.
+	dropsInitiations atomic.Bool
 
 	mutex sync.Mutex
 	// ports starts with that of the base station.
@@ -103,6 +107,9 @@ func (c *radioChannel) transmitFrame(sender *radioPort, frame []byte) {
 	}
 	if headerSize := 4 * int(packet[0]&0xf); packet[9] == unix.IPPROTO_UDP {
 		clear(packet[headerSize+6 : headerSize+8]) // The sender left the checksum to an offload that this copy bypasses.
+		if c.dropsInitiations.Load() && bytes.HasPrefix(packet[headerSize+8:], []byte{initiationType}) {
+			return
+		}
 	}
 	duration := radioOverhead + time.Duration(float64(len(packet))*8e6/c.kbit)
 	c.idleAt, c.airTime = now.Add(max(c.idleAt.Sub(now), 0)+duration), c.airTime+duration

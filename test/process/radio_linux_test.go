@@ -162,6 +162,27 @@ func TestRadioCellIsServedByBroadcastAndByItsSecondBase(t *testing.T) {
 	c.waitForService(catchUpDeadline, failed)
 }
 
+// No link opens after the restarts, so only a saved key can bring the order.
+func TestRestartedRadioCellGetsOrdersBeforeItsStationsJoin(t *testing.T) {
+	if !enterNamespaces(t) {
+		return
+	}
+	c := newRadioCell(t, newFastChannel(), 4, record.LinkClass{})
+	c.bases = c.bases[:1]
+	c.startBases(radioBroadcast)
+	c.startPeers(c.stations, radioBases)
+	c.publishText("valve", "before the restarts")
+	c.waitForService(catchUpDeadline, nil)
+	c.channel.dropsInitiations.Store(true)
+	for _, restart := range []func(){func() { c.startBases(radioBroadcast) }, func() { c.startPeers(c.stations, radioBases) }} {
+		restart()
+		c.publishText("valve", "after a restart")
+		c.waitForStations(catchUpDeadline, func(status client.Status) bool { return status.OrderCount == uint64(len(c.published)) })
+	}
+	c.channel.dropsInitiations.Store(false)
+	c.waitForService(catchUpDeadline, nil)
+}
+
 func TestRadioCellIsServedByMulticast(t *testing.T) {
 	if !enterNamespaces(t) {
 		return

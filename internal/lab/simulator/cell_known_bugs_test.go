@@ -10,8 +10,8 @@ import (
 )
 
 // findLateCellOrders returns an error if a deadline is missed. It fails the test if an order is lost or a promise violated.
-func findLateCellOrders(t *testing.T, events ...scenario.Event) error {
-	description := buildNarrowCell(false, events...)
+func findLateCellOrders(t *testing.T, hasStandby bool, events ...scenario.Event) error {
+	description := buildNarrowCell(hasStandby, events...)
 	description.DurationSeconds = 400
 	result := finishRun(t, newSimulation(t, description, Options{WorkerCount: 1}))
 	stations := result.FindGroup("radio")
@@ -23,15 +23,32 @@ func findLateCellOrders(t *testing.T, events ...scenario.Event) error {
 	return nil
 }
 
-func TestCellMeetsItsDeadlinesAfterARestartOfItsBase(t *testing.T) {
+// requireNoLateOrderAfterRestart restarts groups just before a few orders.
+func requireNoLateOrderAfterRestart(t *testing.T, groups ...string) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "R290", findLateCellOrders(t, scenario.NewEvent(5, scenario.EventStop, "base"),
-		scenario.NewEvent(15, scenario.EventStart, "base"), scenario.NewPublishEvent(20, "wired", 4, scenario.NewStream(4, 128))))
+	stop, start := scenario.NewEvent(5, scenario.EventStop, groups...), scenario.NewEvent(15, scenario.EventStart, groups...)
+	if err := findLateCellOrders(t, false, stop, start, scenario.NewPublishEvent(20, "wired", 4, scenario.NewStream(4, 128))); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestCellMeetsItsDeadlinesAfterARestartOfItsBase(t *testing.T) {
+	requireNoLateOrderAfterRestart(t, "base")
+}
+
+func TestCellMeetsItsDeadlinesAfterARestartOfItsStations(t *testing.T) {
+	requireNoLateOrderAfterRestart(t, "radio")
+}
+
+func TestCellMeetsItsDeadlinesAfterAFailureOfItsFirstBase(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "R290", findLateCellOrders(t, true, scenario.NewEvent(5, scenario.EventStop, "base"),
+		scenario.NewPublishEvent(20, "wired", 4, scenario.NewStream(4, 128))))
 }
 
 func TestFullCellMeetsTheExtendedDeadline(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "R291", findLateCellOrders(t, scenario.NewPublishEvent(5, "wired", 1, scenario.NewStream(1, 65536)),
+	knownbug.ExpectFailure(t, "R291", findLateCellOrders(t, false, scenario.NewPublishEvent(5, "wired", 1, scenario.NewStream(1, 65536)),
 		scenario.NewPublishEvent(10, "wired", 6, scenario.NewStream(12, 128))))
 }
 

@@ -59,6 +59,7 @@ const (
 // member is the state of a link of the cell.
 type member struct {
 	isAdmitted bool
+	admittedAt time.Duration
 	// needsWelcome means that it lacks the key or the answer to a join. nextNumber was the next block at its last join.
 	needsWelcome bool
 	nextNumber   uint32
@@ -70,6 +71,10 @@ type member struct {
 	repairBudget wire.Budget
 }
 
+func newJoinBudget() wire.Budget { return wire.NewBudget(0.1, 8) }
+
+func newRepairBudget() wire.Budget { return wire.NewBudget(repairShare, repairBurst.Seconds()) }
+
 type sentTag struct {
 	tag    uint64
 	sentAt time.Duration
@@ -78,10 +83,12 @@ type sentTag struct {
 // Base broadcasts orders and checkpoints to the stations that have joined it. Without any, it sends only rare beacons.
 type Base struct {
 	alarm
-	config       Config
-	rate         link.Rate
-	members      link.Table[member]
-	stationCount int
+	config    Config
+	rate      link.Rate
+	members   link.Table[member]
+	listeners listenerTable
+	// stationCount includes the listeners, and admittedCount only the members that have joined.
+	stationCount, admittedCount int
 	// peakStationCount is the highest since the base had none, and probeAt is departureDelay after the last departure.
 	peakStationCount int
 	probeAt          time.Duration
@@ -94,11 +101,13 @@ type Base struct {
 	keyedAt time.Duration
 	// formerHolders have had the key, and have no link now.
 	formerHolders []*record.Certificate
-	// revokedCount is the number of devices that were revoked when the key was drawn.
-	revokedCount int
-	packetNumber uint64
-	startedAt    time.Duration
-	recentTags   []sentTag // oldest first
+	// revocationDigest and fenceTime are as of when the key was drawn, and headHash as of the last check of its holders.
+	revocationDigest, headHash record.Hash
+	fenceTime                  int64
+	store                      keyStore
+	packetNumber               uint64
+	startedAt, firstBeaconAt   time.Duration
+	recentTags                 []sentTag // oldest first
 
 	// No packet is sent before freeAt, and no shard before pausedUntil.
 	freeAt, pausedUntil, beaconAt time.Duration
@@ -113,14 +122,18 @@ type Base struct {
 	counters Counters
 }
 
-// NewBase returns a Base without stations, and subscribes it to config.OrderSet.
-func NewBase(now time.Duration, config Config) *Base {
+// NewBase returns a Base without stations, and subscribes it to config.OrderSet. savedState is that of BaseStateName.
+func NewBase(now time.Duration, config Config, savedState []byte) *Base {
 	b := &Base{
 		alarm: alarm{now}, config: config, rate: link.ConvertKbit(cmp.Or(config.Kbit, DefaultKbit)),
-		probeAt: wire.Never, startedAt: now, freeAt: now, pausedUntil: now, beaconAt: now, blocks: blockStore{lossRate: initialLossRate},
-		queue: queue{generation: config.Chain.Chain().Generation(), replayAt: wire.Never},
+		probeAt: wire.Never, startedAt: now, firstBeaconAt: wire.Never, freeAt: now, pausedUntil: now, beaconAt: now,
+		blocks: blockStore{lossRate: initialLossRate},
+		queue:  queue{generation: config.Chain.Chain().Generation(), replayAt: wire.Never},
+		store:  keyStore{loaded: decodeSavedBase(savedState), mayExist: len(savedState) > 0},
 	}
-	b.replaceKey(now)
+	if b.store.loaded == nil {
+		b.replaceKey(now)
+	}
 	config.OrderSet.Subscribe(b.handleAccepted)
 	return b
 }
@@ -134,10 +147,10 @@ func (b *Base) HandleDial(now time.Duration) {
 
 // HandleLinkUp takes a verified link for which IsCellLink is true.
 func (b *Base) HandleLinkUp(now time.Duration, l *link.Link) {
-	if b.members.Len()-b.stationCount >= maxApplicantCount {
+	if b.members.Len()-b.admittedCount >= maxApplicantCount {
 		b.findOldestApplicant().Close(link.ReasonFull)
 	}
-	*b.members.Add(l) = member{digestAt: wire.Past, joinBudget: wire.NewBudget(0.1, 8), repairBudget: wire.NewBudget(repairShare, repairBurst.Seconds())}
+	*b.members.Add(l) = member{digestAt: wire.Past, joinBudget: newJoinBudget(), repairBudget: newRepairBudget()}
 	if b.stationCount == 0 { // It has heard no broadcast yet.
 		b.beaconAt = min(b.beaconAt, now+transitTime)
 	}
@@ -173,8 +186,7 @@ func (b *Base) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReaso
 		return
 	}
 	b.probeAt = now + departureDelay
-	isSame := func(c *record.Certificate) bool { return slices.Equal(c.Signature, l.Certificate().Signature) }
-	if !slices.ContainsFunc(b.formerHolders, isSame) {
+	if !containsCertificate(b.formerHolders, l.Certificate()) {
 		b.formerHolders = append(b.formerHolders, l.Certificate())
 	}
 	if b.countStations(); len(b.formerHolders) > MaxStationCount || b.isInvalid(l.Certificate()) {
@@ -182,11 +194,35 @@ func (b *Base) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReaso
 	}
 }
 
-func (b *Base) countStations() {
-	b.stationCount, b.keyHolders, b.targets = 0, slices.Clone(b.formerHolders), nil
+func containsCertificate(certificates []*record.Certificate, certificate *record.Certificate) bool {
+	return slices.ContainsFunc(certificates, func(other *record.Certificate) bool { return isSameCertificate(other, certificate) })
+}
+
+// isAdmitted reports whether a link with certificate has joined.
+func (b *Base) isAdmitted(certificate *record.Certificate) bool {
 	for l, m := range b.members.All() {
-		if m.isAdmitted {
-			b.stationCount, b.keyHolders = b.stationCount+1, append(b.keyHolders, l.Certificate())
+		if m.isAdmitted && isSameCertificate(l.Certificate(), certificate) {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *Base) countStations() {
+	previousHolderCount := len(b.keyHolders)
+	b.admittedCount, b.keyHolders, b.targets = 0, slices.Clone(b.formerHolders), nil
+	for l, m := range b.members.All() {
+		if !m.isAdmitted {
+			continue
+		}
+		if b.admittedCount++; !containsCertificate(b.formerHolders, l.Certificate()) {
+			b.keyHolders = append(b.keyHolders, l.Certificate())
+		}
+	}
+	b.stationCount, b.store.isDirty = b.admittedCount, b.store.isDirty || len(b.keyHolders) != previousHolderCount
+	for _, entry := range b.listeners.entries {
+		if entry.isCounted && !b.isAdmitted(entry.certificate) {
+			b.stationCount++
 		}
 	}
 	for _, holder := range b.keyHolders {
@@ -222,20 +258,35 @@ func (b *Base) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, bo
 
 func (b *Base) admitStation(now time.Duration, l *link.Link, m *member, request join) {
 	if !m.isAdmitted {
-		if !slices.ContainsFunc(b.recentTags, func(t sentTag) bool { return t.tag == request.packetTag }) {
+		entry := b.listeners.find(l.Certificate())
+		switch _, isRecent := b.findTagTime(request.packetTag); {
+		case !isRecent:
 			return
-		} else if b.stationCount == MaxStationCount {
+		case entry != nil && entry.isCounted:
+			entry.isCounted = false
+		case b.stationCount >= MaxStationCount:
 			l.Close(link.ReasonFull)
 			return
+		default:
+			b.joiners.add(now, joinerMemory, 1)
 		}
-		m.isAdmitted = true
+		m.isAdmitted, m.admittedAt = true, now
 		b.counters.Joins++
-		b.joiners.add(now, joinerMemory, 1)
 		b.countStations()
 	}
-	b.queueReplay(now, l.Certificate().ListTargets(), request)
+	targets := l.Certificate().ListTargets()
+	b.queueReplay(now, targets, b.listReplay(targets, request.completeUntil, request.missingPrefixes))
 	m.needsWelcome, m.nextNumber = true, b.blocks.nextNumber
 	b.wakeAt(now)
+}
+
+// findTagTime returns when the broadcast with packetTag was sent, if that is recent.
+func (b *Base) findTagTime(packetTag uint64) (sentAt time.Duration, isRecent bool) {
+	index := slices.IndexFunc(b.recentTags, func(t sentTag) bool { return t.tag == packetTag })
+	if index < 0 {
+		return 0, false
+	}
+	return b.recentTags[index].sentAt, true
 }
 
 // sendWelcomes gives a station the key only once it has acknowledged this peer's head. So no broadcast overtakes a revocation.
@@ -248,7 +299,8 @@ func (b *Base) sendWelcomes(now time.Duration) {
 		default:
 			m.needsWelcome = false
 			b.packetNumber++
-			sendReliably(l, KindWelcome, (&welcome{b.key, b.packetNumber, m.nextNumber, b.hasReplay(), b.computeAllowance(now)}).encode())
+			w := welcome{b.key, b.packetNumber, m.nextNumber, b.hasReplay(), b.computeAllowance(now), true}
+			sendReliably(l, KindWelcome, w.encode())
 		}
 	}
 }
@@ -260,7 +312,10 @@ func (b *Base) isInvalid(certificate *record.Certificate) bool {
 // HandleCertificatesChanged replaces a key that an excluded device has had. The chain has closed that device's link.
 // Any revocation replaces the key too, since a station that lacks it would pass orders on to the revoked device.
 func (b *Base) HandleCertificatesChanged(now time.Duration) {
-	isExposed := len(b.config.Chain.ListRevokedKeys()) != b.revokedCount || slices.ContainsFunc(b.formerHolders, b.isInvalid)
+	if b.store.loaded != nil {
+		return
+	}
+	isExposed := b.computeRevocationDigest() != b.revocationDigest || slices.ContainsFunc(b.formerHolders, b.isInvalid)
 	for l, m := range b.members.All() {
 		if m.isAdmitted && !l.IsOpen() && b.isInvalid(l.Certificate()) {
 			m.isAdmitted, isExposed = false, true
@@ -271,22 +326,43 @@ func (b *Base) HandleCertificatesChanged(now time.Duration) {
 	}
 }
 
+// checkHead follows a change of the chain. No link blocks a listener that lacks a rotation, and a retirement may exclude
+// a holder that a resumed key does not list.
+func (b *Base) checkHead(now time.Duration) {
+	headHash := b.config.Chain.Chain().HeadHash()
+	switch {
+	case b.store.loaded != nil || headHash == b.headHash:
+	case b.store.isResumed || b.hasListeners():
+		b.replaceKey(now)
+	default:
+		b.headHash, b.store.isDirty = headHash, true
+	}
+}
+
 // replaceKey pauses the shards for about as long as the stations need to get the new key.
 func (b *Base) replaceKey(now time.Duration) {
 	if b.cipher != nil {
 		b.counters.Rekeys++
 	}
-	for offset := 0; offset < len(b.key); offset += 8 {
-		binary.BigEndian.PutUint64(b.key[offset:], b.config.Random.Uint64())
+	var key cellKey
+	for offset := 0; offset < len(key); offset += 8 {
+		binary.BigEndian.PutUint64(key[offset:], b.config.Random.Uint64())
 	}
-	b.cipher, b.keyedAt, b.formerHolders = b.key.newCipher(), now, nil
-	b.revokedCount = len(b.config.Chain.ListRevokedKeys())
-	b.countStations()
+	b.useKey(now, key, nil)
 	for _, m := range b.members.All() {
 		m.needsWelcome = m.isAdmitted
 	}
 	b.wakeAt(now)
 	b.pausedUntil = now + time.Duration(b.stationCount)*computeAirTime(b.rate, welcomeBytes)
+}
+
+// useKey takes a key that only formerHolders can have.
+func (b *Base) useKey(now time.Duration, key cellKey, formerHolders []*record.Certificate) {
+	b.key, b.cipher, b.keyedAt, b.formerHolders, b.listeners = key, key.newCipher(), now, formerHolders, listenerTable{}
+	b.revocationDigest, b.headHash = b.computeRevocationDigest(), b.config.Chain.Chain().HeadHash()
+	b.fenceTime = b.config.GetEvidence(now).Fence.Time
+	b.store = keyStore{isDirty: true, isWriting: b.store.isWriting, mayExist: b.store.mayExist}
+	b.countStations()
 }
 
 // FilterIncoming lets a station decide when the channel has room for a comparison, and answers the digest that begins one.
@@ -312,20 +388,26 @@ func (b *Base) IsWithheld(now time.Duration, l *link.Link, kind wire.Kind) bool 
 func (b *Base) ObserveDatagram(now time.Duration, address netip.AddrPort, datagram []byte, _ bool) {
 	for l := range b.members.All() {
 		if l.Address() == address {
-			airTime := computeAirTime(b.rate, len(datagram))
-			b.recordLoad(now, airTime)
-			b.freeAt = min(max(b.freeAt, now)+time.Duration(unicastWeight*float64(airTime)), max(b.freeAt, now+maxAirDebt))
+			b.yieldAirTime(now, len(datagram))
 			return
 		}
 	}
 }
 
+// yieldAirTime takes the size of a unicast datagram on the channel.
+func (b *Base) yieldAirTime(now time.Duration, size int) {
+	airTime := computeAirTime(b.rate, size)
+	b.recordLoad(now, airTime)
+	b.freeAt = min(max(b.freeAt, now)+time.Duration(unicastWeight*float64(airTime)), max(b.freeAt, now+maxAirDebt))
+}
+
 // HandleTimer sends the next packet once the channel is free.
 func (b *Base) HandleTimer(now time.Duration) {
 	b.deadline = wire.Never
-	if now > b.keyedAt+keyLifetime {
-		b.replaceKey(now)
+	if !b.advanceKey(now) {
+		return
 	}
+	b.expireListeners(now)
 	if b.sendWelcomes(now); !b.isDue(now, b.freeAt) {
 		return
 	}
@@ -342,11 +424,12 @@ func (b *Base) HandleTimer(now time.Duration) {
 		}
 	}
 	if b.isDue(now, b.beaconAt) {
-		if b.beaconAt = now + beaconInterval; b.members.Len() == 0 && now > b.startedAt+standbyInterval {
+		b.firstBeaconAt = min(b.firstBeaconAt, now)
+		if b.beaconAt = now + beaconInterval; b.members.Len()+b.stationCount == 0 && now > b.firstBeaconAt+standbyInterval {
 			b.beaconAt = now + standbyInterval
 		}
 		b.sendFrame(now, b.buildBeacon(now))
-	} else if !isPaused && !b.sendNotice(now) {
+	} else if !b.sendAnswers(now) && !isPaused && !b.sendNotice(now) {
 		b.sendNextShard(now)
 	}
 }
@@ -389,7 +472,7 @@ func (b *Base) sendFrame(now time.Duration, f *frame) {
 	b.packetNumber++
 	header := packetHeader{b.stationCount, int(min(b.dials.add(now, dialMemory, 0)+0.5, 255)), b.rate, b.packetNumber}
 	packet := sealPacket(b.config.Chain.Chain().NetworkID(), b.cipher, b.config.DeviceKey, header, f.encode())
-	b.config.SendBroadcast(b.config.Broadcast, packet)
+	b.config.SendPacket(b.config.Broadcast, packet)
 	for len(b.recentTags) == maxTagCount || len(b.recentTags) > 0 && now > b.recentTags[0].sentAt+maxTagAge {
 		b.recentTags = b.recentTags[1:]
 	}

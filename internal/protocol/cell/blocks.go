@@ -23,6 +23,8 @@ const (
 	repairedShare                             = 0.35
 	// A live block that has been sent maxRepairFactor times over yields to the new ones, so that one station cannot starve them.
 	maxRepairFactor = 6
+	// A pending block of classBacklog gets backlogTurn between two live blocks. Short live blocks would otherwise fill the channel.
+	backlogTurn = 2500 * time.Millisecond
 	// The repairs for one station may take repairBurst of air time at once, and then repairShare. Further ones need an idle channel.
 	repairBurst = 10 * time.Second
 	repairShare = 0.25
@@ -56,6 +58,8 @@ type blockStore struct {
 	// noticed is the block whose notice is the next frame, or nil.
 	noticed  *block
 	lossRate float64
+	// liveSentAt is the last shard of the first transmission of a live block.
+	liveSentAt time.Duration
 }
 
 func (s *blockStore) getOldestNumber() uint32 { return s.nextNumber - uint32(len(s.retained)) }
@@ -122,6 +126,9 @@ func (b *Base) addBlock(now time.Duration, l lane, items []*item) {
 		} else {
 			s.lossRate = max(s.lossRate-lossStep*repairedShare, minLossRate)
 		}
+		if b.hasListeners() { // The other holders collect it while they await their answers.
+			stationCount = max(stationCount, len(b.keyHolders))
+		}
 		added.firstCount = computeShardCount(selectCode(len(added.encoded)).DataCount(), stationCount, s.lossRate, firstSuccess)
 		added.pendingCount, s.isNextReserved = added.firstCount, false
 		s.retained, s.nextNumber, s.byteCount = append(s.retained, added), s.nextNumber+1, s.byteCount+len(added.encoded)
@@ -177,7 +184,9 @@ func (b *Base) scheduleRepairs(now time.Duration, budget *wire.Budget, repairs [
 func (b *Base) sendNextShard(now time.Duration) {
 	limit := classCount
 	if next := b.blocks.selectBlock(); next != nil {
-		limit = next.class
+		if limit = next.class; limit == classBacklog && now < b.blocks.liveSentAt+backlogTurn {
+			limit = classLive
+		}
 	}
 	b.buildBlock(now, limit)
 	next := b.blocks.selectBlock()
@@ -195,6 +204,9 @@ func (b *Base) sendNextShard(now time.Duration) {
 			next.pendingCount = 0
 			return
 		}
+	}
+	if next.class == classLive && next.sentCount < next.firstCount {
+		b.blocks.liveSentAt = now
 	}
 	index := next.sentCount % len(next.shards)
 	next.pendingCount, next.sentCount, next.sentAt = next.pendingCount-1, next.sentCount+1, now

@@ -138,7 +138,7 @@ func (s *Station) isFenceHeld(now time.Duration) bool {
 // GetAirTime returns the earliest time, not before now, at which the station may ask or visit a witness. The share
 // may grow, so the result is at most one beaconInterval ahead.
 func (s *Station) GetAirTime(now time.Duration) time.Duration {
-	if s.isFenceHeld(now) {
+	if s.isFenceHeld(now) || s.isYielding(now) {
 		return now + time.Second
 	}
 	return min(s.budget.ReadyAt(now, 0), now+beaconInterval)

@@ -18,6 +18,8 @@ const (
 	maxComparisonDelay = 3 * time.Minute
 	// A proof that is unsatisfied after gapTimeout, although the channel is idle, shows a gap.
 	gapTimeout = 10 * time.Second
+	// noReplay is the completeUntil of a join that asks only for the orders that it names.
+	noReplay = math.MaxInt64 - 1
 )
 
 // catchUp is the state of a station's search for the orders that it has missed.
@@ -66,7 +68,12 @@ func (s *Station) handleAccepted(now time.Duration, write orderset.Write) {
 // requestReplay asks for the orders that a proof names, and for those that were issued after completeUntil.
 func (s *Station) requestReplay(now time.Duration, completeUntil int64) {
 	s.catchUp.isReplaying, s.catchUp.isJoinPending = true, true
-	s.sendJoin(now, s.link, s.base, completeUntil)
+	if s.link != nil {
+		s.sendJoin(now, s.link, s.base, completeUntil)
+		return
+	}
+	s.beginListenerJoin(now, completeUntil)
+	s.joinAt = now + joinInterval
 }
 
 // repairGap first asks for a broadcast, which the whole cell may need, and then compares at a random time.
@@ -78,7 +85,7 @@ func (s *Station) repairGap(now time.Duration) {
 	case !s.isIdle() || len(s.held.items) > 0 || now < s.shardAt+beaconInterval/2:
 	case c.gapAt == wire.Never:
 		if c.gapAt = now + gapTimeout + drawDelay(s.config.Random, 4*s.getCellWindow()); len(s.config.Checkpoints.ListMissingOrders()) > 0 {
-			s.requestReplay(now, math.MaxInt64-1)
+			s.requestReplay(now, noReplay)
 		}
 	case now >= c.gapAt:
 		c.gapAt = wire.Never
@@ -88,7 +95,7 @@ func (s *Station) repairGap(now time.Duration) {
 
 func (s *Station) advanceCatchUp(now time.Duration) {
 	c, r := &s.catchUp, &s.receiver
-	if !s.hasLiveBase(now) || s.dialer.dialAt != wire.Never { // It is leaving this base.
+	if !s.hasLiveBase(now) || s.link != nil && s.dialer.dialAt != wire.Never { // It is leaving this base.
 		return
 	}
 	if r.hasLostBlocks && s.isDue(now, s.joinAt) {
@@ -101,7 +108,7 @@ func (s *Station) advanceCatchUp(now time.Duration) {
 	if c.dropCount != s.config.OrderSet.DropCount() {
 		c.dropCount, c.neededAt = s.config.OrderSet.DropCount(), min(c.neededAt, now)
 	}
-	if s.repairGap(now); c.neededAt == wire.Never || c.isReplaying || now < c.comparedAt+comparisonDuration {
+	if s.repairGap(now); s.link == nil || c.neededAt == wire.Never || c.isReplaying || now < c.comparedAt+comparisonDuration {
 		return
 	}
 	isOverdue := now > c.neededAt+maxComparisonDelay

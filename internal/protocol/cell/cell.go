@@ -9,6 +9,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
+	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
@@ -46,8 +47,18 @@ type Config struct {
 	Logger          *slog.Logger
 	VerifySignature record.SignatureVerifier
 
-	// SendBroadcast transmits a base's packet, past the pacing of its links.
-	SendBroadcast func(to netip.AddrPort, packet []byte)
+	// LogEpoch identifies the latest loss or restore of the disk.
+	LogEpoch uint64
+	// SaveState replaces the named state, or removes it if data is empty. At a base, HandleSaved must follow.
+	SaveState   func(name string, data []byte)
+	GetEvidence func(now time.Duration) decision.Evidence
+	// IsChainCurrent reports whether the peer awaits no rotation or amendment.
+	IsChainCurrent func(now time.Duration) bool
+	// OnContact precedes the first broadcast on which a station acts without a link, since that at lastHeardAt.
+	OnContact func(now, lastHeardAt time.Duration)
+
+	// SendPacket transmits a broadcast or a request, past the pacing of the links.
+	SendPacket func(to netip.AddrPort, packet []byte)
 	// IsSuppressed lets the lab build a base that withholds an order. It may be nil.
 	IsSuppressed func(id record.OrderID) bool
 	IsRecovering func() bool

@@ -3,12 +3,16 @@ package cell
 import (
 	"bytes"
 	"crypto/ed25519"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -115,6 +119,15 @@ func requireRoundTrip[T any](t *testing.T, input []byte, decode func([]byte) (T,
 	}
 }
 
+func TestLargestAnswerListFitsOnePacket(t *testing.T) {
+	const maxHeadSize = 34
+	list := answerList{make([]byte, maxHeadSize), math.MaxInt64, slices.Repeat([]answer{{1, maxAnswerField, 24 * time.Hour}}, maxAnswerCount)}
+	f := frame{isBeacon: true, nextNumber: maxBlockCount, proofKind: KindAnswers, data: list.encode()}
+	if size := sealOverhead + len(f.encode()); size > maxPacketSize {
+		t.Errorf("the packet has %d bytes, limit %d", size, maxPacketSize)
+	}
+}
+
 func FuzzDecoders(f *testing.F) {
 	f.Add((&frame{isBeacon: true, nextNumber: 9, number: 3, proofKind: 0x82, data: []byte{1, 2}}).encode())
 	f.Add((&frame{nextNumber: 9, number: 8, size: 3, index: 4, data: []byte{1, 2, 3}}).encode())
@@ -123,7 +136,26 @@ func FuzzDecoders(f *testing.F) {
 	f.Add((&welcome{packetNumber: 300, hasReplay: true}).encode())
 	f.Add(encodeRepairs([]repair{{1, 2}, {3, 0}}))
 	f.Add(append([]byte{typeBroadcast}, make([]byte, sealOverhead+4)...))
+	f.Add((&listenerJoin{1, 2, 3, []uint64{4}}).encode())
+	f.Add((&answerList{[]byte{1}, 2, []answer{{3, 4, 5 * time.Second}}}).encode())
+	f.Add((&request{1, KindRepair, []byte{2}}).seal(3, cellKey{}.newCipher()))
+	certificate := credentials.New(1).NewDevice(1, record.LinkClass{}).Certificate
+	f.Add((&savedBase{holders: []*record.Certificate{certificate}}).encode())
+	f.Add((&savedStation{address: netip.MustParseAddrPort("10.20.0.4:7450"), signer: certificate}).encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
+		requireRoundTrip(t, input, decodeListenerJoin, func(j listenerJoin) []byte { return j.encode() })
+		requireRoundTrip(t, input, decodeAnswerList, func(l answerList) []byte { return l.encode() })
+		if saved := decodeSavedBase(input); saved != nil && decodeSavedBase(saved.encode()) == nil {
+			t.Error("the state of a base does not survive its encoding")
+		}
+		if saved := decodeSavedStation(input); saved != nil && decodeSavedStation(saved.encode()) == nil {
+			t.Error("the state of a station does not survive its encoding")
+		}
+		if _, isValid := readRequestSender(input); isValid {
+			if _, isOpened := openRequest(cellKey{1}.newCipher(), input); isOpened {
+				t.Error("a request under another key was opened")
+			}
+		}
 		requireRoundTrip(t, input, decodeFrame, func(f frame) []byte { return f.encode() })
 		requireRoundTrip(t, input, decodeJoin, join.encode)
 		requireRoundTrip(t, input, decodeWelcome, func(w welcome) []byte { return w.encode() })

@@ -83,6 +83,8 @@ func (b *baseEntry) recordJoin(now time.Duration) {
 type dialer struct {
 	bases     []*baseEntry
 	isDialing bool
+	// isDeferred means that dialAt is up to the base of a listener, which must not keep the station from another base.
+	isDeferred bool
 	// dialAt is wire.Never while the station is content with its base.
 	dialAt, dialedAt, hastenedAt time.Duration
 	failureCount                 int
@@ -134,7 +136,7 @@ func (s *Station) scheduleDial(now time.Duration, isShared bool) {
 	if failureCount := s.dialer.failureCount; isShared || failureCount > 0 {
 		window = min(s.getCellWindow()<<min(max(failureCount-1, 0), 16), max(s.getCellWindow(), maxDialWindow))
 	}
-	s.dialer.dialAt = now + drawDelay(s.config.Random, window)
+	s.dialer.dialAt, s.dialer.isDeferred = now+drawDelay(s.config.Random, window), false
 	s.wakeAt(s.dialer.dialAt)
 }
 
@@ -167,10 +169,12 @@ func (s *Station) dialBase(now time.Duration) {
 	switch {
 	case d.isDialing || s.applicant != nil:
 		return
-	case best == s.base && s.hasLiveBase(now):
+	case best == s.base && s.link != nil && s.hasLiveBase(now):
 		d.dialAt, d.dialedAt = wire.Never, now
 		return
-	case d.dialAt == wire.Never:
+	case best == s.base && s.listening.pending != nil && !s.listening.isAnswered: // The answer says when to dial.
+		return
+	case d.dialAt == wire.Never || d.isDeferred && (best != s.base || !s.hasLiveBase(now)):
 		s.scheduleDial(now, true)
 	}
 	// A base that is not heard cannot admit the station. A rare dial only shows whether it runs.

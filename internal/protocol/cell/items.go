@@ -80,7 +80,7 @@ func (s *Station) HandleChainChanged(now time.Duration) {
 
 // processItems verifies all headers before it accepts an order, so that the items of one block can name each other.
 func (s *Station) processItems(now time.Duration) {
-	h, l := &s.held, s.link
+	h, l, isBaseRejected := &s.held, s.link, false
 	if len(h.items) == 0 || !s.isDue(now, h.retryAt) {
 		return
 	}
@@ -88,11 +88,13 @@ func (s *Station) processItems(now time.Duration) {
 	isTimedOut := s.isIdle() && now > s.shardAt+holdTimeout
 	for _, step := range []func(time.Duration, *heldItem) (bool, error){s.verifyItem, s.acceptItem} {
 		h.items = slices.DeleteFunc(h.items, func(it *heldItem) bool {
-			if !l.IsOpen() {
+			if isBaseRejected || !s.isReceiving(now) {
 				return false
 			}
 			isDone, err := step(now, it)
 			switch {
+			case errors.Is(err, wire.ErrMisbehavior) && l == nil:
+				isBaseRejected = true
 			case errors.Is(err, wire.ErrMisbehavior):
 				s.config.OnMisbehavior(now, l, err)
 			case errors.Is(err, record.ErrUnknownGeneration), errors.Is(err, orderset.ErrSealPending), errors.Is(err, orderset.ErrWriteBacklog):
@@ -112,6 +114,9 @@ func (s *Station) processItems(now time.Duration) {
 			}
 		}
 	}
+	if isBaseRejected {
+		s.rejectBase(now)
+	}
 	if isTimedOut && len(h.items) > 0 {
 		*h = heldItems{}
 		s.requireComparison(now)
@@ -121,16 +126,19 @@ func (s *Station) processItems(now time.Duration) {
 	}
 }
 
+// isBlocked reports whether the station may lack a rotation or a revocation of its base. Either ends the key of a listener.
+func (s *Station) isBlocked() bool { return s.link != nil && s.config.Chain.IsBlocked(s.link) }
+
 // verifyItem reports whether it needs no further step.
 func (s *Station) verifyItem(now time.Duration, it *heldItem) (isDone bool, err error) {
 	if it.kind == itemRotation {
-		if !s.config.Chain.IsNextRotation(it.key) { // Its parent may be in a block that is being repaired.
+		if s.link == nil || !s.config.Chain.IsNextRotation(it.key) { // Its parent may be in a block that is being repaired.
 			return s.config.Chain.FindData(it.key) != nil || now > it.receivedAt+liveDuration, nil
 		}
 		_, err = s.config.Chain.AcceptData(now, s.link, it.key, it.data)
 		return true, err
 	}
-	if it.order != nil || s.config.Chain.IsBlocked(s.link) {
+	if it.order != nil || s.isBlocked() {
 		return false, nil
 	}
 	it.order, _, err = s.config.OrderSet.Verify(it.data)
@@ -139,14 +147,15 @@ func (s *Station) verifyItem(now time.Duration, it *heldItem) (isDone bool, err 
 
 // acceptItem applies the rules of package successor to the names of it.
 func (s *Station) acceptItem(now time.Duration, it *heldItem) (isDone bool, err error) {
-	if it.order == nil || s.config.Chain.IsBlocked(s.link) {
+	if it.order == nil || s.isBlocked() {
 		return false, nil
 	}
 	id, successors := it.order.ID(), s.config.Successors
 	if orderset.NewTargetSet(it.order.Header().TargetGroups).Matches(s.config.Certificate.ListTargets()) {
 		isUnknown := func(prefix uint64) bool { return !successors.IsHeaderKnown(prefix) }
 		mayLackSuccessor := s.mayLackSuccessor(it) && !successors.IsAlreadySuperseded(id.Prefix())
-		mayWait := !s.isIdle() && (!it.isLive || s.catchUp.isReplaying || now < it.receivedAt+lowerOrderTimeout)
+		// Without a link, the actuators cannot wait for a lower order in place of the command.
+		mayWait := s.link == nil || !s.isIdle() && (!it.isLive || s.catchUp.isReplaying || now < it.receivedAt+lowerOrderTimeout)
 		if successors.AwaitsSuccessors(id.Prefix(), it.successors) || mayLackSuccessor || mayWait && slices.ContainsFunc(it.lowerOrders, isUnknown) {
 			return s.config.OrderSet.Contains(id), nil
 		}
@@ -160,7 +169,9 @@ func (s *Station) acceptItem(now time.Duration, it *heldItem) (isDone bool, err 
 	}
 	s.held.acceptedID = id
 	if err = s.config.OrderSet.Accept(now, write); err == nil {
-		successors.AddLowerOrders(now, s.link, id.Prefix(), it.lowerOrders)
+		if s.link != nil {
+			successors.AddLowerOrders(now, s.link, id.Prefix(), it.lowerOrders)
+		}
 		s.config.OnAccepted(now, id)
 	}
 	return true, err

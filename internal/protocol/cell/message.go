@@ -16,8 +16,9 @@ const (
 	KindJoin    = wire.KindCell + iota // join
 	KindWelcome                        // welcome
 	KindRepair                         // a list of repair
-	// KindNotice is not sent on the link, but in place of the checkpoint message of a beacon.
+	// KindNotice and KindAnswers are not sent on the link, but in place of the checkpoint message of a beacon.
 	KindNotice
+	KindAnswers // answerList
 )
 
 const (
@@ -55,6 +56,8 @@ type welcome struct {
 	nextNumber uint32
 	hasReplay  bool
 	allowance  allowance
+	// answersListeners is false at a base of the fourth release.
+	answersListeners bool
 }
 
 func readAllowance(reader *wire.Reader) allowance {
@@ -63,14 +66,14 @@ func readAllowance(reader *wire.Reader) allowance {
 
 func (w *welcome) encode() []byte {
 	encoded := binary.BigEndian.AppendUint32(binary.AppendUvarint(append([]byte{}, w.key[:]...), w.packetNumber), w.nextNumber)
-	return append(encoded, w.allowance.freePercent, w.allowance.joinerCount, wire.EncodeFlags(w.hasReplay))
+	return append(encoded, w.allowance.freePercent, w.allowance.joinerCount, wire.EncodeFlags(w.hasReplay, w.answersListeners))
 }
 
 func decodeWelcome(body []byte) (w welcome, err error) {
 	reader := wire.NewReader(body)
 	copy(w.key[:], reader.Bytes(len(w.key)))
 	w.packetNumber, w.nextNumber, w.allowance = reader.Uvarint(), reader.Uint32(), readAllowance(reader)
-	reader.Flags(&w.hasReplay)
+	reader.Flags(&w.hasReplay, &w.answersListeners)
 	return w, reader.Finish()
 }
 

@@ -38,6 +38,7 @@ const (
 
 	signatureContext = "quorumcast cell broadcast 1\x00"
 	keyContext       = "quorumcast cell key 1"
+	successorContext = "quorumcast cell successor 1"
 )
 
 // cellKey encrypts the broadcasts of one base.
@@ -49,6 +50,12 @@ func (k cellKey) newCipher() *subtle.AESSIV {
 	expandedKey, _ := hkdf.Expand(sha256.New, k[:], keyContext, subtle.AESSIVKeySize) // Both calls fail only for other sizes.
 	cipher, _ := subtle.NewAESSIV(expandedKey)
 	return cipher
+}
+
+// deriveSuccessor returns the key of the base's next run.
+func (k cellKey) deriveSuccessor() cellKey {
+	successor, _ := hkdf.Expand(sha256.New, k[:], successorContext, len(k)) // It fails only for other sizes.
+	return cellKey(successor)
 }
 
 // packetHeader is the cleartext of a broadcast. A station without the key takes it as a hint.

@@ -14,6 +14,8 @@ const (
 	// fetches the others on its link.
 	maxQueuedCount = 8192
 	maxReplayCount = 1024
+	// maxExaminedCount limits the search for the station's own orders.
+	maxExaminedCount = 1 << 16
 	// The orders that have waited together share a block of up to maxBlockAirTime and maxBlockItemCount. A longer block needs
 	// less redundancy, but delays its first order. So the limit grows with the class.
 	maxBlockAirTime   = 5 * time.Second
@@ -132,25 +134,39 @@ func (b *Base) queueOrder(entry *orderset.Entry, targets []string, order queued,
 	}
 }
 
-// queueReplay queues the newest orders that a join asks for, for a station with targets.
-func (b *Base) queueReplay(now time.Duration, targets []string, request join) {
-	q, count, hadReplay := &b.queue, 0, b.hasReplay()
-	from := orderset.Key{IssuedAt: max(request.completeUntil+1, b.config.OrderSet.WindowStart())}
-	for _, prefix := range request.missingPrefixes {
-		if entry, isHeld := b.config.OrderSet.HeldIndex().FindEntryByPrefix(prefix); isHeld && entry.IsReadable() {
-			count++
-			b.queueOrder(&entry, targets, queued{liveUntil: wire.Past}, true)
+// listReplay returns the orders that a join asks for, for a station with targets. Its own orders displace newer ones for others.
+func (b *Base) listReplay(targets []string, completeUntil int64, missingPrefixes []uint64) (entries []*orderset.Entry) {
+	held := b.config.OrderSet.HeldIndex()
+	for _, prefix := range missingPrefixes {
+		if entry, isHeld := held.FindEntryByPrefix(prefix); isHeld && entry.IsReadable() {
+			entries = append(entries, &entry)
 		}
 	}
-	for entry := range b.config.OrderSet.HeldIndex().Descending(orderset.Range{From: from, To: orderset.MaxKey}) {
-		if count++; count > maxReplayCount {
+	var others []*orderset.Entry
+	from, examinedCount := orderset.Key{IssuedAt: max(completeUntil+1, b.config.OrderSet.WindowStart())}, 0
+	for entry := range held.Descending(orderset.Range{From: from, To: orderset.MaxKey}) {
+		if examinedCount++; examinedCount > maxExaminedCount || len(entries) >= maxReplayCount {
 			break
-		} else if entry.IsReadable() {
-			b.queueOrder(entry, targets, queued{liveUntil: wire.Past}, true)
+		}
+		switch {
+		case !entry.IsReadable():
+		case entry.Targets.Matches(targets):
+			entries = append(entries, new(*entry))
+		case len(others) < maxReplayCount:
+			others = append(others, new(*entry))
 		}
 	}
-	if count == 0 {
+	return append(entries, others[:min(len(others), maxReplayCount-len(entries))]...)
+}
+
+// queueReplay queues a result of listReplay.
+func (b *Base) queueReplay(now time.Duration, targets []string, entries []*orderset.Entry) {
+	q, hadReplay := &b.queue, b.hasReplay()
+	if len(entries) == 0 {
 		return
+	}
+	for _, entry := range entries {
+		b.queueOrder(entry, targets, queued{liveUntil: wire.Past}, true)
 	}
 	if !hadReplay {
 		q.replayDeadline, q.replayerCount = now+maxReplayDelayFactor*computeJoinAirTime(b.rate), 0
@@ -171,6 +187,7 @@ func (b *Base) postponeReplay(now time.Duration) {
 
 // HandleChainChanged queues each new rotation behind the orders that it seals, and ahead of those that need it.
 func (b *Base) HandleChainChanged(now time.Duration) {
+	b.checkHead(now)
 	q, generation := &b.queue, b.config.Chain.Chain().Generation()
 	for number := q.generation + 1; number <= generation && b.stationCount > 0; number++ {
 		_, data := b.config.Chain.GetRotationData(number)
@@ -193,7 +210,7 @@ func (b *Base) buildBlock(now time.Duration, limit class) {
 		return
 	}
 	if lanes[index].class == classLive {
-		b.fillLiveBlock()
+		b.fillLiveBlock(now)
 	}
 	d, waiting := &draft{lane: lanes[index], unreadCount: b.countBlockOrders(lanes[index])}, q.orders[lanes[index]]
 	q.draft, q.orders[d.lane], waiting = d, waiting[d.unreadCount:], waiting[:d.unreadCount]
@@ -230,16 +247,21 @@ func (b *Base) countBlockOrders(l lane) (count int) {
 	return count
 }
 
-// fillLiveBlock lets orders that target no station share the next live block. A short block needs up to three times
+// fillLiveBlock lets older orders, and those that target no station, share the next live block. A short block needs up to three times
 // its size, so a stream of them would leave those orders no air time.
-func (b *Base) fillLiveBlock() {
-	orders, live, other := b.queue.orders, lane{class: classLive}, lane{class: classOther}
+func (b *Base) fillLiveBlock(now time.Duration) {
+	orders, live := b.queue.orders, lane{class: classLive}
 	room := b.rate.ComputeBytesIn(filledBlockAirTime)
 	for _, order := range orders[live] {
 		room -= order.size
 	}
-	for ; len(orders[other]) > 0 && orders[other][0].size <= room; orders[other] = orders[other][1:] {
-		orders[live], room = append(orders[live], orders[other][0]), room-orders[other][0].size
+	for _, other := range []lane{{classBacklog, false}, {classBacklog, true}, {classOther, false}} {
+		if other.isReplay && now < b.queue.replayAt {
+			continue
+		}
+		for ; len(orders[other]) > 0 && orders[other][0].size <= room; orders[other] = orders[other][1:] {
+			orders[live], room = append(orders[live], orders[other][0]), room-orders[other][0].size
+		}
 	}
 }
 

@@ -50,6 +50,21 @@ type receiver struct {
 
 // handleFrame takes a frame that the base has signed. An error means that the base is faulty.
 func (s *Station) handleFrame(now time.Duration, f *frame) error {
+	if err := s.collectFrame(now, f); err != nil {
+		return err
+	}
+	if !f.isBeacon {
+		s.extendTrust(now, sealOverhead+len(f.data))
+		return nil
+	}
+	if s.budget.allowance = f.allowance; f.proofKind == KindNotice {
+		return s.handleNotice(now, f.data)
+	}
+	return s.config.Checkpoints.HandleBroadcast(now, s.signer, f.proofKind, f.data)
+}
+
+// collectFrame is the part of handleFrame that tracks and decodes blocks.
+func (s *Station) collectFrame(now time.Duration, f *frame) error {
 	r := &s.receiver
 	if f.nextNumber < r.nextNumber {
 		return wire.ErrMalformed
@@ -71,13 +86,9 @@ func (s *Station) handleFrame(now time.Duration, f *frame) error {
 		r.partials = append(r.partials, &partial{number: r.nextNumber, requestAt: s.drawRequestTime(now)})
 	}
 	if f.isBeacon {
-		if s.budget.allowance = f.allowance; f.proofKind == KindNotice {
-			return s.handleNotice(now, f.data)
-		}
-		return s.config.Checkpoints.HandleBroadcast(now, s.link.Certificate(), f.proofKind, f.data)
+		return nil
 	}
 	s.shardAt = now
-	s.extendTrust(now, sealOverhead+len(f.data))
 	if index := slices.IndexFunc(r.partials, func(p *partial) bool { return p.number == f.number }); index >= 0 {
 		if isFinished, err := s.addShard(now, r.partials[index], f); err != nil {
 			return err
@@ -136,7 +147,11 @@ func (r *receiver) makeRoom(size int) {
 
 // drawRequestTime returns a time at which every shard that was sent before now has arrived.
 func (s *Station) drawRequestTime(now time.Duration) time.Duration {
-	spread := time.Duration(s.base.stationCount) * computeAirTime(s.rate, requestBytes)
+	size := requestBytes
+	if s.link == nil {
+		size = typicalRequestSize
+	}
+	spread := time.Duration(s.base.stationCount) * computeAirTime(s.rate, size)
 	return now + transitTime + drawDelay(s.config.Random, spread)
 }
 
@@ -161,7 +176,7 @@ func (s *Station) suppressRequests(now time.Duration, f *frame) {
 // requestRepairs asks for the most urgent blocks once one of them is due. A base that is silent gets no request.
 func (s *Station) requestRepairs(now time.Duration) {
 	due := slices.DeleteFunc(slices.Clone(s.receiver.partials), func(p *partial) bool { return !s.isDue(now, p.requestAt) })
-	if len(due) == 0 || now > s.heardAt+requestSilence {
+	if len(due) == 0 || now > s.heardAt+requestSilence || s.link == nil && !s.isDue(now, s.listening.requestBudget.ReadyAt(now, 1)) {
 		return
 	}
 	slices.SortStableFunc(due, func(a, b *partial) int { return int(a.class) - int(b.class) })
@@ -184,5 +199,11 @@ func (s *Station) requestRepairs(now time.Duration) {
 		repairs = append(repairs, request)
 	}
 	s.counters.RepairRequests++
-	s.link.Send(link.Message{Kind: KindRepair, Body: encodeRepairs(repairs), Unacknowledged: true, Copies: copyCount})
+	if s.link != nil {
+		s.link.Send(link.Message{Kind: KindRepair, Body: encodeRepairs(repairs), Unacknowledged: true, Copies: copyCount})
+		return
+	}
+	for count := 0; count <= copyCount && s.listening.requestBudget.Take(now, 1); count++ {
+		s.sendRequest(KindRepair, encodeRepairs(repairs))
+	}
 }

@@ -68,7 +68,8 @@ const (
 	// StateBroadcasting and StateStandby are those of a base with and without stations.
 	StateBroadcasting State = "broadcasting"
 	StateStandby      State = "standby"
-	// StateJoining is that of a station that no base has admitted yet, or whose base has become silent.
+	// StateJoining is that of a station that no base has admitted on a link yet, or whose base has become silent.
+	// With a key from before a restart, it may get orders already.
 	StateJoining State = "joining"
 	// StateServed means that the base supplies orders and checkpoints.
 	StateServed State = "served"
@@ -82,7 +83,8 @@ type Status struct {
 	// Kbit is the channel rate, and StationCount the number of stations that the base has admitted.
 	Kbit         float64
 	StationCount int
-	// Base and BaseName identify the base with which a station has a link. Silence is the time since its last broadcast.
+	// Base and BaseName identify the base with which a station has a link, or to which it listens.
+	// Silence is the time since its last broadcast.
 	Base     netip.AddrPort
 	BaseName string
 	Silence  time.Duration

@@ -10,6 +10,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -48,8 +49,14 @@ type Station struct {
 	link, applicant     *link.Link
 	base, applicantBase *baseEntry
 	joinAt              time.Duration
+	// hasOmittedReplay means that the applicant's last join has asked for none.
+	hasOmittedReplay bool
 
-	cipher *subtle.AESSIV
+	// signer is the certificate of base, and is nil unless the station has a key. That may outlast the link.
+	signer    *record.Certificate
+	key       cellKey
+	cipher    *subtle.AESSIV
+	listening listening
 	// packetNumber is the highest of a verified broadcast or of a welcome, and welcomeNumber that of the latest welcome.
 	packetNumber, welcomeNumber uint64
 	// heardAt and shardAt are the arrivals of the last verified broadcast and shard.
@@ -72,17 +79,19 @@ type Station struct {
 }
 
 // NewStation returns a Station that starts to join at its first HandleTimer, and subscribes it to config.OrderSet.
-func NewStation(now time.Duration, config Config) *Station {
+// savedState is that of StationStateName.
+func NewStation(now time.Duration, config Config, savedState []byte) *Station {
 	s := &Station{
 		alarm: alarm{now}, config: config, rate: min(config.Endpoint.GetAccessEstimate().Downlink, link.ConvertKbit(maxKbit)),
 		heardAt: now, shardAt: wire.Past, servedAt: wire.Past, witnessSeenAt: wire.Never, trustedUntil: now + firstTrust,
-		catchUp: newCatchUp(config.OrderSet), dialer: dialer{dialedAt: wire.Past},
+		catchUp: newCatchUp(config.OrderSet), dialer: dialer{dialedAt: wire.Past}, listening: listening{contactAt: wire.Past, failsAt: wire.Never},
 	}
 	for _, address := range config.Bases {
 		address = netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
 		s.dialer.bases = append(s.dialer.bases, &baseEntry{address: address, heardAt: wire.Past, provenAt: wire.Past, dialedAt: wire.Past, suspectUntil: wire.Past})
 	}
 	s.scheduleDial(now, false)
+	s.loadKey(now, savedState)
 	s.updateBudget(now)
 	config.OrderSet.Subscribe(s.handleAccepted)
 	return s
@@ -124,9 +133,9 @@ func (s *Station) HandleLinkDown(now time.Duration, l *link.Link, reason link.Cl
 		if isShutdown {
 			s.base.heardAt = wire.Past
 		}
-		s.link, s.receiver, s.held = nil, receiver{}, heldItems{}
-		if s.dialer.dialAt == wire.Never {
-			s.scheduleDial(now, isShared)
+		isLost := isShutdown || reason.Cause() == link.ReasonTimeout || reason.Cause() == link.ReasonReset
+		if s.detach(now, isShared); !s.listening.isSupported || !isLost && reason != link.ReasonShutdown {
+			s.forgetKey(now)
 		}
 	}
 }
@@ -145,21 +154,37 @@ func (s *Station) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind,
 			s.link.Close(link.ReasonFinished)
 		}
 		s.config.Logger.Info("joined a cell", "base", l.Certificate().Name)
-		s.link, s.base, s.applicant, s.dialer.failureCount = l, s.applicantBase, nil, 0
-		s.receiver, s.held, s.packetNumber = receiver{nextNumber: w.nextNumber}, heldItems{}, 0
+		isContinued := s.isListening(now) && s.applicantBase == s.base && w.key == s.key
+		s.link, s.base, s.signer, s.applicant, s.dialer.failureCount = l, s.applicantBase, l.Certificate(), nil, 0
+		if isContinued {
+			s.catchUp.isReplaying = s.catchUp.isReplaying || w.hasReplay && !s.hasOmittedReplay
+			s.receiver.hasLostBlocks = s.receiver.hasLostBlocks || s.listening.pending != nil
+		} else {
+			s.beginReception(now, w.nextNumber, w.hasReplay)
+			s.packetNumber, s.receiver.hasLostBlocks = 0, s.hasOmittedReplay
+		}
 		s.catchUp.isReconciling, s.catchUp.neededAt, s.catchUp.comparedAt = false, now, wire.Past
-		s.catchUp.isReplaying, s.heardAt, s.trustedUntil = w.hasReplay, now, now+firstTrust
-		s.budget, s.hasRestarted = airBudget{joinedAt: now}, false
-		s.stationCount, s.membershipProbeAt = 0, wire.Never
-		s.base.recordJoin(now)
+		s.listening.isAnswered, s.listening.pending, s.listening.certificateTag = false, nil, getCertificateTag(s.config.Certificate)
+		s.listening.failsAt = wire.Never
 		s.counters.Joins++
 	}
+	s.key, s.listening.isSupported = w.key, w.answersListeners
 	s.cipher, s.welcomeNumber, s.packetNumber = w.key.newCipher(), w.packetNumber, max(s.packetNumber, w.packetNumber)
+	s.saveKey()
 	s.budget.allowance = w.allowance
 	s.updateBudget(now)
 	s.receiver.hasReplay, s.catchUp.isJoinPending = w.hasReplay, false
 	s.wakeAt(now)
 	return nil
+}
+
+// beginReception follows the first welcome or answer of base. The station needs the blocks from nextNumber on.
+func (s *Station) beginReception(now time.Duration, nextNumber uint32, hasReplay bool) {
+	s.receiver, s.held = receiver{nextNumber: nextNumber}, heldItems{}
+	s.catchUp.isReplaying, s.heardAt, s.trustedUntil = hasReplay, now, now+firstTrust
+	s.budget, s.hasRestarted = airBudget{joinedAt: now}, false
+	s.stationCount, s.membershipProbeAt = 0, wire.Never
+	s.base.recordJoin(now)
 }
 
 // HandleBroadcast processes a datagram for which IsBroadcast is true.
@@ -170,10 +195,10 @@ func (s *Station) HandleBroadcast(now time.Duration, from netip.AddrPort, packet
 		return
 	}
 	base := s.dialer.bases[index]
-	isOwn := s.link != nil && base == s.base
+	isOwn := s.signer != nil && base == s.base
 	var encodedFrame []byte
-	if isOwn && header.number > s.packetNumber {
-		encodedFrame = openPacket(s.config.Chain.Chain().NetworkID(), s.cipher, s.link.Certificate().DeviceKey, s.config.VerifySignature, packet)
+	if isOwn {
+		encodedFrame = s.openBroadcast(now, header, packet)
 	}
 	// Anybody on the channel can forge a header. While the station has a base, an unsigned one only describes another base.
 	isTrusted := encodedFrame != nil || !s.hasLiveBase(now)
@@ -193,16 +218,43 @@ func (s *Station) HandleBroadcast(now time.Duration, from netip.AddrPort, packet
 		s.hasRestarted = s.hasRestarted || header.number < s.packetNumber && now > s.heardAt+2*beaconInterval
 		return
 	}
-	s.hasRestarted = false
-	s.scheduleMembershipProbe(now, header.stationCount)
-	if s.packetNumber, s.heardAt = header.number, now; header.stationCount > s.peakStationCount && s.isServed(now) {
-		s.peakStationCount = header.stationCount
-	}
+	s.hasRestarted, s.packetNumber = false, header.number
 	s.counters.Broadcasts++
 	s.counters.BroadcastBytes += uint64(len(packet))
-	if f, err := decodeFrame(encodedFrame); err != nil || s.handleFrame(now, &f) != nil {
+	if s.handleVerifiedBroadcast(now, header, encodedFrame) == nil {
+		return
+	} else if s.link != nil {
 		s.link.Close(link.ReasonMalformed)
+	} else {
+		s.rejectBase(now)
 	}
+}
+
+// handleVerifiedBroadcast returns an error if the base is faulty.
+func (s *Station) handleVerifiedBroadcast(now time.Duration, header packetHeader, encodedFrame []byte) error {
+	f, err := decodeFrame(encodedFrame)
+	isAdmitted := s.link != nil
+	if err == nil && !isAdmitted {
+		isAdmitted, err = s.admitFrame(now, &f)
+	}
+	if err != nil || !isAdmitted {
+		return err
+	}
+	s.scheduleMembershipProbe(now, header.stationCount)
+	if s.heardAt, s.listening.contactAt = now, now; header.stationCount > s.peakStationCount && s.isServed(now) {
+		s.peakStationCount = header.stationCount
+	}
+	if s.estimateStationCount() > s.listening.savedStationCount*5/4 {
+		s.saveKey()
+	}
+	return s.handleFrame(now, &f)
+}
+
+// rejectBase follows a fault of a base that has no link to close.
+func (s *Station) rejectBase(now time.Duration) {
+	s.config.Logger.Warn("base has broadcast invalid content", "base", s.signer.Name)
+	s.base.recordFault(now)
+	s.forgetKey(now)
 }
 
 // scheduleMembershipProbe follows a verified broadcast, which does not prove that the base still has the link. A base gives up
@@ -225,17 +277,19 @@ func (s *Station) HandleTimer(now time.Duration) {
 		s.config.Logger.Warn("base has not admitted this station; check that its broadcasts arrive", "base", s.applicant.Certificate().Name)
 		s.applicant.Close(link.ReasonFinished)
 	} else if s.applicant != nil && s.applicantBase.isHeard(now) && s.isDue(now, s.joinAt) {
-		s.sendJoin(now, s.applicant, s.applicantBase, s.catchUp.completeUntil)
+		s.applyForAdmission(now)
 	}
-	if s.link != nil && s.link.IsOpen() {
+	if s.advanceListenerJoin(now); s.isReceiving(now) {
 		s.processItems(now)
+	}
+	if s.isReceiving(now) { // An item may have ended that.
 		s.requestRepairs(now)
 		s.advanceCatchUp(now)
 		s.watchBase(now)
-		if s.isDue(now, s.membershipProbeAt) {
-			s.membershipProbeAt = wire.Never
-			s.link.Probe()
-		}
+	}
+	if s.link != nil && s.link.IsOpen() && s.isDue(now, s.membershipProbeAt) {
+		s.membershipProbeAt = wire.Never
+		s.link.Probe()
 	}
 	s.dialBase(now)
 	mode := checkpoint.StationJoining
@@ -248,6 +302,20 @@ func (s *Station) HandleTimer(now time.Duration) {
 	s.wakeAt(now + beaconInterval)
 }
 
+// applyForAdmission sends the join of the applicant. A listener has asked for its replay already.
+func (s *Station) applyForAdmission(now time.Duration) {
+	completeUntil := s.catchUp.completeUntil
+	if s.hasOmittedReplay = s.isListening(now) && s.applicantBase == s.base; s.hasOmittedReplay {
+		completeUntil = noReplay
+	}
+	s.sendJoin(now, s.applicant, s.applicantBase, completeUntil)
+}
+
+// isReceiving reports whether the station acts on the broadcasts of base.
+func (s *Station) isReceiving(now time.Duration) bool {
+	return s.link != nil && s.link.IsOpen() || s.isListening(now)
+}
+
 func (s *Station) sendJoin(now time.Duration, l *link.Link, base *baseEntry, completeUntil int64) {
 	sendReliably(l, KindJoin, join{base.packetTag, completeUntil, s.config.Checkpoints.ListMissingOrders()}.encode())
 	s.joinAt = now + joinInterval
@@ -255,7 +323,7 @@ func (s *Station) sendJoin(now time.Duration, l *link.Link, base *baseEntry, com
 }
 
 func (s *Station) hasLiveBase(now time.Duration) bool {
-	return s.link != nil && !s.hasRestarted && now < s.heardAt+deadSilence
+	return (s.link != nil || s.listening.isAnswered) && !s.hasRestarted && now < s.heardAt+deadSilence
 }
 
 // watchBase suspects a base that does not keep the station current.
@@ -270,7 +338,7 @@ func (s *Station) watchBase(now time.Duration) {
 		s.base.joinCount, s.base.suspectUntil, s.servedAt = 0, wire.Past, now
 	}
 	// Nothing else would end the timeouts of a congested join, since an idle station sends nothing.
-	if isServed && s.isIdle() && s.base.dialCount == 0 && !s.link.IsResponsive() && now > s.probedAt+requestSilence {
+	if isServed && s.link != nil && s.isIdle() && s.base.dialCount == 0 && !s.link.IsResponsive() && now > s.probedAt+requestSilence {
 		s.probedAt = now
 		s.link.Probe()
 	}
@@ -298,13 +366,13 @@ func (s *Station) watchBase(now time.Duration) {
 	}
 	if s.witnessSeenAt != wire.Never && s.isDue(now, max(s.trustedUntil, s.witnessSeenAt+witnessMargin)) &&
 		s.hasLiveBase(now) && now >= s.base.suspectUntil {
-		s.config.Logger.Warn("base does not supply what the witnesses have", "base", s.link.Certificate().Name)
+		s.config.Logger.Warn("base does not supply what the witnesses have", "base", s.signer.Name)
 		s.base.recordFault(now)
 	}
 }
 
 func (s *Station) isServed(now time.Duration) bool {
-	return s.link != nil && s.config.Checkpoints.IsCurrentByBroadcast(now)
+	return (s.link != nil || s.isListening(now)) && s.config.Checkpoints.IsCurrentByBroadcast(now)
 }
 
 // extendTrust credits the base with the air time of a shard, and the time that it has left for joins.
@@ -335,14 +403,18 @@ func (s *Station) GetStatus(now time.Duration) Status {
 	if l == nil {
 		l, base = s.applicant, s.applicantBase
 	}
+	if l == nil && s.isListening(now) {
+		status.Base, status.BaseName, status.StationCount = s.base.address, s.signer.Name, s.base.stationCount
+		status.Silence, status.BacklogCount = now-s.heardAt, len(s.receiver.partials)
+	}
 	if l == nil {
 		return status
 	}
 	status.Base, status.BaseName, status.StationCount = base.address, l.Certificate().Name, base.stationCount
 	status.Silence, status.BacklogCount = now-max(s.heardAt, l.OpenedAt()), len(s.receiver.partials)
-	if s.isServed(now) {
+	if s.link != nil && s.isServed(now) {
 		status.State = StateServed
-	} else if s.hasLiveBase(now) {
+	} else if s.link != nil && s.hasLiveBase(now) {
 		status.State = StateUnserved
 	}
 	return status

@@ -1,6 +1,10 @@
 package chain
 
-import "marrowbasin.example/quorumcast/record"
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/record"
+)
 
 // GetRotationData returns the rotation to generation as the arguments of AcceptData. The data is nil if the chain lacks it.
 func (s *Synchronizer) GetRotationData(generation uint32) (key uint64, data []byte) {
@@ -13,4 +17,18 @@ func (s *Synchronizer) GetRotationData(generation uint32) (key uint64, data []by
 // IsNextRotation reports whether key names the rotation that would extend the longest verified chain.
 func (s *Synchronizer) IsNextRotation(key uint64) bool {
 	return key == computeDataKey(s.getTip().HeadHash())
+}
+
+// MayTakeOrdersUnder reports whether a link with head would not be blocked: this peer has its rotations and revocations.
+func (s *Synchronizer) MayTakeOrdersUnder(head Head) bool {
+	return head.isIn(s.chain) && !s.hasOtherRevocations(&linkState{head: head})
+}
+
+// HandleBroadcastContact follows the first fresh broadcast since lastHeardAt at a peer that takes orders without a link.
+// After a start or an outage, the wait for the witnesses' heads then begins as at a first link.
+func (s *Synchronizer) HandleBroadcastContact(now, lastHeardAt time.Duration) {
+	if now >= lastHeardAt+minOutageDuration || lastHeardAt < s.resumedAt {
+		s.beginComparison(now)
+		s.update(now)
+	}
 }

@@ -53,16 +53,17 @@ func (p *Peer) getAirTimeSource() func(time.Duration) time.Duration {
 }
 
 // startCell must follow the creation of the other packages.
-func (p *Peer) startCell(now time.Duration) {
+func (p *Peer) startCell(now time.Duration, states map[string][]byte) {
 	config := cell.Config{
 		Settings: p.config.Cell, Endpoint: p.endpoint, Chain: p.chain, OrderSet: p.orderSet, Successors: p.successors,
 		Reconciler: p.reconciler, Checkpoints: p.checkpoints, Certificate: p.config.Certificate, DeviceKey: p.config.DeviceKey,
 		Random: rand.New(rand.NewChaCha8(sha256.Sum256(append([]byte("cell"), p.config.Seed[:]...)))),
 		Logger: p.config.Logger, VerifySignature: p.config.VerifySignature, IsSuppressed: p.config.IsBroadcastSuppressed,
-		SendBroadcast: func(to netip.AddrPort, packet []byte) { p.packetTarget.addPacket(to, packet) },
-		IsOnSite:      p.overlay.IsOnSite, IsWitnessAddress: p.overlay.IsBootstrapAddress,
+		SendPacket: func(to netip.AddrPort, packet []byte) { p.packetTarget.addPacket(to, packet) },
+		IsOnSite:   p.overlay.IsOnSite, IsWitnessAddress: p.overlay.IsBootstrapAddress,
 		IsRecovering: p.IsRecovering, OnMisbehavior: p.banSender, OnAccepted: p.offerOnSite, Offer: p.transfer.Offer,
-		HasRefusals: p.transfer.HasRefusals,
+		HasRefusals: p.transfer.HasRefusals, LogEpoch: p.config.LogEpoch, SaveState: p.saveState, GetEvidence: p.GetEvidence,
+		IsChainCurrent: p.isChainCurrent, OnContact: p.handleCellContact,
 	}
 	if p.config.KeySource != nil {
 		config.Random = rand.New(p.config.KeySource)
@@ -72,16 +73,21 @@ func (p *Peer) startCell(now time.Duration) {
 	}
 	switch {
 	case config.IsBase():
-		p.cell.base = cell.NewBase(now, config)
+		p.cell.base = cell.NewBase(now, config, states[cell.BaseStateName])
 		p.cell.role, p.timers = p.cell.base, append(p.timers, broadcastTimer{p.cell.base, &p.bundle})
 	case config.IsStation():
-		p.cell.station = cell.NewStation(now, config)
+		p.cell.station = cell.NewStation(now, config, states[cell.StationStateName])
 		p.cell.role, p.timers = p.cell.station, append(p.timers, p.cell.station)
 		p.chain.SetScheduler(stationScheduler{p.transfer, p.chain})
 	default:
 		return
 	}
 	p.protocols = append(p.protocols, p.cell.role)
+}
+
+func (p *Peer) handleCellContact(now, lastHeardAt time.Duration) {
+	p.chain.HandleBroadcastContact(now, lastHeardAt)
+	p.witnesses.Wake(now)
 }
 
 // stationScheduler leaves the latest rotation to the base's broadcast. If that fails, the chain fetches it on the link.
@@ -133,6 +139,12 @@ func (p *Peer) isNeighbor(l *link.Link) bool {
 
 // filterCellPacket reports whether a received datagram is for the links.
 func (p *Peer) filterCellPacket(now time.Duration, from netip.AddrPort, datagram []byte) bool {
+	if cell.IsRequest(datagram) {
+		if p.cell.base != nil {
+			p.cell.base.HandleRequest(now, datagram)
+		}
+		return false
+	}
 	if !cell.IsBroadcast(datagram) {
 		p.chargeAirTime(from, datagram, false)
 		return true

@@ -1,14 +1,12 @@
 package peer
 
 import (
-	"errors"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -74,9 +72,7 @@ func TestReplayStartsWithTheOwnOrdersOfAStation(t *testing.T) {
 	station.host.Offline = false
 	f.restart(station)
 	f.requireDelivery(own, 20*time.Minute, station)
-	var violation error
 	if slices.Index(station.deliveries, own.ID) > laterCount/2 {
-		violation = errors.New("the station got most orders for other devices before its own")
+		t.Error("the station got most orders for other devices before its own")
 	}
-	knownbug.ExpectFailure(t, "B2014", violation)
 }

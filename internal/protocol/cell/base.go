@@ -63,6 +63,8 @@ type member struct {
 	// needsWelcome means that it lacks the key or the answer to a join. nextNumber was the next block at its last join.
 	needsWelcome bool
 	nextNumber   uint32
+	// siteVersion is that of its last siteReport.
+	siteVersion uint64
 	// digestAt is the arrival of its last digest, or wire.Past.
 	digestAt time.Duration
 	// joinBudget limits its replays, each of which costs a pass over the newest orders.
@@ -92,7 +94,9 @@ type Base struct {
 	// peakStationCount is the highest since the base had none, and probeAt is departureDelay after the last departure.
 	peakStationCount int
 	probeAt          time.Duration
-	// keyHolders lists the stations and the formerHolders, which may all act on a broadcast. targets is the union of their targets.
+	// keyHolders lists the stations and the formerHolders, which may all act on a broadcast. sites has the targets of
+	// their sites, and of those of the applicants, by getCertificateTag. targets is the union of listTargets for keyHolders.
+	sites      map[uint64][]string
 	keyHolders []*record.Certificate
 	targets    []string
 
@@ -129,7 +133,7 @@ func NewBase(now time.Duration, config Config, savedState []byte) *Base {
 		probeAt: wire.Never, startedAt: now, firstBeaconAt: wire.Never, freeAt: now, pausedUntil: now, beaconAt: now,
 		blocks: blockStore{lossRate: initialLossRate},
 		queue:  queue{generation: config.Chain.Chain().Generation(), replayAt: wire.Never},
-		store:  keyStore{loaded: decodeSavedBase(savedState), mayExist: len(savedState) > 0},
+		store:  keyStore{loaded: decodeSavedBase(savedState), mayExist: len(savedState) > 0}, sites: map[uint64][]string{},
 	}
 	if b.store.loaded == nil {
 		b.replaceKey(now)
@@ -183,6 +187,7 @@ func (b *Base) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReaso
 		return
 	}
 	if b.members.Delete(l); !m.isAdmitted {
+		b.pruneSites()
 		return
 	}
 	b.probeAt = now + departureDelay
@@ -225,8 +230,9 @@ func (b *Base) countStations() {
 			b.stationCount++
 		}
 	}
+	b.pruneSites()
 	for _, holder := range b.keyHolders {
-		b.targets = append(b.targets, holder.ListTargets()...)
+		b.targets = append(b.targets, b.listTargets(holder)...)
 	}
 	slices.Sort(b.targets)
 	if b.targets = slices.Compact(b.targets); b.stationCount == 0 {
@@ -246,6 +252,9 @@ func (b *Base) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, bo
 			b.admitStation(now, l, m, request)
 		}
 		return err
+	case m != nil && kind == KindSite:
+		b.wakeAt(now)
+		return b.handleSiteReport(l, m, body)
 	case m != nil && m.isAdmitted && kind == KindRepair:
 		repairs, err := decodeRepairs(body)
 		if err == nil {
@@ -274,7 +283,7 @@ func (b *Base) admitStation(now time.Duration, l *link.Link, m *member, request 
 		b.counters.Joins++
 		b.countStations()
 	}
-	targets := l.Certificate().ListTargets()
+	targets := b.listTargets(l.Certificate())
 	b.queueReplay(now, targets, b.listReplay(targets, request.completeUntil, request.missingPrefixes))
 	m.needsWelcome, m.nextNumber = true, b.blocks.nextNumber
 	b.wakeAt(now)

@@ -64,6 +64,8 @@ type Config struct {
 	IsRecovering func() bool
 	// HasRefusals reports whether the scheduler has refused an order under the present chain.
 	HasRefusals func() bool
+	// ListSiteTargets returns the targets of a station's neighbors, in any order.
+	ListSiteTargets func() []string
 	// IsOnSite reports whether a station reaches address without its radio.
 	IsOnSite         func(address netip.AddrPort) bool
 	IsWitnessAddress func(address netip.AddrPort) bool

@@ -139,10 +139,12 @@ func FuzzDecoders(f *testing.F) {
 	f.Add((&listenerJoin{1, 2, 3, []uint64{4}}).encode())
 	f.Add((&answerList{[]byte{1}, 2, []answer{{3, 4, 5 * time.Second}}}).encode())
 	f.Add((&request{1, KindRepair, []byte{2}}).seal(3, cellKey{}.newCipher()))
+	f.Add((&siteReport{1, []string{"north"}}).encode())
 	certificate := credentials.New(1).NewDevice(1, record.LinkClass{}).Certificate
 	f.Add((&savedBase{holders: []*record.Certificate{certificate}}).encode())
 	f.Add((&savedStation{address: netip.MustParseAddrPort("10.20.0.4:7450"), signer: certificate}).encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
+		requireRoundTrip(t, input, decodeSiteReport, func(r siteReport) []byte { return r.encode() })
 		requireRoundTrip(t, input, decodeListenerJoin, func(j listenerJoin) []byte { return j.encode() })
 		requireRoundTrip(t, input, decodeAnswerList, func(l answerList) []byte { return l.encode() })
 		if saved := decodeSavedBase(input); saved != nil && decodeSavedBase(saved.encode()) == nil {

@@ -150,13 +150,16 @@ func (s *Station) acceptItem(now time.Duration, it *heldItem) (isDone bool, err 
 	if it.order == nil || s.isBlocked() {
 		return false, nil
 	}
-	id, successors := it.order.ID(), s.config.Successors
-	if orderset.NewTargetSet(it.order.Header().TargetGroups).Matches(s.config.Certificate.ListTargets()) {
+	id, successors, entry := it.order.ID(), s.config.Successors, orderset.NewEntry(it.order)
+	isOwn := entry.Targets.Matches(s.config.Certificate.ListTargets())
+	isForSite := len(s.site.targets) > 0 && entry.Targets.Matches(s.site.targets)
+	if isOwn || isForSite {
 		isUnknown := func(prefix uint64) bool { return !successors.IsHeaderKnown(prefix) }
 		mayLackSuccessor := s.mayLackSuccessor(it) && !successors.IsAlreadySuperseded(id.Prefix())
 		// Without a link, the actuators cannot wait for a lower order in place of the command.
 		mayWait := s.link == nil || !s.isIdle() && (!it.isLive || s.catchUp.isReplaying || now < it.receivedAt+lowerOrderTimeout)
-		if successors.AwaitsSuccessors(id.Prefix(), it.successors) || mayLackSuccessor || mayWait && slices.ContainsFunc(it.lowerOrders, isUnknown) {
+		if successors.AwaitsSuccessors(id.Prefix(), it.successors) || mayLackSuccessor || isForSite && s.lacksSuccessorForSite(&entry) ||
+			isOwn && mayWait && slices.ContainsFunc(it.lowerOrders, isUnknown) {
 			return s.config.OrderSet.Contains(id), nil
 		}
 	}

@@ -114,7 +114,7 @@ func (b *Base) admitListener(now time.Duration, sender *listener, j *listenerJoi
 	}
 	if sender.pendingCount = answerCopyCount; sender.nonce != j.nonce {
 		sender.nonce, sender.dialAt = j.nonce, max(sender.dialAt, now)
-		sender.nextNumber = b.queueListenerReplay(now, sender.certificate.ListTargets(), j)
+		sender.nextNumber = b.queueListenerReplay(now, b.listTargets(sender.certificate), j)
 	}
 	b.wakeAt(now)
 }

@@ -19,6 +19,8 @@ const (
 	// KindNotice and KindAnswers are not sent on the link, but in place of the checkpoint message of a beacon.
 	KindNotice
 	KindAnswers // answerList
+	// KindSite carries a siteReport on the link.
+	KindSite
 )
 
 const (

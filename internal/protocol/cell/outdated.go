@@ -26,7 +26,7 @@ func (b *Base) markOutdatedBlocks(successor *orderset.Entry) (isFound bool) {
 	isSuperseded := func(id record.OrderID) bool {
 		entry, isKnown := b.config.OrderSet.Index().Find(id)
 		return isKnown && successor.CanSupersede(&entry) && slices.ContainsFunc(b.keyHolders, func(holder *record.Certificate) bool {
-			targets := holder.ListTargets()
+			targets := b.listTargets(holder)
 			return entry.Targets.Matches(targets) && successor.Targets.Matches(targets)
 		})
 	}

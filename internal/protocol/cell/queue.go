@@ -279,7 +279,7 @@ func (b *Base) addNames(now time.Duration, it *item) bool {
 	if it.kind != itemOrder {
 		return true
 	}
-	successors, lowerOrders := b.config.Successors.ListNames(now, it.id.Prefix(), b.keyHolders)
+	successors, lowerOrders := b.config.Successors.ListNames(now, it.id.Prefix(), b.keyHolders, b.listSites())
 	if len(successors) > maxNameCount {
 		return false
 	}

@@ -3,6 +3,7 @@ package cell
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -34,6 +35,8 @@ type savedBase struct {
 	drawnAt                    int64
 	headHash, revocationDigest record.Hash
 	holders                    []*record.Certificate
+	// sites is Base.sites.
+	sites map[uint64][]string
 }
 
 func (s *savedBase) encode() []byte {
@@ -41,7 +44,7 @@ func (s *savedBase) encode() []byte {
 	encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, uint64(s.fenceTime)), uint64(s.drawnAt))
 	encoded = slices.Concat(encoded, s.key[:], s.headHash[:], s.revocationDigest[:])
 	for _, holder := range s.holders {
-		encoded = wire.AppendLengthPrefixed(encoded, holder.Encode())
+		encoded = appendTargets(wire.AppendLengthPrefixed(encoded, holder.Encode()), s.sites[getCertificateTag(holder)])
 	}
 	return encoded
 }
@@ -51,6 +54,7 @@ func decodeSavedBase(encoded []byte) *savedBase {
 	reader := wire.NewReader(encoded)
 	version := reader.Byte()
 	s := &savedBase{logEpoch: reader.Uint64(), fenceTime: int64(reader.Uint64()), drawnAt: int64(reader.Uint64())}
+	s.sites = map[uint64][]string{}
 	for _, field := range [][]byte{s.key[:], s.headHash[:], s.revocationDigest[:]} {
 		copy(field, reader.Bytes(len(field)))
 	}
@@ -59,7 +63,7 @@ func decodeSavedBase(encoded []byte) *savedBase {
 		if err != nil {
 			return nil
 		}
-		s.holders = append(s.holders, holder)
+		s.holders, s.sites[getCertificateTag(holder)] = append(s.holders, holder), readTargets(reader)
 	}
 	if version != savedStateVersion || reader.Err() != nil || len(s.holders) == 0 {
 		return nil
@@ -101,7 +105,7 @@ func (b *Base) advanceKey(now time.Duration) (isUsable bool) {
 	case now > b.keyedAt+keyLifetime || evidence.Fence.Time != b.fenceTime:
 		b.replaceKey(now)
 	}
-	if store.isDirty && !store.isWriting && evidence.Time.IsKnown {
+	if store.isDirty && store.loaded == nil && !store.isWriting && evidence.Time.IsKnown {
 		b.saveKey(evidence.Time.Earliest - (now - b.keyedAt).Milliseconds())
 	}
 	if store.loaded != nil || store.isUnsynced {
@@ -126,6 +130,8 @@ func (b *Base) resumeKey(now time.Duration) {
 		slices.ContainsFunc(saved.holders, b.isInvalid):
 		b.discardSavedKey(now, "a rotation or a revocation has happened")
 	default:
+		maps.Copy(saved.sites, b.sites) // An applicant's report is newer.
+		b.sites = saved.sites
 		b.useKey(now, saved.key.deriveSuccessor(), saved.holders)
 		b.keyedAt, b.store.isResumed, b.store.isUnsynced = now-age, true, true
 	}
@@ -140,7 +146,8 @@ func (b *Base) discardSavedKey(now time.Duration, reason string) {
 func (b *Base) saveKey(drawnAt int64) {
 	var encoded []byte
 	if len(b.keyHolders) > 0 {
-		encoded = (&savedBase{b.config.LogEpoch, b.fenceTime, b.key, drawnAt, b.headHash, b.revocationDigest, b.keyHolders}).encode()
+		saved := savedBase{b.config.LogEpoch, b.fenceTime, b.key, drawnAt, b.headHash, b.revocationDigest, b.keyHolders, b.sites}
+		encoded = saved.encode()
 	}
 	if b.store.isDirty = false; encoded != nil || b.store.mayExist {
 		b.store.isWriting, b.store.mayExist = true, encoded != nil

@@ -72,6 +72,7 @@ type Station struct {
 	// hasRestarted means that the base seems to have lost the link.
 	hasRestarted bool
 
+	site     site
 	catchUp  catchUp
 	receiver receiver
 	held     heldItems
@@ -273,6 +274,11 @@ func (s *Station) scheduleMembershipProbe(now time.Duration, stationCount int) {
 func (s *Station) HandleTimer(now time.Duration) {
 	s.deadline = wire.Never
 	s.updateBudget(now)
+	if s.updateSite(); s.applicant != nil {
+		s.reportSite(now, s.applicant)
+	} else if s.link != nil && s.link.IsOpen() {
+		s.reportSite(now, s.link)
+	}
 	if s.applicant != nil && s.isDue(now, s.applicant.OpenedAt()+joinTimeout) {
 		s.config.Logger.Warn("base has not admitted this station; check that its broadcasts arrive", "base", s.applicant.Certificate().Name)
 		s.applicant.Close(link.ReasonFinished)

@@ -149,9 +149,6 @@ func (l *Link) QueuedBytes(priority Priority) int { return l.sender.queuedBytes[
 // are sent first, without retransmission. Handler.HandleLinkDown follows in the next Endpoint.Flush.
 func (l *Link) Close(reason CloseReason) { l.close(reason, true) }
 
-// Discard is Close without a packet, for a link whose remote peer has restarted.
-func (l *Link) Discard() { l.close(ReasonReset, false) }
-
 func (l *Link) close(reason CloseReason, notifyRemote bool) {
 	if l.closed {
 		return

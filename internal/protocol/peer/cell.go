@@ -63,7 +63,7 @@ func (p *Peer) startCell(now time.Duration, states map[string][]byte) {
 		IsOnSite:   p.overlay.IsOnSite, IsWitnessAddress: p.overlay.IsBootstrapAddress,
 		IsRecovering: p.IsRecovering, OnMisbehavior: p.banSender, OnAccepted: p.offerOnSite, Offer: p.transfer.Offer,
 		HasRefusals: p.transfer.HasRefusals, LogEpoch: p.config.LogEpoch, SaveState: p.saveState, GetEvidence: p.GetEvidence,
-		IsChainCurrent: p.isChainCurrent, OnContact: p.handleCellContact,
+		IsChainCurrent: p.isChainCurrent, OnContact: p.handleCellContact, ListSiteTargets: p.listSiteTargets,
 	}
 	if p.config.KeySource != nil {
 		config.Random = rand.New(p.config.KeySource)
@@ -109,6 +109,16 @@ func (p *Peer) offerOnSite(now time.Duration, id record.OrderID) {
 			p.transfer.Offer(now, l, id)
 		}
 	}
+}
+
+// listSiteTargets returns the targets of the devices that get orders from a station, by offerOnSite or by a comparison.
+func (p *Peer) listSiteTargets() (targets []string) {
+	for l := range p.endpoint.Links() {
+		if !p.chain.IsChainOnly(l) && (p.overlay.IsNeighbor(l) || !p.cell.station.IsOnChannel(l)) {
+			targets = append(targets, l.Certificate().ListTargets()...)
+		}
+	}
+	return targets
 }
 
 // isCellLink reports whether l joins a base and a station. The overlay does not know such a link.

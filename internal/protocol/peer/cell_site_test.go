@@ -76,3 +76,67 @@ func TestReplayStartsWithTheOwnOrdersOfAStation(t *testing.T) {
 		t.Error("the station got most orders for other devices before its own")
 	}
 }
+
+// The setpoint is also for the station, or its successor has a body, or the base knows the site only from its saved state.
+func TestCellStationRelaysNoSetpointThatWasSupersededForItsSite(t *testing.T) {
+	t.Parallel()
+	for _, variant := range []string{"common setpoint", "large successor", "restarted base", "replay"} {
+		t.Run(variant, func(t *testing.T) {
+			f := newCellFleet(t, 27, 1, 2)
+			station, base := f.stations[0], f.bases[0]
+			pump := f.addStation(cellularClass, station)
+			f.setGroups(pump, []string{"north"})
+			f.restart(pump, station)
+			f.restart(station, pump)
+			f.requireServed(3*time.Minute, base, station)
+			f.settle()
+			north := record.Header{Subject: "gate", TargetGroups: []string{"north"}}
+			f.publishAt(f.newAgedOrder(north, 0, "stop", 0), base)
+			if f.settle(); variant == "restarted base" || variant == "replay" {
+				f.blockStationLinks()
+			}
+			if variant == "restarted base" {
+				f.restart(base)
+				f.settle()
+			}
+			first, successorSize := north, 900
+			if variant == "common setpoint" {
+				first.TargetGroups = nil
+			} else if variant != "restarted base" {
+				successorSize = 20_000
+			}
+			f.isLost = func(p *testPeer, _ []byte) bool { return p == station }
+			superseded := f.newAgedOrder(first, 0, "open", 900)
+			f.publishAt(superseded, base)
+			f.Run(3 * time.Second)
+			f.publishAt(f.newAgedOrder(north, 0, "close", successorSize), base)
+			if f.Run(4 * time.Second); variant == "replay" {
+				f.restart(base)
+			}
+			f.isLost = nil
+			f.requireDelivery(superseded, 2*time.Minute, pump)
+			f.settle()
+			f.requireActions(pump, "stop", "close")
+		})
+	}
+}
+
+func TestBroadcastNamesTheSuccessorsForTheSiteOfAStation(t *testing.T) {
+	t.Parallel()
+	f := newCellFleet(t, 28, 1, 1)
+	station := f.stations[0]
+	pump := f.addStation(cellularClass, station)
+	f.setGroups(pump, []string{"north"})
+	f.restart(pump, station)
+	f.settle()
+	north := record.Header{Subject: "gate", TargetGroups: []string{"north"}}
+	older := f.newAgedOrder(north, 0, "open", 0)
+	f.Run(time.Second)
+	isRepairAllowed := f.publishUnheard(station, f.newAgedOrder(north, 0, "close", 0))
+	f.publishAt(older, f.witnesses[0])
+	f.Run(5 * time.Second)
+	*isRepairAllowed = true
+	f.requireDelivery(older, time.Minute, pump)
+	f.settle()
+	f.requireActions(pump, "close")
+}

@@ -53,5 +53,9 @@ func TestTunneledGatewayRelaysNoSupersededCommand(t *testing.T) {
 
 func TestCellStationRelaysNoSupersededCommand(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "B2803", findRelayedSupersededCommand(t, newCellPath(t, 1)))
+	for seed := range uint64(4) {
+		if err := findRelayedSupersededCommand(t, newCellPath(t, seed)); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
 }

@@ -10,7 +10,10 @@ import (
 )
 
 // ListNames returns what a broadcast names with an order: all that a link to any of receivers would name, by descending rank.
-func (t *Tracker) ListNames(now time.Duration, orderPrefix uint64, receivers []*record.Certificate) (successors, lowerOrders []uint64) {
+// It adds the successors for each of sites, which are the targets of the devices to which a receiver relays.
+func (t *Tracker) ListNames(
+	now time.Duration, orderPrefix uint64, receivers []*record.Certificate, sites [][]string,
+) (successors, lowerOrders []uint64) {
 	entry, isKnown := t.FindHeader(orderPrefix)
 	var higher, lower []*orderset.Entry
 	for _, receiver := range receivers {
@@ -21,6 +24,12 @@ func (t *Tracker) ListNames(now time.Duration, orderPrefix uint64, receivers []*
 		named, isCovered := t.listSuccessors(&entry, targets, func(*orderset.Entry) bool { return true })
 		if higher = append(higher, named...); entry.OneShot && !isCovered {
 			lower = append(lower, t.listLowerOrders(now, &entry, targets)...)
+		}
+	}
+	for _, targets := range sites {
+		if isKnown && entry.Targets.Matches(targets) {
+			named, _ := t.listSuccessors(&entry, targets, func(*orderset.Entry) bool { return true })
+			higher = append(higher, named...)
 		}
 	}
 	return listDistinctPrefixes(higher), listDistinctPrefixes(lower)

@@ -42,6 +42,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Peers with few honest links](overlay-honest-links.md)
 - [Choosing neighbors that an attacker cannot choose for us](overlay-sampling.md)
 - [Broadcast on a shared radio channel](radio-cells.md)
+- [A cell's key over a restart](cell-restarts.md)
 - [Every rate sample is a lower bound](rate-lower-bounds.md)
 - [Thousands of peers on a few hubs](scarce-hubs.md)
 - [Finding an honest neighbor without witnesses](search-without-witnesses.md)

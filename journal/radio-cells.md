@@ -29,7 +29,7 @@ The costs of the rejected options are calculated.
 | Catch-up | A replay after the station's newest order, shared by all that join together, then one comparison | Listing 100 orders to 20 stations alone would take 85 s. |
 | Starts | The existing datagrams, end to end | A base that merged them would have to be trusted for the time, or need a new protocol at the witnesses. |
 | Fallback | Visits to witnesses | Gossiped neighbors push every order to each station. |
-| A base's restart | Every station joins again | A saved key would reuse nonces after a restore of the disk. |
+| A base's restart | Every station joins again | A saved key would reuse nonces after a restore of the disk. [Replaced later](cell-restarts.md). |
 
 ## Congestion was the hard part
 

@@ -23,6 +23,17 @@ Demotion needed no new format, and passed every test and script. Only the simula
 Building the successor's block early made blocks short, and their redundancy saturated the channel.
 Not built: a question from each station costs air time for each, and a new block under the old number would void the shards that stations hold.
 
+Two later attempts to win back that tail failed. They ran the burst alone in two narrow cells, 4,000 deliveries for each seed.
+
+| Option | Seeds | Missed | Mean of the last delivery, s |
+|---|---|---|---|
+| Unchanged | 1 to 48; 49 to 96 | 19; 7 | 20.5; 20.7 |
+| No outdated shards, which is unsafe | 1 to 48 | 0 | 16.6 |
+| Two copies of each notice | 1 to 48 | 128 | 21.8 |
+| A shard excludes up to two of the newest blocks from the wait, if they hold no successor | 1 to 48; 49 to 96 | 1; 7 | 19.7; 20.6 |
+
+The burst takes 90% of the channel, so a second notice costs more than it saves. The gain of the last option is within the spread.
+
 The frame has no flag that an older station would ignore. It does accept a varint with a redundant byte, and a beacon with an unknown message.
 
 ## Revocations

@@ -222,11 +222,9 @@ func (s *Station) HandleBroadcast(now time.Duration, from netip.AddrPort, packet
 	s.hasRestarted, s.packetNumber = false, header.number
 	s.counters.Broadcasts++
 	s.counters.BroadcastBytes += uint64(len(packet))
-	if s.handleVerifiedBroadcast(now, header, encodedFrame) == nil {
-		return
-	} else if s.link != nil {
+	if err := s.handleVerifiedBroadcast(now, header, encodedFrame); err != nil && s.link != nil {
 		s.link.Close(link.ReasonMalformed)
-	} else {
+	} else if err != nil {
 		s.rejectBase(now)
 	}
 }

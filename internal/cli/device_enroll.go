@@ -152,7 +152,9 @@ func enrollDevice(command *cobra.Command, issuer *enrollment.Issuer, options *en
 		result, err = issuer.EnrollDirectory(device, datadir.Directory(options.dataPath))
 		nextStep = "quorumcast run --data " + quoteArguments(options.dataPath)
 	} else {
-		result, err = issuer.EnrollRequest(device, options.outputPath)
+		if err = checkNotRecord(options.outputPath); err == nil {
+			result, err = issuer.EnrollRequest(device, options.outputPath)
+		}
 		nextStep = fmt.Sprintf("on the device, quorumcast device install --data DIR --network %s %s", issuer.Chain.NetworkID(), quoteArguments(options.outputPath))
 	}
 	if err != nil {

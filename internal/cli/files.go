@@ -74,9 +74,9 @@ func checkNotKeyOrRoster(path string) error {
 	return errors.Join(keyfile.CheckNotKey(path), roster.CheckNotRoster(path))
 }
 
-// writeOutputFile atomically creates or replaces path, unless it holds a key or a roster.
+// writeOutputFile atomically creates or replaces path, unless it holds a key, a roster, a record, or a chain that content is not.
 func writeOutputFile(path string, content []byte) error {
-	if err := checkNotKeyOrRoster(path); err != nil {
+	if err := errors.Join(checkNotKeyOrRoster(path), checkNoRecordLost(path, content)); err != nil {
 		return err
 	}
 	return safefile.Replace(path, content, outputFileMode)
@@ -89,6 +89,17 @@ func createOutputFile(path string, content []byte) error {
 		return fmt.Errorf("%s already exists and is not overwritten; choose another --out", path)
 	}
 	return err
+}
+
+// checkNoRecordLost is checkNotRecord for content that may replace a file of its own kind, such as an earlier chain.
+func checkNoRecordLost(path string, content []byte) error {
+	label, _ := safefile.Parse(path, record.MaxFileSize, record.ReadArmorLabel)
+	if newLabel, _ := record.ReadArmorLabel(content); newLabel == label {
+		if _, err := readDocument(path); err != nil {
+			return nil //nolint:nilerr // The file holds no record that could be published.
+		}
+	}
+	return checkNotRecord(path)
 }
 
 // checkNotRecord keeps a slip in the name of a report from destroying a chain or a record.

@@ -165,7 +165,7 @@ func (b *inbox) sendQueuedAnswers(ctx context.Context, source *proposalSource) {
 		hasRetry := false
 		for _, a := range answers {
 			isDeferred := false
-			b.update(func() { isDeferred = a.isAttempted && a.item.isSigned && b.hasMissingSuccessor(source, a.item) })
+			b.update(func() { isDeferred = a.isAttempted && a.item.isSigned && b.hasMissingPredecessor(source, a.item) })
 			if isDeferred {
 				hasRetry = true
 				continue
@@ -192,17 +192,17 @@ func (b *inbox) addActiveOrders(id string, document *record.Document) {
 	}
 }
 
-// hasMissingSuccessor reports whether an order of item may be superseded by a proposal, such as its cancellation, whose
-// signatures only other consoles than source have. With the signatures of item, source would publish it without that successor.
-func (b *inbox) hasMissingSuccessor(source *proposalSource, item *inboxItem) bool {
-	for id, successors := range b.activeOrders {
+// hasMissingPredecessor reports whether an order of item must be published after a proposal, such as its cancellation or a lower
+// command, whose signatures only other consoles than source have. With the signatures of item, source would publish it first.
+func (b *inbox) hasMissingPredecessor(source *proposalSource, item *inboxItem) bool {
+	for id, others := range b.activeOrders {
 		if id == item.id || source.states[id] == console.StatePublishing || !b.isAwaitingPublication(id) {
 			continue
 		}
 		for _, file := range item.document.Files() {
 			order := drafting.NewRankedHeader(file)
-			if slices.ContainsFunc(successors, func(successor *drafting.RankedHeader) bool {
-				return successor.Supersedes(order) && order.MayOverlap(successor, b.fleet)
+			if slices.ContainsFunc(others, func(other *drafting.RankedHeader) bool {
+				return other.Subject == order.Subject && other.CompareSequence(order) < 0 && order.MayOverlap(other, b.fleet)
 			}) {
 				return true
 			}

@@ -13,14 +13,28 @@ import (
 
 func TestInboxSendsNoCancelledOrderToAConsoleBeforeItsCancellation(t *testing.T) {
 	t.Parallel()
+	now := time.Now().UnixMilli()
+	requireReversalByReturningConsole(t, record.Header{IssuedAt: now, OneShot: true}, record.Header{IssuedAt: now + 1})
+}
+
+func TestInboxSendsCommandsToAConsoleByRank(t *testing.T) {
+	t.Parallel()
+	now := time.Now().UnixMilli()
+	requireReversalByReturningConsole(t, record.Header{IssuedAt: now + 1, OneShot: true}, record.Header{IssuedAt: now, OneShot: true})
+}
+
+// requireReversalByReturningConsole signs two orders of a subject at a console without a peer. Another console then starts,
+// and must publish the one that was signed last first.
+func requireReversalByReturningConsole(t *testing.T, headers ...record.Header) {
+	t.Helper()
 	c := startConsoleCluster(t)
 	first, second := c.startConsole(0), c.startConsole(1)
 	signers := c.startSigners(first, second)
 	second.kill()
 	first.peer.Kill()
-	now := time.Now().UnixMilli()
-	for index, payload := range []string{"command", "successor"} {
-		header := record.Header{Subject: "dose", IssuedAt: now + int64(index), TargetGroups: []string{record.FormatDeviceTarget("station-3")}, OneShot: index == 0}
+	for index, payload := range []string{"signed first", "signed last"} {
+		header := headers[index]
+		header.Subject, header.TargetGroups = "dose", []string{record.FormatDeviceTarget("station-3")}
 		order, path := c.Network.SignOrder(header, []byte(payload)).File.WithSignatures(), filepath.Join(t.TempDir(), "order")
 		requireSuccess(t, os.WriteFile(path, order.Armor(), 0o600))
 		first.propose(path)
@@ -31,9 +45,9 @@ func TestInboxSendsNoCancelledOrderToAConsoleBeforeItsCancellation(t *testing.T)
 		}
 	}
 	second.start()
-	waitForPayloads(t, second.peer, "successor", "command")
-	if payload := string(readLog(t, second.peer)[0].Payload); payload != "successor" {
-		t.Errorf("the first order of the log is %q, expected the successor", payload)
+	waitForPayloads(t, second.peer, "signed last", "signed first")
+	if payload := string(readLog(t, second.peer)[0].Payload); payload != "signed last" {
+		t.Errorf("the first order of the log is %q, expected the one that was signed last", payload)
 	}
 }
 

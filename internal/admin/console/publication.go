@@ -134,14 +134,10 @@ func (s *Server) storeOrders(ctx context.Context, files []*record.File, deadline
 	isDelivered, err := s.listDelivered(ctx, files)
 	if err != nil {
 		return err
-	} else if !slices.Contains(isDelivered, true) && time.Now().After(deadline) {
-		// A peer relays an order that it cannot store, and another console can have published the same signatures.
-		return client.NewError(client.CodeRefused, "the console's peer had not stored it by the deadline, so this console no longer tries; "+
-			"stations may have got it all the same, so check 'quorumcast coverage' or the equipment before you draft it again")
 	}
 	table, bySubject := &s.proposals.signedOrders, map[string]*orderQueue{}
 	var queues []*orderQueue
-	var delivered []*signedOrder
+	var delivered, missing []*signedOrder
 	for index, file := range files {
 		order := table.findOrder(file)
 		if isDelivered[index] {
@@ -152,6 +148,12 @@ func (s *Server) storeOrders(ctx context.Context, files []*record.File, deadline
 			queues = append(queues, bySubject[order.Subject])
 		}
 		bySubject[order.Subject].remaining = append(bySubject[order.Subject].remaining, &queuedOrder{signedOrder: order, file: file})
+		missing = append(missing, order)
+	}
+	if table.detectLoss(missing); len(delivered) == 0 && time.Now().After(deadline) {
+		// A peer relays an order that it cannot store, and another console can have published the same signatures.
+		return client.NewError(client.CodeRefused, "the console's peer had not stored it by the deadline, so this console no longer tries; "+
+			"stations may have got it all the same, so check 'quorumcast coverage' or the equipment before you draft it again")
 	}
 	if err := s.markDelivered(ctx, delivered); err != nil {
 		return err

@@ -129,6 +129,19 @@ func TestFailedCancellationStopsItsOrderAlsoAfterARestart(t *testing.T) {
 	}
 }
 
+// The fixture's peer has no order in its log, as after the loss of its store.
+func TestCancellationThatThePeerHasLostStopsItsOrder(t *testing.T) {
+	f := newSequenceFixture(t)
+	orders := []*record.File{newSequencedOrder("dose", "a", "cancel", 1001), newSequencedOrder("dose", "a", "run cancelled", 1000)}
+	ids := []string{f.insertSigned(-time.Hour, orders[0]), f.insertSigned(time.Hour, orders[1])}
+	for _, order := range orders {
+		f.proposals.signedOrders.markStored(f.proposals.signedOrders.findOrder(order))
+	}
+	if stored := f.publishUntilClosed(ids...); len(stored) > 0 {
+		t.Errorf("the peer stored %q, expected nothing after the cancellation's deadline", stored)
+	}
+}
+
 func TestPostdatedSetpointDelaysOnlyTheOrdersThatItSupersedes(t *testing.T) {
 	f, postdatedAt := newSequenceFixture(t), time.Now().Add(time.Hour).UnixMilli()
 	north, east, south := record.FormatDeviceTarget("north"), record.FormatDeviceTarget("east"), record.FormatDeviceTarget("south")

@@ -124,6 +124,19 @@ func (t *signedOrderTable) findPredecessor(order *signedOrder, fleet *roster.Ros
 
 func (t *signedOrderTable) markStored(order *signedOrder) { t.setFlag(&order.isStored) }
 
+// detectLoss takes the orders that the peer lacks. If it had stored one of them, it may have lost any other too,
+// so each counts as stored only once its proposal has found it in the log again.
+func (t *signedOrderTable) detectLoss(missing []*signedOrder) {
+	if !slices.ContainsFunc(missing, func(order *signedOrder) bool { return order.isStored.Load() }) {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, order := range t.byID {
+		order.isStored.Store(false)
+	}
+}
+
 func (t *signedOrderTable) markRefused(order *signedOrder) { t.setFlag(&order.isRefused) }
 
 func (t *signedOrderTable) setFlag(flag *atomic.Bool) {

@@ -188,6 +188,8 @@ type tally struct {
 	// details has orders whose results only a survey of orders can tell. hasOpenDetail means that no successor stands for one of them.
 	details       []detail
 	hasOpenDetail bool
+	// awaitsResult means that such an order has no result yet. The renewal of a result is no wait.
+	awaitsResult bool
 }
 
 // detail is an order for a survey of orders.
@@ -218,6 +220,7 @@ func (t *tally) addRows(s *station, rows []row, absence time.Duration) {
 		r := &rows[index]
 		if !r.isEnded && s.needsDetail(r, absence) {
 			t.details, t.hasOpenDetail = append(t.details, detail{r.order, r.isResult(), r.isExcused}), t.hasOpenDetail || !r.isExcused
+			t.awaitsResult = t.awaitsResult || !r.isExcused && !r.isResult()
 		}
 		if r.isEnded || !r.isHead && !r.needsAttention() {
 			continue
@@ -295,7 +298,7 @@ func (f *Fleet) getSummary(s *station) *summary {
 		v.condition = ConditionSilent
 	case s.state == nil:
 		v.condition = ConditionUnknown
-	case v.worst != nil && v.worstState.NeedsAttention() || v.hasOpenDetail:
+	case v.worst != nil && v.worstState.NeedsAttention() || v.awaitsResult:
 		v.condition = ConditionWaiting
 	}
 	s.summary = v

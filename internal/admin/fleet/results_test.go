@@ -9,6 +9,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/coverage"
+	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 )
 
@@ -258,7 +259,10 @@ func TestReaderKeepsItsAlarmBesideOneWithAnotherRoster(t *testing.T) {
 }
 
 func TestProvisionalResultIsRenewedAfterALaterOrder(t *testing.T) {
-	for _, provisional := range []string{"failed: " + survey.FormatRetryReason("busy"), "failed: interrupted", "stored: " + client.ReasonNoConsumer, "stored"} {
+	for _, provisional := range []string{
+		"failed: " + survey.FormatRetryReason("busy"), "failed: interrupted", "stored: " + client.ReasonNoConsumer, "stored",
+		"failed: pump: " + string(actuator.ReasonInterrupted), "failed: pump: " + string(actuator.ReasonInterrupted)[:30], "failed",
+	} {
 		f := newTestFleet(t, 1)
 		dose := f.publish("dose s1 command")
 		f.answer(1, map[*order]string{dose: provisional})
@@ -272,6 +276,29 @@ func TestProvisionalResultIsRenewedAfterALaterOrder(t *testing.T) {
 		if _, ids := f.selectDetails(func(*station) bool { return true }); len(ids) > 0 {
 			t.Errorf("after the final result, the next survey has the orders %q, expected none", ids)
 		}
+	}
+}
+
+func TestSettledResultIsNotRenewedAfterALaterOrder(t *testing.T) {
+	const noConsumer = "stored: " + client.ReasonNoConsumer
+	for _, results := range [][2]string{{noConsumer, noConsumer}, {"failed: pump: jammed", "applied"}} {
+		f := newTestFleet(t, 1)
+		dose := f.publish("dose command")
+		f.answer(1, map[*order]string{dose: results[0]})
+		f.answer(1, map[*order]string{f.publish("dose command"): results[1]})
+		if ids := f.takeAllDetails(true); len(ids) > 0 {
+			t.Errorf("after %q, the next survey has the orders %q, expected none", results, ids)
+		}
+	}
+}
+
+func TestRenewalOfAResultIsNoWait(t *testing.T) {
+	f := newTestFleet(t, 1)
+	dose := f.publish("dose command")
+	f.answer(1, map[*order]string{dose: "stored"})
+	f.answer(1, map[*order]string{f.publish("dose command"): "stored"})
+	if summary := f.getSummary(f.stations[0]); summary.condition != ConditionOK || !summary.hasOpenDetail {
+		t.Errorf("the station is %s, and a renewal is due: %t; expected ok and true", summary.condition, summary.hasOpenDetail)
 	}
 }
 

@@ -2,11 +2,13 @@ package fleet
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/coverage"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/protocol/actuator"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/resultrange"
 	"marrowbasin.example/quorumcast/record"
@@ -80,8 +82,8 @@ func (r *row) isProvisional() bool {
 	// A station forgets old orders, so asking for one could replace its result by none.
 	isRecent := !r.isOld || r.isRequested
 	switch r.state {
-	case coverage.StateFailed: // A retry may have succeeded. The reason does not announce that of an interrupted attempt.
-		return isRecent || !r.OneShot || survey.IsRetryReason(r.detail)
+	case coverage.StateFailed: // A retry may have succeeded.
+		return isRecent && r.mayHideRetry() || !r.OneShot || survey.IsRetryReason(r.detail)
 	case coverage.StateStored: // A consumer may have started, or have reported the result of an order that it had forwarded.
 		return isRecent || r.lacksConsumer()
 	case coverage.StateUncertain:
@@ -89,6 +91,19 @@ func (r *row) isProvisional() bool {
 	default:
 		return !r.isResult()
 	}
+}
+
+// mayHideRetry reports whether the reason of a failure would not announce a retry: it is omitted, is of an earlier release,
+// or is that of an interrupted attempt, which a receipt may have cut.
+func (r *row) mayHideRetry() bool {
+	_, cause, _ := strings.Cut(r.detail, ": ")
+	return !r.statesEffects || strings.HasPrefix(string(actuator.ReasonInterrupted), cause)
+}
+
+// sharesLackOfConsumer reports whether higher, the next order of the subject, shows that r still has no consumer.
+func (r *row) sharesLackOfConsumer(higher *row) bool {
+	hasNoConsumer := func(r *row) bool { return r.state == coverage.StateStored && r.detail == client.ReasonNoConsumer }
+	return hasNoConsumer(r) && hasNoConsumer(higher) && !higher.isUnstated && slices.Equal(r.TargetGroups, higher.TargetGroups)
 }
 
 // lacksConsumer is false for an order to every device, which also reaches relays and tablets.
@@ -111,6 +126,9 @@ func (s *station) evaluateOrders(orders []*order) []row {
 		r.order, r.isFollowed = o, current.hasCommand && !o.OneShot
 		r.isHead = current.acceptOrder(o)
 		if s.interpretResult(r, s.results.Find(o.index).Describe()); !r.isHead {
+			if index > 0 && rows[index-1].Subject == o.Subject && r.sharesLackOfConsumer(&rows[index-1]) {
+				r.isUnstated = false
+			}
 			r.judgeReplacedOrder(successor)
 		}
 	}

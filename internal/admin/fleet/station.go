@@ -97,7 +97,8 @@ func (r *row) isProvisional() bool {
 // or is that of an interrupted attempt, which a receipt may have cut.
 func (r *row) mayHideRetry() bool {
 	_, cause, _ := strings.Cut(r.detail, ": ")
-	return !r.statesEffects || strings.HasPrefix(string(actuator.ReasonInterrupted), cause)
+	interruption := string(actuator.ReasonInterrupted)
+	return !r.statesEffects || strings.HasPrefix(interruption, cause)
 }
 
 // sharesLackOfConsumer reports whether higher, the next order of the subject, shows that r still has no consumer.

@@ -53,6 +53,9 @@ const MaxSerial uint32 = 1<<32 - 2
 // MaxClockSkew is how far a record's issue time may be ahead of the clock of a tool that signs it.
 const MaxClockSkew = 5 * time.Minute
 
+// MaxPredecessorAge limits Header.Predecessor to orders that every peer can still get. Only drafting enforces it.
+const MaxPredecessorAge = 24 * time.Hour
+
 // MaxPublicationSkew is how far an order's issue time may be ahead of the time that the publishing peer knows.
 const MaxPublicationSkew = 30 * time.Second
 

@@ -27,9 +27,6 @@ const DefaultOneShotLifetime = time.Hour
 // cancellation of its predecessor, which takes the next ones.
 const cancellationVersionCount = 10
 
-// maxPredecessorAge limits record.Header.Predecessor to orders that every peer can still get.
-const maxPredecessorAge = 24 * time.Hour
-
 // everyDeviceWildcard is the group or device that stands for the whole fleet.
 const everyDeviceWildcard = "*"
 
@@ -99,7 +96,7 @@ func (d *Draft) Build(chain *record.Chain, issuedAt int64) (*record.File, error)
 		return nil, fmt.Errorf("subject %q has reached the highest version, %d; only an order of the next generation can outrank that, so rotate first",
 			header.Subject, d.HighestVersion)
 	}
-	if d.predecessor != nil && d.predecessor.IssuedAt > issuedAt-maxPredecessorAge.Milliseconds() {
+	if d.predecessor != nil && d.predecessor.IssuedAt > issuedAt-record.MaxPredecessorAge.Milliseconds() {
 		header.Predecessor = d.predecessor.Rank.ID.Prefix()
 	}
 	if d.Expiry.Lifetime != 0 {

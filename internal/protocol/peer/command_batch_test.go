@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/decision"
+	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -70,7 +70,7 @@ func TestLaterCommandsDoNotExtendTheWaitForAPredecessorThatNeverComes(t *testing
 	header := gateCommand
 	header.Predecessor = 1
 	for start := f.Now(); len(f.station.actuator.actions) == 0; f.Run(2 * time.Second) {
-		if f.Now() > start+decision.LowerOrderTimeout+6*time.Second {
+		if f.Now() > start+successor.GapTimeout+6*time.Second {
 			t.Fatalf("the first command has not run after %v", f.Now()-start)
 		}
 		command := f.newAgedOrder(header, 0, "dose", 0)

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -64,6 +65,8 @@ type testPeer struct {
 	banned         []uint32
 	// diskError, unless it is nil, is the result of every write.
 	diskError error
+	// logError is diskError for the log alone, as while the journal still has its reserve.
+	logError error
 	// published lists the writes of publications.
 	published []record.OrderID
 	actuator  *testActuator // optional
@@ -219,8 +222,8 @@ func (p *testPeer) Flush(now time.Duration) time.Duration {
 		}
 		for _, write := range effects.OrderWrites {
 			id := write.Order.ID()
-			if p.diskError != nil {
-				p.HandleOrdersWritten(now, []record.OrderID{id}, p.diskError)
+			if err := cmp.Or(p.diskError, p.logError); err != nil {
+				p.HandleOrdersWritten(now, []record.OrderID{id}, err)
 				continue
 			}
 			p.deliveries, p.stored[id] = append(p.deliveries, id), [2][]byte{write.Order.Encode(), write.Payload}

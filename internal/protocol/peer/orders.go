@@ -19,9 +19,10 @@ type KnownOrder struct {
 	Validity orderset.Validity
 	// IsComplete means that the order and its payload are on disk.
 	IsComplete bool
-	// IsLowerOrderMissing means that the author or a source of this command has named a lower order whose header is unknown.
+	// IsLowerOrderMissing means that a source of this command has named a lower order whose header is unknown.
 	IsLowerOrderMissing bool
-	// GapProgressAt is the result of successor.Tracker.GetProgressTime.
+	// GapRank and GapProgressAt are the results of successor.Tracker.GetGapRank and GetProgressTime.
+	GapRank       record.Rank
 	GapProgressAt time.Duration
 }
 
@@ -31,6 +32,7 @@ func (o *KnownOrder) ToDecisionOrder() decision.Order {
 		Rank: o.Rank(), IssuedAt: o.IssuedAt, ExpiresAt: o.ExpiresAt, CompletedAt: wire.Past, ProgressAt: o.GapProgressAt,
 		Kind:       decision.GetKind(&record.Header{OneShot: o.OneShot, Tombstone: o.Tombstone}),
 		IsComplete: o.IsComplete, IsSealAwaited: o.Validity == orderset.SealAwaited, IsLowerOrderMissing: o.IsLowerOrderMissing,
+		GapRank: o.GapRank,
 	}
 	if o.IsAcceptedSinceStart() {
 		order.CompletedAt = time.Duration(o.ArrivedAt) * time.Millisecond
@@ -48,6 +50,7 @@ func (p *Peer) buildKnownOrder(entry *orderset.Entry, isStored bool) KnownOrder 
 		// Without the states of a pin, any order in the log may be of an abandoned branch.
 		IsComplete:          isStored && !p.config.IsBranchUnknown,
 		IsLowerOrderMissing: p.successors.IsLowerOrderMissing(entry), GapProgressAt: p.successors.GetProgressTime(entry),
+		GapRank: p.successors.GetGapRank(entry),
 	}
 }
 

@@ -67,7 +67,9 @@ func TestCommandWithoutItsPredecessorRunsInALongOutage(t *testing.T) {
 	f.publishAt(commands[1], f.source)
 	f.requireDelivery(commands[1], time.Second, f.station)
 	f.setOutage(true)
-	f.Run(successor.MaxOutageWait + decision.LowerOrderTimeout + time.Second)
+	f.Run(successor.GapTimeout - 2*time.Second)
+	f.requireActions(f.station)
+	f.Run(3 * time.Second)
 	f.requireActions(f.station, texts[1])
 }
 

@@ -94,7 +94,7 @@ func (p *Peer) isWitnessing(now time.Duration, l *link.Link) bool {
 }
 
 func (p *Peer) handleDelivered(now time.Duration, id record.OrderID, isRewrite, isPublication bool) {
-	p.successors.HandleWritten(id)
+	p.successors.HandleWritten(now, id)
 	if isPublication && isRewrite {
 		p.witnesses.AddRepublication(now, id)
 	} else if isPublication {

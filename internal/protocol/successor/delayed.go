@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
@@ -19,7 +18,6 @@ const releaseMargin = time.Second
 
 // delayedOrder is an own order that a tunnel has completed. The peer stores and relays it, and only its actuators wait.
 type delayedOrder struct {
-	entry       *orderset.Entry
 	source      *link.Link
 	completedAt time.Duration
 	isRequested bool
@@ -35,7 +33,7 @@ func (t *Tracker) HandleCompleted(now time.Duration, l *link.Link, orderPrefix u
 	if t.delayedOrders == nil {
 		t.delayedOrders = map[uint64]*delayedOrder{}
 	}
-	t.delayedOrders[orderPrefix], t.progress = &delayedOrder{entry: &header.Entry, source: l, completedAt: now}, nil
+	t.delayedOrders[orderPrefix] = &delayedOrder{source: l, completedAt: now}
 	t.wakeAt(now) // The delay is known at the end of the packet.
 }
 
@@ -58,7 +56,6 @@ func (t *Tracker) advanceDelayedOrders(now time.Duration) {
 }
 
 func (t *Tracker) releaseDelayedOrder(prefix uint64) {
-	t.progress = nil
 	if delete(t.delayedOrders, prefix); len(t.delayedOrders) == 0 {
 		t.delayedOrders = nil
 	}

@@ -34,10 +34,6 @@ type lowerOrder struct {
 // listLowerOrders returns the highest orders below command that a device with targets would run first, and that this peer can serve.
 func (t *Tracker) listLowerOrders(now time.Duration, command *orderset.Entry, targets []string) []*orderset.Entry {
 	orders := t.config.OrderSet
-	knownTime, isTimeKnown := t.config.GetKnownTime(now)
-	isExpired := func(entry *orderset.Entry) bool {
-		return isTimeKnown && entry.ExpiresAt != 0 && entry.ExpiresAt <= knownTime
-	}
 	// A command can outlast many that have expired above it.
 	const maxExaminedCount = 64
 	lower := orders.Index().ListLower(command, targets, maxExaminedCount, orders.GetValidity)
@@ -53,7 +49,7 @@ func (t *Tracker) listLowerOrders(now time.Duration, command *orderset.Entry, ta
 		if !entry.OneShot {
 			setpoints = append(setpoints, entry)
 		}
-		if len(named) < maxLowerCount && !isCovered && !entry.Tombstone && entry.IsReadable() && !isExpired(entry) &&
+		if len(named) < maxLowerCount && !isCovered && !entry.Tombstone && entry.IsReadable() && !t.isExpired(now, entry) &&
 			(!entry.OneShot || entry.IssuedAt >= orders.WindowStart()) {
 			named = append(named, entry)
 		}
@@ -139,11 +135,11 @@ func (t *Tracker) awaitLowerOrders(now time.Duration, l *link.Link, commandPrefi
 	return prefixes
 }
 
-// IsLowerOrderMissing reports whether the author or a source of a command has named a lower order whose header is unknown,
+// IsLowerOrderMissing reports whether a source of a command has named a lower order whose header is unknown,
 // or the command is in its reordering window.
 func (t *Tracker) IsLowerOrderMissing(command *orderset.Entry) bool {
 	_, isInWindow := t.reorderingWindows[command.ID.Prefix()]
-	return isInWindow || t.isPredecessorMissing(command) ||
+	return isInWindow ||
 		slices.ContainsFunc(t.lowerOrders[command.ID.Prefix()], func(named lowerOrder) bool { return !t.IsHeaderKnown(named.prefix) })
 }
 

@@ -70,8 +70,8 @@ func (t *Tracker) addHeader(now time.Duration, order *record.VerifiedOrder) {
 	if t.insertHeader(header); header.isOwn && header.OneShot {
 		t.beginReorderingWindow(now, header)
 		t.applyPostponedNames(now, header.ID.Prefix())
-		t.recordCommand(now, &header.Entry, order.Header().Predecessor)
 	}
+	t.recordPredecessor(now, &header.Entry, order.Header().Predecessor)
 	t.hasNewHeader = true
 	t.wakeAt(now)
 	t.config.OnSubjectChanged(&header.Entry)
@@ -147,7 +147,9 @@ func (t *Tracker) handleAccepted(now time.Duration, write orderset.Write) {
 	header, isOwn := t.pending.byPrefix[entry.ID.Prefix()], t.getOwnScope().Includes(&entry)
 	if header == nil && isOwn { // A publication does not pass HandleVerified.
 		t.addHeader(now, write.Order)
-	} else if header != nil && !isOwn {
+	} else if header == nil {
+		t.recordPredecessor(now, &entry, write.Order.Header().Predecessor)
+	} else if !isOwn {
 		t.removeHeader(header)
 	}
 	for _, higher := range t.pending.bySubject[entry.Subject] {
@@ -161,7 +163,7 @@ func (t *Tracker) handleAccepted(now time.Duration, write orderset.Write) {
 }
 
 // HandleWritten forgets the headers that an order in the log makes redundant.
-func (t *Tracker) HandleWritten(id record.OrderID) {
+func (t *Tracker) HandleWritten(now time.Duration, id record.OrderID) {
 	if header := t.pending.byPrefix[id.Prefix()]; header != nil {
 		t.removeHeader(header)
 	}
@@ -171,12 +173,14 @@ func (t *Tracker) HandleWritten(id record.OrderID) {
 				t.releaseHeader(header)
 			}
 		}
+		t.recordStoredOrder(now, &entry)
 	}
 }
 
 // HandleChainChanged forgets the headers of a branch that the peer has left, and saves those of orders that
 // a rotation has kept from the log.
 func (t *Tracker) HandleChainChanged(now time.Duration) {
+	t.gaps.sweepAt = now
 	t.wakeAt(now)
 	isAbandoned := func(header *pendingHeader) bool {
 		return header.generationTag != t.computeGenerationTag(header.Generation)

@@ -3,6 +3,7 @@ package successor
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -10,109 +11,275 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/decision"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
-// A relay that gets a batch out of order cannot name the commands that it lacks. So a command also waits for the predecessor
-// that its author has signed. No link has claimed to hold that order, so offers and comparisons bring it.
+// A signed predecessor proves that a lower order exists, unlike a neighbor's name. So a command waits for its whole chain of
+// signed predecessors, whatever their targets and whatever delays them. No link has claimed to hold those orders, so offers
+// and comparisons bring them.
 
-// batchSpan exceeds the range of the issue times in one batch.
-const batchSpan = 5 * time.Second
+const (
+	// GapTimeout is how long a missing predecessor is awaited after the last progress. journal/signed-predecessors.md has the reasons.
+	GapTimeout = 5 * time.Minute
+	// minSweepInterval keeps gaps with different deadlines from causing one pass over all gaps each.
+	minSweepInterval = time.Second
+	// gapKeyPrefix and the ID of a command are a journal key while it depends on a gap. The value is the ID prefix of its predecessor.
+	gapKeyPrefix = "g/"
+)
 
-// gapKeyPrefix and the ID of a command are the journal key of its gap. The value is the ID prefix of the predecessor.
-const gapKeyPrefix = "g/"
-
-// gap is an own command whose signed predecessor was unknown when its header was verified.
+// gap is a missing order, with the known orders whose chain of signed predecessors leads to it over no other missing one.
 type gap struct {
-	command           *orderset.Entry
-	predecessorPrefix uint64
-	// progressAt is the last verification of an own command of its subject that is lower, or may be of its batch.
-	progressAt time.Duration
-	// outage raises progressAt while no neighbor could supply the predecessor.
-	outage outageCheck
+	missingPrefix uint64
+	// ceiling is the missing order once its header is known, and before that an order that names it.
+	ceiling  *orderset.Entry
+	openedAt time.Duration
+	// closedAt is wire.Never while the order is awaited.
+	closedAt   time.Duration
+	dependents []*dependent
+	// ownCommand is any of the dependents that is a command for this device, or nil.
+	ownCommand *orderset.Entry
 }
 
-func (g *gap) getJournalKey() string { return gapKeyPrefix + g.command.ID.String() }
+type dependent struct {
+	id                    record.OrderID
+	gap                   *gap
+	isOwnCommand, isSaved bool
+}
 
-// recordCommand follows the verification of an own command. predecessorPrefix is 0 if it has none.
-func (t *Tracker) recordCommand(now time.Duration, command *orderset.Entry, predecessorPrefix uint64) {
-	gaps, outage := t.gaps[command.Subject], t.newOutageCheck(now)
-	for index := range gaps {
-		if waiting := gaps[index].command; orderset.CompareRanks(command, waiting) < 0 || command.IssuedAt < waiting.IssuedAt+batchSpan.Milliseconds() {
-			gaps[index].progressAt, gaps[index].outage, t.progress = now, outage, nil
-		}
+// gapTable indexes both maps by ID prefix. The zero value is empty.
+type gapTable struct {
+	open       map[uint64]*gap
+	dependents map[uint64]*dependent
+	// closed has the gaps from whose end a wait still counts, oldest first.
+	closed   []*gap
+	progress progressLog
+	// sweepAt is valid while a gap is open.
+	sweepAt time.Duration
+}
+
+func formatGapKey(id record.OrderID) string { return gapKeyPrefix + id.String() }
+
+// isMissing reports whether the header of an order is unknown, or it may still run at this device and is not on disk.
+func (t *Tracker) isMissing(now time.Duration, prefix uint64) bool {
+	entry, isKnown := t.FindHeader(prefix)
+	return !isKnown || !t.config.OrderSet.IsDurable(entry.ID) && t.getOwnScope().Includes(&entry) && !entry.Tombstone &&
+		t.isValid(&entry) && !t.isExpired(now, &entry)
+}
+
+func (t *Tracker) isExpired(now time.Duration, entry *orderset.Entry) bool {
+	if entry.ExpiresAt == 0 {
+		return false
 	}
-	if predecessorPrefix == 0 || t.IsHeaderKnown(predecessorPrefix) {
+	knownTime, isKnown := t.config.GetKnownTime(now)
+	return isKnown && entry.ExpiresAt <= knownTime
+}
+
+// recordPredecessor follows the verification of an order. predecessorPrefix is 0 if it has none.
+func (t *Tracker) recordPredecessor(now time.Duration, order *orderset.Entry, predecessorPrefix uint64) {
+	mayBeOutsideWindow := order.IssuedAt-record.MaxPredecessorAge.Milliseconds() < t.config.OrderSet.WindowStart()
+	if predecessorPrefix != 0 && !mayBeOutsideWindow && t.addDependent(now, order, predecessorPrefix) && order.OneShot {
+		value := binary.BigEndian.AppendUint64(nil, predecessorPrefix)
+		t.config.WriteJournal(nil, wire.JournalWrite{Key: formatGapKey(order.ID), Value: value})
+	}
+	t.updateGap(now, order.ID.Prefix())
+}
+
+// addDependent reports whether the chain of order has a gap that was not recorded for it yet.
+func (t *Tracker) addDependent(now time.Duration, order *orderset.Entry, predecessorPrefix uint64) bool {
+	table := &t.gaps
+	if table.dependents[order.ID.Prefix()] != nil {
+		return false
+	}
+	g := table.findOpenGap(predecessorPrefix)
+	if t.isMissing(now, predecessorPrefix) {
+		g = t.findOrOpenGap(now, order, predecessorPrefix)
+	} else if g == nil {
+		return false
+	}
+	added := &dependent{id: order.ID, gap: g, isOwnCommand: order.OneShot && t.getOwnScope().Includes(order), isSaved: order.OneShot}
+	if table.dependents[order.ID.Prefix()], g.dependents = added, append(g.dependents, added); added.isOwnCommand {
+		g.ownCommand = order
+	}
+	return true
+}
+
+// findOpenGap returns the gap on which the order with prefix depends, or nil.
+func (table *gapTable) findOpenGap(prefix uint64) *gap {
+	if found := table.dependents[prefix]; found != nil && found.gap.closedAt == wire.Never {
+		return found.gap
+	}
+	return nil
+}
+
+func (t *Tracker) findOrOpenGap(now time.Duration, order *orderset.Entry, missingPrefix uint64) *gap {
+	table := &t.gaps
+	if table.open == nil {
+		table.open, table.dependents = map[uint64]*gap{}, map[uint64]*dependent{}
+	}
+	if len(table.open) == 0 {
+		table.sweepAt = now + GapTimeout
+		t.wakeAt(table.sweepAt)
+	}
+	if table.open[missingPrefix] == nil {
+		if missing, isKnown := t.FindHeader(missingPrefix); isKnown {
+			order = &missing
+		}
+		table.open[missingPrefix] = &gap{missingPrefix: missingPrefix, ceiling: order, openedAt: now, closedAt: wire.Never}
+	}
+	return table.open[missingPrefix]
+}
+
+// updateGap must follow each change of isMissing for prefix, and the arrival of its header.
+func (t *Tracker) updateGap(now time.Duration, prefix uint64) {
+	g := t.gaps.open[prefix]
+	if g == nil {
 		return
 	}
-	added := gap{command, predecessorPrefix, now, outage}
-	t.addGap(added)
-	t.config.WriteJournal(nil, wire.JournalWrite{Key: added.getJournalKey(), Value: binary.BigEndian.AppendUint64(nil, predecessorPrefix)})
+	switch lower := t.gaps.findOpenGap(prefix); {
+	case t.isMissing(now, prefix):
+		missing, isKnown := t.FindHeader(prefix)
+		if !isKnown || g.ceiling.ID == missing.ID {
+			return
+		}
+		g.ceiling = &missing
+	case lower != nil && lower != g:
+		t.gaps.mergeGaps(g, lower)
+	default:
+		t.closeGap(now, g)
+	}
+	t.reportGap(g)
 }
 
-func (t *Tracker) addGap(added gap) {
-	if t.gaps == nil {
-		t.gaps = map[orderset.Subject][]gap{}
+// mergeGaps makes the dependents of filled await the missing order of lower. It moves those of the smaller gap,
+// so that a chain which arrives by descending rank costs linear time.
+func (table *gapTable) mergeGaps(filled, lower *gap) {
+	delete(table.open, filled.missingPrefix)
+	larger, smaller := lower, filled
+	if len(filled.dependents) > len(lower.dependents) {
+		larger, smaller = filled, lower
 	}
-	t.gaps[added.command.Subject], t.progress = append(t.gaps[added.command.Subject], added), nil
+	for _, moved := range smaller.dependents {
+		moved.gap = larger
+	}
+	larger.dependents, larger.openedAt = append(larger.dependents, smaller.dependents...), min(filled.openedAt, lower.openedAt)
+	larger.missingPrefix, larger.ceiling, table.open[lower.missingPrefix] = lower.missingPrefix, lower.ceiling, larger
+	if larger.ownCommand == nil {
+		larger.ownCommand = smaller.ownCommand
+	}
+}
+
+func (t *Tracker) closeGap(now time.Duration, g *gap) {
+	delete(t.gaps.open, g.missingPrefix)
+	g.closedAt, t.gaps.closed = now, append(t.gaps.closed, g)
+	t.wakeAt(now + decision.LowerOrderTimeout)
+	var deletions []wire.JournalWrite
+	for _, released := range g.dependents {
+		if released.isSaved {
+			deletions = append(deletions, wire.JournalWrite{Key: formatGapKey(released.id)})
+		}
+	}
+	if len(deletions) > 0 {
+		t.config.WriteJournal(nil, deletions...)
+	}
+}
+
+// reportGap causes an evaluation of the subject, since the missing order may not target this device.
+func (t *Tracker) reportGap(g *gap) {
+	if g.ownCommand != nil {
+		t.config.OnSubjectChanged(g.ownCommand)
+	}
+}
+
+// recordStoredOrder follows the append of an order to the log.
+func (t *Tracker) recordStoredOrder(now time.Duration, order *orderset.Entry) {
+	if len(t.gaps.open) > 0 && order.OneShot && !t.isExpired(now, order) {
+		t.gaps.progress.recordArrival(now, order.IssuedAt)
+	}
+	t.updateGap(now, order.ID.Prefix())
+}
+
+// advanceGaps closes the gaps that have timed out, and forgets those from whose end no wait counts any more.
+func (t *Tracker) advanceGaps(now time.Duration) {
+	table := &t.gaps
+	if len(table.open) > 0 && now >= table.sweepAt {
+		t.sweepGaps(now)
+	}
+	for ; len(table.closed) > 0 && now >= table.closed[0].closedAt+decision.LowerOrderTimeout; table.closed = table.closed[1:] {
+		for _, released := range table.closed[0].dependents {
+			delete(table.dependents, released.id.Prefix())
+		}
+	}
+	if len(table.open) > 0 {
+		t.wakeAt(table.sweepAt)
+	}
+	if len(table.closed) > 0 {
+		t.wakeAt(table.closed[0].closedAt + decision.LowerOrderTimeout)
+	} else if len(table.open) == 0 {
+		*table = gapTable{}
+	}
+}
+
+func (t *Tracker) sweepGaps(now time.Duration) {
+	table := &t.gaps
+	prefixes := slices.Sorted(maps.Keys(table.open))
+	for _, prefix := range prefixes {
+		t.updateGap(now, prefix) // The order may have expired, or become invalid.
+	}
+	table.sweepAt = wire.Never
+	for _, prefix := range prefixes {
+		g := table.open[prefix]
+		if g == nil {
+			continue
+		}
+		if endsAt := max(g.openedAt, table.progress.findLastArrival(g.ceiling.IssuedAt)) + GapTimeout; now < endsAt {
+			table.sweepAt = min(table.sweepAt, max(endsAt, now+minSweepInterval))
+		} else {
+			t.closeGap(now, g)
+			t.reportGap(g)
+		}
+	}
 }
 
 // restoreGaps must follow restoreHeaders, since only the header of a command may be on disk.
 func (t *Tracker) restoreGaps(now time.Duration, journal map[string][]byte) {
-	var keys []string
-	for key := range journal {
-		if strings.HasPrefix(key, gapKeyPrefix) {
-			keys = append(keys, key)
+	var commands []*orderset.Entry
+	for _, key := range slices.Sorted(maps.Keys(journal)) {
+		encodedID, isGapKey := strings.CutPrefix(key, gapKeyPrefix)
+		if !isGapKey {
+			continue
+		}
+		id, _ := hex.DecodeString(encodedID) // The comparison of the keys detects an invalid ID.
+		if command, isKnown := t.FindHeader(wire.NewReader(id).Uint64()); isKnown && formatGapKey(command.ID) == key {
+			commands = append(commands, &command)
+		} else {
+			t.config.WriteJournal(nil, wire.JournalWrite{Key: key})
 		}
 	}
-	slices.Sort(keys)
-	for _, key := range keys {
-		id, _ := hex.DecodeString(strings.TrimPrefix(key, gapKeyPrefix)) // The comparison of the keys detects an invalid ID.
-		command, isKnown := t.FindHeader(wire.NewReader(id).Uint64())
-		restored := gap{&command, wire.NewReader(journal[key]).Uint64(), now, outageCheck{startedAt: now}}
-		if isKnown && restored.getJournalKey() == key {
-			t.addGap(restored)
-		} else {
+	slices.SortFunc(commands, orderset.CompareRanks)
+	for _, command := range commands {
+		if key := formatGapKey(command.ID); !t.addDependent(now, command, wire.NewReader(journal[key]).Uint64()) {
 			t.config.WriteJournal(nil, wire.JournalWrite{Key: key})
 		}
 	}
 }
 
-// closeGaps forgets the gaps that are filled or overdue. It reports each, since the predecessor may not target this device.
-func (t *Tracker) closeGaps(now time.Duration) {
-	var closed []gap
-	for subject, gaps := range t.gaps {
-		t.gaps[subject] = slices.DeleteFunc(gaps, func(g gap) bool {
-			if expiresAt := g.progressAt + lowerOrderLifetime; now < expiresAt && !t.IsHeaderKnown(g.predecessorPrefix) {
-				t.wakeAt(expiresAt)
-				return false
-			}
-			closed, t.progress = append(closed, g), nil
-			return true
-		})
-		if len(t.gaps[subject]) == 0 {
-			delete(t.gaps, subject)
-		}
+// GetGapRank returns decision.Order.GapRank.
+func (t *Tracker) GetGapRank(order *orderset.Entry) record.Rank {
+	if found := t.gaps.dependents[order.ID.Prefix()]; found != nil && found.isOwnCommand && found.gap.closedAt == wire.Never {
+		return found.gap.ceiling.Rank()
 	}
-	if len(t.gaps) == 0 {
-		t.gaps = nil
-	}
-	slices.SortFunc(closed, func(a, b gap) int { return orderset.CompareRanks(a.command, b.command) })
-	for _, g := range closed {
-		if t.IsHeaderKnown(g.predecessorPrefix) {
-			g.progressAt = now
-			t.filledGaps, t.progress = append(t.filledGaps, g), nil
-		}
-		t.config.WriteJournal(nil, wire.JournalWrite{Key: g.getJournalKey()})
-		t.config.OnSubjectChanged(g.command)
-	}
+	return record.Rank{}
 }
 
-// expireFilledGaps forgets the filled gaps from which no wait counts any more.
-func (t *Tracker) expireFilledGaps(now time.Duration) {
-	t.filledGaps = slices.DeleteFunc(t.filledGaps, func(g gap) bool { return now >= g.progressAt+decision.LowerOrderTimeout })
-	if t.progress = nil; len(t.filledGaps) == 0 {
-		t.filledGaps = nil
-	} else {
-		t.wakeAt(t.filledGaps[0].progressAt + decision.LowerOrderTimeout)
+// GetProgressTime returns decision.Order.ProgressAt: the end of the gap below order, or the start of its hold in a tunnel.
+// It returns wire.Past without either.
+func (t *Tracker) GetProgressTime(order *orderset.Entry) time.Duration {
+	progressAt := wire.Past
+	if found := t.gaps.dependents[order.ID.Prefix()]; found != nil && found.isOwnCommand && found.gap.closedAt != wire.Never {
+		progressAt = found.gap.closedAt
 	}
+	if delayed := t.delayedOrders[order.ID.Prefix()]; delayed != nil {
+		progressAt = max(progressAt, delayed.completedAt+releaseMargin)
+	}
+	return progressAt
 }

@@ -78,14 +78,10 @@ type Tracker struct {
 	postponedNames []postponedName
 	// reorderingWindows has the end of each open one, by the same index.
 	reorderingWindows map[uint64]time.Duration
-	// gaps has the own commands whose signed predecessors are unknown.
-	gaps map[orderset.Subject][]gap
-	// filledGaps has those whose predecessors have just become known, oldest first. Their bodies may still be in transit.
-	filledGaps []gap
+	// gaps has the signed predecessors that are missing, and the orders that depend on them.
+	gaps gapTable
 	// delayedOrders has the orders whose last message may have named outdated successors, by ID prefix.
 	delayedOrders map[uint64]*delayedOrder
-	// progress indexes the last three fields for one subject. Each change of them must set it to nil.
-	progress *progressIndex
 }
 
 // linkState exists only for links that have used the protocol.
@@ -167,9 +163,7 @@ func (t *Tracker) HandleTimer(now time.Duration) {
 	t.advanceDelayedOrders(now)
 	t.fetchPostponedNames(now)
 	t.expireLowerOrders(now)
-	t.closeGaps(now)
-	t.expireFilledGaps(now)
-	t.checkOutages(now)
+	t.advanceGaps(now)
 	t.endReorderingWindows(now)
 	t.saveHeaders(now)
 }

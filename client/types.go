@@ -93,7 +93,7 @@ const (
 	HeldUnsealed = "unsealed"
 	// HeldClock lasts until the time is known well enough to judge the order.
 	HeldClock = "clock"
-	// HeldBacklog means that a command waits, for up to 10 s, for a lower order of its subject.
+	// HeldBacklog means that a command waits for a lower order of its subject: up to 10 s, or minutes for a signed predecessor.
 	HeldBacklog = "backlog"
 	// HeldRepair lasts until the order's body is on disk and readable.
 	HeldRepair = "repair"

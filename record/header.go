@@ -28,6 +28,7 @@ type Header struct {
 	// Version is the signed version if that is above IssuedAt, and otherwise has no effect. Read it with GetVersion.
 	Version int64
 	// Predecessor is the OrderID.Prefix of the highest order of the subject at these targets that the author knew, or 0.
+	// In a batch, it can be a higher row for other targets that a later command must also wait for.
 	Predecessor uint64
 	// OneShot marks a command, which runs at most once and supersedes no other order.
 	OneShot bool

@@ -32,7 +32,7 @@ var explanations = map[string]string{
 	"awaits_issue_time":         "the command's issue time has not passed at the station. Check the clock of the machine that drafted it",
 	"awaits_fence":              "the station has lost its state, and waits for the witnesses' orders or for 'quorumcast recovery close'",
 	"awaits_confirmation":       "a majority of the witnesses has yet to confirm that the station's disk is not an old copy",
-	"awaits_lower_order":        "the command waits up to 10 s for a lower order of its subject",
+	"awaits_lower_order":        "the command waits for a lower order of its subject, about 5 minutes if that is lost. Publish the earlier orders again",
 }
 
 // ExplainReason returns "" unless reason has a fixed meaning.

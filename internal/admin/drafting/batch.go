@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 
 	"marrowbasin.example/quorumcast/internal/admin/inforce"
@@ -82,29 +83,47 @@ func hasCommonElement[T int | string](first, second []T) bool {
 // Orders arrive in any sequence, so two for one subject and station could move an actuator twice. BuildBatch refuses
 // them unless it can tell that they have no station in common. The orders of one subject ascend in rank, and each is
 // issued 1 ms after the previous one, so that stations that ignore versions agree on the sequence.
-func BuildBatch(chain *record.Chain, drafts []Draft, issuedAt int64, fleet *roster.Roster) (_ *record.Document, err error) {
-	orders, audiences, indexesBySubject := make([]*record.File, len(drafts)), make([]audience, len(drafts)), map[string][]int{}
+func BuildBatch(chain *record.Chain, drafts []Draft, issuedAt int64, fleet *roster.Roster) (*record.Document, error) {
+	overlaps, err := findOverlaps(drafts, fleet)
+	if err != nil {
+		return nil, err
+	}
+	orders, predecessorIndexes := make([]*record.File, len(drafts)), selectPredecessors(drafts, overlaps)
+	ordersBySubject := map[string][]*record.File{}
 	for index, draft := range drafts {
-		subject, predecessorIndex := record.FoldName(draft.Subject), -1
-		audiences[index] = newAudience(draft.Targets, fleet)
-		for _, earlierIndex := range indexesBySubject[subject] {
-			commonStations := audiences[index].findOverlap(&audiences[earlierIndex])
-			if err := checkConflict(&drafts[earlierIndex], &draft, commonStations); err != nil {
-				return nil, errors.Join(err, audiences[earlierIndex].targetErr, audiences[index].targetErr, audiences[index].checkFormerCertificates(&audiences[earlierIndex]))
-			} else if commonStations != overlapNone {
-				predecessorIndex = earlierIndex
-			}
-			draft.HighestVersion = max(draft.HighestVersion, orders[earlierIndex].Header().GetVersion())
+		subject := record.FoldName(draft.Subject)
+		earlier := ordersBySubject[subject]
+		if len(earlier) > 0 {
+			draft.HighestVersion = max(draft.HighestVersion, earlier[len(earlier)-1].Header().GetVersion())
 		}
-		if predecessorIndex >= 0 {
+		if predecessorIndex := predecessorIndexes[index]; predecessorIndex >= 0 {
 			draft.predecessor = inforce.NewOrder(record.OrderID(orders[predecessorIndex].ID()), orders[predecessorIndex].Header(), nil, 0)
 		}
-		if orders[index], err = draft.Build(chain, issuedAt+int64(len(indexesBySubject[subject]))); err != nil {
+		if orders[index], err = draft.Build(chain, issuedAt+int64(len(earlier))); err != nil {
 			return nil, fmt.Errorf("line %d: %w", draft.Line, err)
+		}
+		ordersBySubject[subject] = append(earlier, orders[index])
+	}
+	return record.NewBatch(orders)
+}
+
+// findOverlaps returns the argument of selectPredecessors, or the first conflict between two drafts.
+func findOverlaps(drafts []Draft, fleet *roster.Roster) ([]big.Int, error) {
+	overlaps, audiences, indexesBySubject := make([]big.Int, len(drafts)), make([]audience, len(drafts)), map[string][]int{}
+	for index := range drafts {
+		subject := record.FoldName(drafts[index].Subject)
+		audiences[index] = newAudience(drafts[index].Targets, fleet)
+		for _, earlierIndex := range indexesBySubject[subject] {
+			commonStations := audiences[index].findOverlap(&audiences[earlierIndex])
+			if err := checkConflict(&drafts[earlierIndex], &drafts[index], commonStations); err != nil {
+				return nil, errors.Join(err, audiences[earlierIndex].targetErr, audiences[index].targetErr, audiences[index].checkFormerCertificates(&audiences[earlierIndex]))
+			} else if commonStations != overlapNone {
+				overlaps[index].SetBit(&overlaps[index], earlierIndex, 1)
+			}
 		}
 		indexesBySubject[subject] = append(indexesBySubject[subject], index)
 	}
-	return record.NewBatch(orders)
+	return overlaps, nil
 }
 
 // checkConflict takes two drafts whose subjects are equal under record.FoldName.

@@ -67,7 +67,8 @@ type Draft struct {
 	// Line is the line number of the draft's row in a sheet.
 	Line int
 
-	// predecessor, unless it is nil, is the highest known order of the subject that may share a station with the draft.
+	// predecessor, unless it is nil, is the highest known order of the subject that may share a station with the draft,
+	// or the row of selectPredecessors.
 	predecessor *inforce.Order
 	// isCancellation keeps the subject of the cancelled order unnormalized, and admits the versions of cancellationVersionCount.
 	isCancellation bool

@@ -13,3 +13,5 @@
 The tester's script passed twice. With a load average of 190 to 375 on 32 cores, it and its control also reported commands that had not run yet; in the four such runs whose counts were read, none was `overtaken`.
 
 **Cost.** A command whose predecessor was never published, or is slow to arrive, is 10 s late. Gaps were not saved until [B2804](B2804-restart-or-outage-in-batch.md). [The rules of a link on every path](../side-paths.md) has the options.
+
+[One wait for a signed predecessor](../signed-predecessors.md) has since replaced the rules for the end of this wait.

@@ -16,3 +16,5 @@ Judging an outage without a probe was rejected, since an idle link is as silent 
 **Cost.** Two journal writes for each gap, and one probe of each link for a stalled one. In an outage, a stored command whose predecessor is missing runs up to 130 s late, instead of 10 s.
 
 **Limits.** A longer outage, a fade in a cell, or an outage in which another neighbor still answers can still let a command overtake, which is reported. None of these was tried.
+
+[One wait for a signed predecessor](../signed-predecessors.md) has since replaced the rules for the end of this wait.

@@ -23,12 +23,12 @@ const chainFaultDuration = 9 * decision.LowerOrderTimeout
 var foreignCommand = record.Header{Subject: "gate", OneShot: true, TargetGroups: []string{"elsewhere"}}
 
 // newSignedChain returns an order with each of headers, whose signed predecessor is the previous one. Its text is its index.
-func (f *testFleet) newSignedChain(size int, headers ...record.Header) (orders []credentials.Order) {
+func (f *testFleet) newSignedChain(headers ...record.Header) (orders []credentials.Order) {
 	for index, header := range headers {
 		if index > 0 {
 			header.Predecessor = orders[index-1].ID.Prefix()
 		}
-		orders = append(orders, f.newAgedOrder(header, time.Duration(len(headers)-index)*time.Millisecond, fmt.Sprint(index), size))
+		orders = append(orders, f.newAgedOrder(header, time.Duration(len(headers)-index)*time.Millisecond, fmt.Sprint(index), 0))
 	}
 	return orders
 }
@@ -95,7 +95,7 @@ func TestOutageOfThePublisherDoesNotEndTheWait(t *testing.T) {
 func TestCommandWaitsForAPredecessorThatCannotBeWritten(t *testing.T) {
 	t.Parallel()
 	f := newLosslessPath(t)
-	commands := f.newSignedChain(0, gateCommand, gateCommand)
+	commands := f.newSignedChain(gateCommand, gateCommand)
 	f.publishAt(commands[1], f.source)
 	f.requireDelivery(commands[1], time.Second, f.station)
 	f.station.logError = errors.New("disk full")
@@ -111,7 +111,7 @@ func TestChainLeadsOverTheOrdersOfOtherStations(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		for _, earlyIndexes := range [][]int{{1, 2, 3}, {3, 2, 1}, {1, 3, 2}, {2, 3, 1}} {
 			f := newLosslessPath(t)
-			orders := f.newSignedChain(0, gateCommand, foreignCommand, foreignCommand, gateCommand)
+			orders := f.newSignedChain(gateCommand, foreignCommand, foreignCommand, gateCommand)
 			for _, index := range earlyIndexes {
 				f.publishAt(orders[index], f.source)
 				f.Run(time.Second)
@@ -141,7 +141,7 @@ func TestCommandDoesNotWaitForTheBodyOfAnotherStation(t *testing.T) {
 func TestCommandWithoutAPredecessorWaitsBehindAnIncompleteBatch(t *testing.T) {
 	t.Parallel()
 	f := newLosslessPath(t)
-	commands := f.newSignedChain(0, gateCommand, gateCommand)
+	commands := f.newSignedChain(gateCommand, gateCommand)
 	f.publishAt(commands[1], f.source)
 	f.publishInTurn(f.source, 0, "later")
 	f.Run(chainFaultDuration)
@@ -153,7 +153,7 @@ func TestCommandWithoutAPredecessorWaitsBehindAnIncompleteBatch(t *testing.T) {
 func TestSetpointEndsTheWaitForALostOrder(t *testing.T) {
 	t.Parallel()
 	f := newLosslessPath(t)
-	for _, order := range f.newSignedChain(0, gateCommand, gateCommand, gateSetpoint, gateCommand)[1:] {
+	for _, order := range f.newSignedChain(gateCommand, gateCommand, gateSetpoint, gateCommand)[1:] {
 		f.publishAt(order, f.source)
 		f.Run(time.Second)
 	}
@@ -165,7 +165,7 @@ func TestWaitForALostOrderEndsBeforeTheExpiry(t *testing.T) {
 	f := newLosslessPath(t)
 	expiring := gateCommand
 	expiring.ExpiresAt = credentials.Epoch + (f.Now() + time.Minute).Milliseconds()
-	orders := f.newSignedChain(0, gateCommand, gateCommand, expiring, gateCommand)
+	orders := f.newSignedChain(gateCommand, gateCommand, expiring, gateCommand)
 	f.requirePublications(f.source, orders[1:3]...)
 	f.Run(time.Minute - 2*decision.LowerOrderTimeout)
 	f.requireActions(f.station)
@@ -190,7 +190,7 @@ func TestWaitsForSeveralLostOrdersDoNotAddUp(t *testing.T) {
 func TestBatchThatTakesLongerThanTheTimeoutRunsWhole(t *testing.T) {
 	t.Parallel()
 	f := newLosslessPath(t)
-	commands, others := f.newSignedChain(0, gateCommand, gateCommand), []credentials.Order{}
+	commands, others := f.newSignedChain(gateCommand, gateCommand), []credentials.Order{}
 	for index := range 3 {
 		header := foreignCommand
 		header.Subject = fmt.Sprint("valve ", index)

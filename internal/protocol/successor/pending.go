@@ -145,11 +145,12 @@ func (t *Tracker) isValid(entry *orderset.Entry) bool {
 func (t *Tracker) handleAccepted(now time.Duration, write orderset.Write) {
 	entry := orderset.NewEntry(write.Order)
 	header, isOwn := t.pending.byPrefix[entry.ID.Prefix()], t.getOwnScope().Includes(&entry)
-	if header == nil && isOwn { // A publication does not pass HandleVerified.
+	switch {
+	case header == nil && isOwn: // A publication does not pass HandleVerified.
 		t.addHeader(now, write.Order)
-	} else if header == nil {
+	case header == nil:
 		t.recordPredecessor(now, &entry, write.Order.Header().Predecessor)
-	} else if !isOwn {
+	case !isOwn:
 		t.removeHeader(header)
 	}
 	for _, higher := range t.pending.bySubject[entry.Subject] {

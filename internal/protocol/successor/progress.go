@@ -20,11 +20,10 @@ type arrival struct {
 }
 
 func (log *progressLog) recordArrival(now time.Duration, issuedAt int64) {
-	kept := (*log)[:log.countIssuedBefore(issuedAt)]
-	for len(kept) > 0 && now >= kept[0].storedAt+GapTimeout {
-		kept = kept[1:]
+	*log = append((*log)[:log.countIssuedBefore(issuedAt)], arrival{issuedAt, now})
+	for now >= (*log)[0].storedAt+GapTimeout {
+		*log = (*log)[1:]
 	}
-	*log = append(kept, arrival{issuedAt, now})
 }
 
 // findLastArrival returns the last time at which a command was stored that is not newer than a batch with issuedAt, or wire.Past.

@@ -31,7 +31,7 @@ An author who cannot wait that long gives the command a short lifetime, or issue
 
 ## Results
 
-Simulated on the virtual network at 20% loss, one station, two seeds. Delivery took the same time within 2%.
+Simulated on the virtual network at 20% loss, one station, two seeds. Delivery took the same time within 3%.
 
 | Link, kbit/s | Rows × bytes | Subjects | Delivery, s | Commands that ran before | Now |
 |---|---|---|---|---|---|
@@ -50,6 +50,7 @@ The orders that await one missing order share a gap. When it arrives and has a g
 ## Several predecessors
 
 An order signs one predecessor. In the rows north, south, all, the last one signed only south, so a northern station had no proof of its own row. This was found by reading, while fixing B3304.
+On real daemons with the new wait, 1 and 2 of 900 northern commands never ran. With the change below, none did in two runs.
 Drafting now makes south sign north whenever a later command needs both. A list of predecessors would be exact, but needs a new field.
 The price is that such a row waits for the headers of other stations' rows, and no longer signs the order that it replaces. For that, it is like a row that was drafted without `--data`, also in `order cancel`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The station follows the chain over the orders of any targets. Drafting also chains the rows that do not overlap, if a later command must wait for each.
 
-**Test.** `TestChainLeadsOverTheOrdersOfOtherStations`, like `TestChainOfACommandPassesEachEarlierRowAtItsStations`, fails without the fix. The tester's script and its control pass.
+**Test.** `TestChainLeadsOverTheOrdersOfOtherStations` and `TestChainOfACommandPassesEachEarlierRowAtItsStations` fail without the fix. The tester's script and its control pass.
 
 **Cost.** A command whose predecessor is lost is 5 minutes late instead of 10 s. [One wait for a signed predecessor](../signed-predecessors.md) has the options and the limits.

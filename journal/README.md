@@ -51,6 +51,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [An enrolled rate is only a first guess](stated-rates.md)
 - [Tunnels](tunnels.md)
 - [The rules of a link on every path](side-paths.md)
+- [One wait for a signed predecessor](signed-predecessors.md)
 
 ## Storage and the daemon
 

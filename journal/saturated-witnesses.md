@@ -72,7 +72,19 @@ That was measured with queries 6 s earlier. They now resume 4 s earlier, to leav
 | Priorities, the backoff, and retries without a ping | 115 to 155 on 6 seeds |
 | No measurement on a link that was deferred, since each train overflowed the socket; and the prompt digest | 80 to 98 on 8 seeds |
 
-**Real:** the tester's script had no recovery in 78 s. With deferred dials alone, 53 stations had recovered after 16 s and all after 32 s. With everything, 159 after 17 s.
+**Real:** the tester's script had no recovery in 78 s. With deferred dials alone, 53 stations had recovered after 16 s and all after 32 s. With everything, 159 after 17 s; at a load average of 200, all after 38 s.
+
+**On new seeds,** with a twentieth of each fleet and of the witnesses, one run each:
+
+| Scenario | Result | Target |
+|---|---|---|
+| The power cut of `blackout-drill`, with 20 orders of up to 4 KiB after it | 0 of 696 starts unconfirmed after 15 s; the last took 11.6 s. Seed 1 had 9 before | 0.1% |
+| The same | 7 missed deadlines on UHF, as before. The worst are bodies of 4 KiB, 1.4 s late | 0 |
+| `mass-wipe` with a tenth of its history, 4 seeds | 0 of 1,600 fences open after 25 s | 1% |
+| `mass-wipe` with its whole history | **7 of 400**; the 99th percentile is 26.8 s | 1% |
+
+The other scenarios were compared once each, at 1 to 30% of their size. Only `basin-plan` missed deadlines: 556 before, and 518 after. Their bytes differ by at most 4%.
+The last small order of `hostile-hubs` took 4.9 s instead of 2.1, which was not traced; its 99th percentile on fast links is 1.3 s against 1.2.
 
 ## Tried and dropped
 
@@ -85,6 +97,7 @@ That was measured with queries 6 s earlier. They now resume 4 s earlier, to leav
 | Discard everything after 1 s in the socket | As good as shedding, but a witness with a constant backlog of 2.5 s became deaf, which a test of B1802 showed |
 | Never shed the datagrams of other witnesses | They were confirmed 0.5 s sooner, and the stations were not |
 | Charge no urgent session to the rate | Within the spread |
+| Three times the CPU share for handshakes | The 99th percentile of the fences fell by 0.6 and 1.0 s, within the spread |
 
 ## The estimate of the uplink
 
@@ -95,4 +108,6 @@ A host that is too slow for a train without any backlog can still refute its rat
 
 - New devices cost four public-key operations each, half of the profile, so 60,000 of them still take about 30 s at one witness (B1050). Deferring the check of a first token would let a false signature stand where no earlier token exists.
 - A join needs a handshake, and those get 11% of a core: 300 a second at each witness, or 7 s for `mass-wipe`.
+- With the whole history, a station that has just joined starts its catch-up on the visit, before it has neighbors. Those requests are most of the witnesses' link traffic from 4 to 16 s, and the last stations join late.
+  A deferred visit that serves no catch-up until its sample has failed was not tried.
 - Links that are open when an overload begins are not limited.

@@ -67,3 +67,12 @@ hand-written HTTP request were removed. With `http.Transport`, a large request w
 | Those, `bbolt`, `regexp` and `archive` | 19,792,034 |
 
 `-tags nethttpomithttp2` was not tried again, since it would change what the console and the webhook speak. The effect on speed was not measured on ARM hardware.
+
+**The work on speed** took that build to 20,054,178 bytes.
+
+| Build | Bytes |
+|---|---|
+| Also no inlining in `bbolt`, `regexp`, `archive`, `net/http`, the local API, the record of results and some decoders | 19,792,034 |
+| Inlining only in the runtime, the ciphers, the protocol, the daemon and its store (chosen) | 19,267,746 |
+
+The list again names the packages that keep inlining, so new code elsewhere is compact by default. TLS keeps it in its ciphers, but not in its record layer. The effect on speed was not measured on ARM hardware.

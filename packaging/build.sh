@@ -27,14 +27,18 @@ version=${VERSION:-0.0.$SOURCE_DATE_EPOCH}
 export CGO_ENABLED=0
 
 module=marrowbasin.example/quorumcast
-# To stay within max_armv7_size, that target inlines nothing in these packages. The daemon relays and stores orders without them.
-compact_packages="$module/internal/admin/... $module/internal/cli/... $module/internal/bridge/... $module/internal/node/migration
-	github.com/spf13/... github.com/pelletier/... text/... html/... crypto/x509/..."
+# To stay within max_armv7_size, that target inlines only in these packages, with which the daemon relays and stores orders.
+hot_packages="runtime/... internal/... sync/... syscall time math/... slices maps bytes cmp iter sort container/... encoding/binary hash/...
+	net net/netip compress/... crypto/internal/... crypto/aes crypto/cipher crypto/ecdh crypto/ed25519 crypto/hmac crypto/sha256
+	crypto/sha512 crypto/subtle vendor/golang.org/x/crypto/... golang.org/x/crypto/chacha20... golang.org/x/crypto/internal/...
+	golang.org/x/sys/... filippo.io/... github.com/cloudflare/... github.com/flynn/... github.com/klauspost/... github.com/tink-crypto/...
+	$module/record $module/internal/protocol/... $module/internal/slicesx $module/internal/node/daemon $module/internal/node/journal
+	$module/internal/node/store/... $module/internal/node/tunnel"
 
-build_program() { # OUTPUT_FILE 'VARIABLE=VALUE...' ['PACKAGE_WITHOUT_INLINING...']
-	compiler_flags=
+build_program() { # OUTPUT_FILE 'VARIABLE=VALUE...' ['ONLY_PACKAGE_WITH_INLINING...']
+	compiler_flags=${3:+-gcflags=all=-l}
 	for pattern in ${3:-}; do
-		compiler_flags="$compiler_flags -gcflags=$pattern=-l"
+		compiler_flags="$compiler_flags -gcflags=$pattern="
 	done
 	# shellcheck disable=SC2086 # The variables and the flags are separate words.
 	env $2 go build -trimpath $compiler_flags -ldflags "-s -w -X $module/internal/version.release=$version" -o "$1" ./cmd/quorumcast
@@ -84,11 +88,11 @@ for shell in bash zsh fish; do
 done
 
 for target in "$@"; do
-	packages_without_inlining=
+	packages_with_inlining=
 	case $target in
 	amd64) variables="GOARCH=amd64" debian_architecture=amd64 ;;
 	arm64) variables="GOARCH=arm64" debian_architecture=arm64 ;;
-	armv7) variables="GOARCH=arm GOARM=7" debian_architecture=armhf packages_without_inlining=$compact_packages ;;
+	armv7) variables="GOARCH=arm GOARM=7" debian_architecture=armhf packages_with_inlining=$hot_packages ;;
 	# Most MIPS routers have no floating-point unit.
 	mipsle) variables="GOARCH=mipsle GOMIPS=softfloat" debian_architecture=mipsel ;;
 	*)
@@ -97,7 +101,7 @@ for target in "$@"; do
 		;;
 	esac
 	binary=$output_directory/quorumcast-linux-$target
-	build_program "$binary" "GOOS=linux $variables" "$packages_without_inlining"
+	build_program "$binary" "GOOS=linux $variables" "$packages_with_inlining"
 	size=$(wc -c <"$binary")
 	if [ "$target" = armv7 ] && [ "$size" -gt $max_armv7_size ]; then
 		echo "build.sh: $binary has $size bytes, the limit is $max_armv7_size" >&2

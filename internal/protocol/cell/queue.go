@@ -26,6 +26,9 @@ const (
 	// replayDelayFactor joins for each recent dial. It waits for at most maxReplayDelayFactor joins.
 	replayDelayFactor    = 1.2
 	maxReplayDelayFactor = 40
+	// Up to maxNewCount orders that the base has got within newDuration go ahead of the replay for earlier joins.
+	maxNewCount = 16
+	newDuration = 3 * time.Minute
 	// liveDuration is how long an order or a block counts as new.
 	liveDuration = 30 * time.Second
 )
@@ -165,8 +168,16 @@ func (b *Base) queueReplay(now time.Duration, targets []string, entries []*order
 	if len(entries) == 0 {
 		return
 	}
-	for _, entry := range entries {
+	backlog := lane{classBacklog, true}
+	earlierCount, newCount := len(q.orders[backlog]), 0
+	for index, entry := range entries {
 		b.queueOrder(entry, targets, queued{liveUntil: wire.Past}, true)
+		if index < maxNewCount && entry.IsAcceptedSinceStart() && now.Milliseconds() < entry.ArrivedAt+newDuration.Milliseconds() {
+			newCount = len(q.orders[backlog]) - earlierCount
+		}
+	}
+	if waiting := q.orders[backlog]; newCount > 0 {
+		q.orders[backlog] = slices.Concat(waiting[earlierCount:][:newCount], waiting[:earlierCount], waiting[earlierCount+newCount:])
 	}
 	if !hadReplay {
 		q.replayDeadline, q.replayerCount = now+maxReplayDelayFactor*computeJoinAirTime(b.rate), 0
@@ -284,5 +295,29 @@ func (b *Base) addNames(now time.Duration, it *item) bool {
 		return false
 	}
 	it.successors, it.lowerOrders = successors, lowerOrders[:min(len(lowerOrders), maxNameCount-len(successors))]
+	b.queue.promoteOrders(slices.Concat(it.successors, it.lowerOrders), it.isLive)
 	return true
+}
+
+// promoteOrders moves the orders with prefixes to the front of the backlog, or if isLive to the live lane.
+// A station holds the order that has named them until they arrive.
+func (q *queue) promoteOrders(prefixes []uint64, isLive bool) {
+	for _, l := range []lane{{classBacklog, false}, {classBacklog, true}} {
+		if len(prefixes) == 0 || len(q.orders[l]) == 0 {
+			continue
+		}
+		var named, others []queued
+		for _, order := range q.orders[l] {
+			if slices.Contains(prefixes, order.id.Prefix()) {
+				named = append(named, order)
+			} else {
+				others = append(others, order)
+			}
+		}
+		if live := (lane{class: classLive}); isLive {
+			q.orders[live], q.orders[l] = append(q.orders[live], named...), others
+		} else {
+			q.orders[l] = append(named, others...)
+		}
+	}
 }

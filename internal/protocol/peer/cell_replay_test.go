@@ -1,0 +1,62 @@
+package peer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+)
+
+const longReplayCount = 400
+
+// beginLongReplay stops all stations, publishes a command and then longReplayCount orders, and starts the first station.
+func (f *cellFleet) beginLongReplay() {
+	for _, station := range f.stations {
+		station.host.Offline = true
+	}
+	f.publishAt(f.newCommand(0), f.bases[0])
+	for range longReplayCount {
+		f.Run(50 * time.Millisecond)
+		f.publishAt(f.newOrder(900), f.bases[0])
+	}
+	f.Run(5 * time.Minute)
+	f.startStation(f.stations[0])
+}
+
+// startStation returns once station has got its first order.
+func (f *cellFleet) startStation(station *testPeer) {
+	station.host.Offline = false
+	f.restart(station)
+	if !f.RunUntil(2*time.Minute, func() bool { return len(station.deliveries) > 0 }) {
+		f.t.Fatal("the station has got no order within 2 minutes")
+	}
+}
+
+func (f *cellFleet) requireEarlyInReplay(station *testPeer, order credentials.Order) {
+	f.t.Helper()
+	f.requireDelivery(order, 20*time.Minute, station)
+	if index := slices.Index(station.deliveries, order.ID); index > longReplayCount/2 {
+		f.t.Errorf("the order came after %d others, expected at most %d", index, longReplayCount/2)
+	}
+}
+
+func TestNewCommandDoesNotWaitForALowerOneAtTheEndOfAReplay(t *testing.T) {
+	t.Parallel()
+	f := newCellFleet(t, 41, 1, 1)
+	f.beginLongReplay()
+	command := f.newCommand(0)
+	f.publishAt(command, f.bases[0])
+	f.requireEarlyInReplay(f.stations[0], command)
+}
+
+func TestNewOrderGoesAheadOfTheReplayForAnEarlierJoin(t *testing.T) {
+	t.Parallel()
+	f := newCellFleet(t, 42, 1, 2)
+	f.beginLongReplay()
+	order := f.publishOrder(100)
+	f.requireDelivery(order, liveDeadline, f.stations[0])
+	f.Run(5 * time.Second) // Its block has ended.
+	f.startStation(f.stations[1])
+	f.requireEarlyInReplay(f.stations[1], order)
+}

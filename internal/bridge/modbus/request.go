@@ -17,6 +17,7 @@ const (
 	functionReadInputRegisters   = 4
 	functionWriteCoil            = 5
 	functionWriteRegister        = 6
+	functionDiagnostics          = 8
 	functionWriteCoils           = 15
 	functionWriteRegisters       = 16
 	exceptionFlag                = 0x80
@@ -83,6 +84,8 @@ type request struct {
 	replySize int
 	// confirm is nil for a read. A transport calls it after its last wait, and sends nothing if it fails.
 	confirm func() error
+	// point is nil, except for a read.
+	point *pointmap.Point
 }
 
 func appendWords(data []byte, words ...uint16) []byte {
@@ -94,11 +97,18 @@ func appendWords(data []byte, words ...uint16) []byte {
 
 func buildRead(point *pointmap.Point, address pointmap.Address) *request {
 	wordCount := point.CountWords(address)
-	r := &request{unit: point.Unit, pdu: appendWords([]byte{readFunctions[address.Table]}, address.Index, uint16(wordCount)), replySize: 2 + 2*wordCount}
+	pdu := appendWords([]byte{readFunctions[address.Table]}, address.Index, uint16(wordCount))
+	r := &request{unit: point.Unit, pdu: pdu, replySize: 2 + 2*wordCount, point: point}
 	if address.Table.HasBits() {
 		r.replySize = 3
 	}
 	return r
+}
+
+// buildEchoRequest returns the subfunction "Return Query Data" (section 6.8.1), which has no effect.
+func buildEchoRequest(unit uint8) *request {
+	pdu := appendWords([]byte{functionDiagnostics}, 0, 0)
+	return &request{unit: unit, pdu: pdu, replySize: len(pdu)}
 }
 
 // buildWrite uses the function for several coils or registers if usesMultiple is set, or if words needs it.

@@ -35,7 +35,7 @@ const (
 var errLateReplyAwaited = errors.New("the reply to an earlier request may still arrive")
 
 // rtuTransport is one serial line. RTU has no transaction number, so it counts the missing replies of each unit, which answers in
-// sequence. A reply counts only if no earlier request with its function lacks one.
+// sequence. A reply counts only if no earlier request with its function lacks one. It then proves that all missing ones are lost.
 type rtuTransport struct {
 	settings pointmap.Connection
 	// port is nil while the line is closed. lockedLine is another descriptor of the same device, and is closed with it.
@@ -57,6 +57,21 @@ type missingReplies struct {
 	firstSentAt time.Time
 	// lostAt is zero while the unit is silent. Otherwise the replies count as lost at that time, and it gets no request before.
 	lostAt time.Time
+	// ambiguousRead is the last request whose reply could not be told from a missing one, or nil.
+	ambiguousRead []byte
+}
+
+// blocksRequest reports whether r has to wait. After lostAt, ambiguousRead has priority for timeout, since the read of a silent
+// register would leave the replies missing.
+func (m *missingReplies) blocksRequest(r *request, timeout time.Duration) bool {
+	if m.ambiguousRead != nil && !bytes.Equal(r.pdu, m.ambiguousRead) {
+		return time.Now().Before(m.lostAt.Add(timeout))
+	}
+	return time.Now().Before(m.lostAt)
+}
+
+func newMissingReplies() *missingReplies {
+	return &missingReplies{counts: map[byte]int{}, firstSentAt: time.Now()}
 }
 
 func newRTUTransport(settings pointmap.Connection) *rtuTransport {
@@ -119,7 +134,7 @@ func (t *rtuTransport) exchange(r *request) ([]byte, error) {
 	if missing != nil && len(missing.counts) == 0 {
 		missing = nil
 		delete(t.missing, r.unit)
-	} else if missing != nil && time.Now().Before(missing.lostAt) {
+	} else if missing != nil && missing.blocksRequest(r, t.settings.ResponseTimeout) {
 		return nil, errLateReplyAwaited
 	}
 	if r.isWrite() {
@@ -128,22 +143,51 @@ func (t *rtuTransport) exchange(r *request) ([]byte, error) {
 		}
 	}
 	if missing == nil {
-		missing = &missingReplies{counts: map[byte]int{}, firstSentAt: time.Now()}
+		missing = newMissingReplies()
 	} else if !missing.lostAt.IsZero() {
 		// The replies count as lost only if this request is answered. Otherwise the unit may have paused, and they stay missing.
-		missing.lostAt = time.Time{}
+		missing.lostAt, missing.ambiguousRead = time.Time{}, nil
 		delete(t.missing, r.unit)
 	}
+	reply, err := t.sendCountedFrame(r, missing)
+	if errors.Is(err, errNoReply) && !missing.lostAt.IsZero() && !r.isWrite() {
+		return t.repeatAfterBarrier(r, missing)
+	}
+	return reply, err
+}
+
+// repeatAfterBarrier repeats a read during which the unit has sent a reply that may be a missing one. It first sends a barrier:
+// a request without an effect, whose function lacks no reply. Any reply to that, even an exception, follows all earlier ones.
+func (t *rtuTransport) repeatAfterBarrier(read *request, missing *missingReplies) ([]byte, error) {
+	missing.ambiguousRead = read.pdu
+	for _, barrier := range []*request{buildRead(read.point, read.point.Write), buildEchoRequest(read.unit)} {
+		if missing.counts[barrier.pdu[0]] > 0 {
+			continue
+		} else if err := t.waitForSilence(); err != nil {
+			return nil, err
+		}
+		if _, err := t.sendCountedFrame(barrier, missing); errors.Is(err, errNoReply) {
+			continue
+		} else if err != nil {
+			return nil, err
+		} else if err := t.waitForSilence(); err != nil {
+			return nil, err
+		}
+		return t.sendCountedFrame(read, newMissingReplies())
+	}
+	return nil, errLateReplyAwaited
+}
+
+// sendCountedFrame forgets the unit's missing replies if r is answered. Otherwise they are missing, with the reply to r.
+func (t *rtuTransport) sendCountedFrame(r *request, missing *missingReplies) ([]byte, error) {
 	reply, err := t.sendFrame(r)
 	if err == nil {
 		delete(t.missing, r.unit)
-		return reply, nil
+	} else {
+		t.missing[r.unit] = missing
+		missing.counts[r.pdu[0]]++
 	}
-	t.missing[r.unit] = missing
-	if missing.counts[r.pdu[0]]++; errors.Is(err, errNoReply) && !missing.lostAt.IsZero() && !r.isWrite() {
-		return nil, errLateReplyAwaited
-	}
-	return nil, err
+	return reply, err
 }
 
 // sendFrame waits for the reply beyond those of other units and requests (section 2.4.1).
@@ -154,16 +198,20 @@ func (t *rtuTransport) sendFrame(r *request) ([]byte, error) {
 		t.close()
 		return nil, err
 	}
-	transmitTime := t.computeTransmitTime(len(frame) + r.replySize + frameOverhead)
-	for deadline := time.Now().Add(transmitTime + t.settings.ResponseTimeout); time.Now().Before(deadline); {
+	sentAt, transmitTime := time.Now(), t.computeTransmitTime(len(frame)+r.replySize+frameOverhead)
+	isRead := r.pdu[0] <= functionReadInputRegisters
+	for timeout := transmitTime + t.settings.ResponseTimeout; time.Since(sentAt) < timeout; {
 		if _, err := t.readInput(); err != nil {
 			return nil, err
-		} else if !r.isWrite() && bytes.HasPrefix(t.input, frame) { // The echo of a write would pass for its reply.
+		} else if isRead && bytes.HasPrefix(t.input, frame) { // The echo of another request would pass for its reply.
 			return nil, errors.New("the adapter echoes each request; turn its echo off")
 		}
 		for unit, pdu := t.takeFrame(); pdu != nil; unit, pdu = t.takeFrame() {
-			if !t.recordLateReply(unit, pdu) && unit == r.unit && pdu[0]&^exceptionFlag == r.pdu[0] {
+			isLate, isMatch := t.recordLateReply(unit, pdu), unit == r.unit && pdu[0]&^exceptionFlag == r.pdu[0]
+			if isMatch && !isLate {
 				return pdu, nil
+			} else if isMatch && isRead { // It is probably the read's own. A second one gets as long, and then a barrier decides.
+				timeout = min(timeout, 2*time.Since(sentAt)+transmitTime)
 			}
 		}
 	}

@@ -48,9 +48,11 @@ func answerRequest(pdu []byte) []byte {
 type simulatedLine struct {
 	// getDelay returns the time after the previous reply, or a negative one if the request gets none.
 	getDelay func(unit uint8) time.Duration
-	replies  []timedFrame
-	readErr  error
-	isClosed bool
+	// isIgnored, unless it is nil, selects further requests that get no reply.
+	isIgnored func(pdu []byte) bool
+	replies   []timedFrame
+	readErr   error
+	isClosed  bool
 }
 
 type timedFrame struct {
@@ -68,7 +70,7 @@ func (l *simulatedLine) addReply(delay time.Duration, unit uint8, pdu []byte) {
 }
 
 func (l *simulatedLine) Write(frame []byte) (int, error) {
-	if delay := l.getDelay(frame[0]); delay >= 0 {
+	if delay := l.getDelay(frame[0]); delay >= 0 && (l.isIgnored == nil || !l.isIgnored(frame[1:])) {
 		l.addReply(delay, frame[0], answerRequest(frame[1:len(frame)-2]))
 	}
 	return len(frame), nil

@@ -43,7 +43,7 @@ type connection struct {
 	// a unit that has failed for failedUnitLock. So the write to a unit that answers waits for one of each at most.
 	lock, readLock, failedUnitLock chan struct{}
 	transport                      transport
-	// multipleWrites has the tables whose units lack the function that writes a single element.
+	// multipleWrites has the tables whose last accepted write of a single element needed the function for several.
 	multipleWrites map[unitTable]bool
 	// silenceTimes has the time of the last read of each address, if that got no reply. It requires lock too.
 	silenceTimes map[unitAddress]time.Time
@@ -201,7 +201,7 @@ func (c *connection) readOnce(point *pointmap.Point, address pointmap.Address, r
 // first, and none unless confirm succeeds directly before it. mayHaveWritten is false if the unit has certainly executed neither.
 func (c *connection) writeWords(point *pointmap.Point, words []uint16, confirm func() error) (mayHaveWritten bool, err error) {
 	key := unitTable{point.Unit, point.Write.Table}
-	for usesMultiple := c.multipleWrites[key]; ; usesMultiple = true {
+	for usesMultiple, isFirstRequest := c.multipleWrites[key], true; ; usesMultiple, isFirstRequest = !usesMultiple, false {
 		isSent := false
 		if err = c.transport.prepareWrite(buildRead(point, point.ReadBack)); err == nil {
 			_, err = c.sendRequest(buildWrite(point, words, usesMultiple, func() error {
@@ -210,7 +210,7 @@ func (c *connection) writeWords(point *pointmap.Point, words []uint16, confirm f
 				return err
 			}))
 		}
-		if errors.Is(err, exceptionIllegalFunction) && !usesMultiple && len(words) == 1 {
+		if errors.Is(err, exceptionIllegalFunction) && isFirstRequest && len(words) == 1 {
 			continue
 		} else if len(words) == 1 && (err == nil || errors.Is(err, exceptionIllegalFunction)) {
 			// A unit in some states refuses every write as an illegal function, so only a success shows which function it has.

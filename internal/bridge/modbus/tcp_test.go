@@ -129,6 +129,24 @@ func TestUnitWithoutSingleWritesGetsTheOtherFunction(t *testing.T) {
 	}
 }
 
+func TestRefusalOfTheRememberedFunctionSelectsTheOther(t *testing.T) {
+	var refusedFunction atomic.Int32
+	server := &tcpServer{handle: func(socket net.Conn, transactionID uint16, pdu []byte) bool {
+		if int32(pdu[0]) == refusedFunction.Load() {
+			return sendReply(socket, transactionID, []byte{pdu[0] | exceptionFlag, byte(exceptionIllegalFunction)})
+		}
+		return sendReply(socket, transactionID, answerRequest(pdu))
+	}}
+	c, point := server.start(t, longTimeout, "1,holding 0,input 0")
+	for _, function := range []int32{functionWriteRegister, functionWriteRegisters} {
+		refusedFunction.Store(function)
+		if _, err := writePoint(t.Context(), c, point); err != nil {
+			t.Errorf("error %v, expected a write although the unit refuses function %d", err, function)
+		}
+	}
+	server.requireWrites(t, functionWriteRegister, functionWriteRegisters, functionWriteRegisters, functionWriteRegister)
+}
+
 func TestUnansweredWriteDoesNotSelectItsFunction(t *testing.T) {
 	var hasRefused atomic.Bool
 	server := &tcpServer{handle: func(socket net.Conn, transactionID uint16, pdu []byte) bool {

@@ -23,8 +23,9 @@ type topicState struct {
 	// sentID and sentFence identify the last order that the broker has accepted.
 	sentID    string
 	sentFence int64
-	// firstSentTime and lastSentTime are those of the first and the last message of that order.
+	// firstSentTime and lastSentTime are those of the first and the last message of that order's attempt sentAttempt.
 	firstSentTime, lastSentTime time.Time
+	sentAttempt                 uint32
 	// isEmpty means that the broker retains no message. Otherwise retainedID, unless it is empty, names that message.
 	isEmpty    bool
 	retainedID string
@@ -50,8 +51,9 @@ func (t *topicState) getOrderBackoff(id string) *backoff {
 
 // recordSentOrder must follow each message of delivery that the broker has accepted.
 func (t *topicState) recordSentOrder(delivery *client.Delivery) {
-	if t.lastSentTime = time.Now(); t.sentID != delivery.ID {
-		t.firstSentTime = t.lastSentTime
+	if t.lastSentTime = time.Now(); t.sentID != delivery.ID || delivery.Attempt > t.sentAttempt {
+		// The repetition of attempt 1 is labeled as attempt 2.
+		t.firstSentTime, t.sentAttempt = t.lastSentTime, max(delivery.Attempt, 2)
 	}
 	t.sentID, t.sentFence = delivery.ID, delivery.Fence
 }

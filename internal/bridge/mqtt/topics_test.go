@@ -32,6 +32,20 @@ func TestRetainedMessageStaysOnlyIfThisConnectionHasWrittenIt(t *testing.T) {
 	}
 }
 
+func TestRetryOfASetpointRestartsTheIntervalOfItsRepetitions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var topic topicState
+		for attempt := uint32(1); attempt <= 100; attempt++ {
+			time.Sleep(15 * time.Second)
+			topic.recordSentOrder(&client.Delivery{Order: client.Order{ID: "open"}, Attempt: attempt})
+		}
+		time.Sleep(minResultTimeout)
+		if !topic.needsRepetition(&client.SubjectStatus{State: client.SubjectAcknowledged, ID: "open", ResultMissing: true}) {
+			t.Errorf("no repetition, expected one %s after the last retry", minResultTimeout)
+		}
+	})
+}
+
 func TestSetpointWithoutAResultIsRepeatedAtDoublingIntervals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var topic topicState

@@ -222,7 +222,7 @@ func TestFailureOfASubscriberIsRetriedAndCountsOnce(t *testing.T) {
 	for _, expected := range []string{"open", "open#2", "open#3"} {
 		d.requireNext("a", expected)
 		if d.respond("a", order, ResponseNone); expected != "open" {
-			d.requireReceipt(order, survey.StateFailed, "a: jammed")
+			d.requireReceipt(order, survey.StateFailed, "a: jammed; will be retried")
 		}
 		d.requireSuccess(d.tryAcknowledge("a", 0, newFailure(order)))
 		d.respond("a", order, ResponseNone)

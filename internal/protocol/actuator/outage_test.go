@@ -156,6 +156,42 @@ func TestSetpointLacksAResultUntilItsSubscriberOrAnOperatorAnswers(t *testing.T)
 	}
 }
 
+func TestForwardedRetryOfASetpointLacksAResult(t *testing.T) {
+	for _, response := range []Response{ResponseApplied, ResponseFailed, ResponseDismissed} {
+		d := newOpenDevice(t, Options{AwaitsResult: true})
+		setpoint := d.publish("gate", "open")
+		d.requireNext("a", "open")
+		d.respond("a", setpoint, ResponseNone)
+		d.requireSuccess(d.tryAcknowledge("a", 0, newFailure(setpoint)))
+		requireMissingResult := func(isExpected bool) {
+			t.Helper()
+			state, _, _ := d.GetSubject(d.now, "a", 0, "gate")
+			_, reason := d.GetReceipt(d.now, setpoint.Rank.ID)
+			if state.IsResultMissing != isExpected || survey.IsRetryReason(reason) != isExpected {
+				t.Errorf("state %+v and reason %q, expected a missing result and a retry: %t", state, reason, isExpected)
+			}
+		}
+		d.advance(maxBackoff)
+		d.requireNext("a", "open#2")
+		d.respond("a", setpoint, ResponseNone)
+		requireMissingResult(true)
+		d.requireSuccess(d.tryAcknowledge("a", 0, Acknowledgement{ID: setpoint.Rank.ID, Response: response}))
+		requireMissingResult(false)
+	}
+}
+
+func TestCommandWaitsForTheAttemptAtAnOrderThatIsDatedAhead(t *testing.T) {
+	d := newOpenDevice(t, Options{})
+	running := d.publish("gate", "open", withAge(-20*time.Second))
+	d.requireNext("a", "open")
+	d.respond("a", running, ResponseRunning)
+	d.advance(5 * time.Second)
+	d.publish("gate", "close", asCommand, func(order *Order) { order.Rank.Version = running.Rank.Version + 1 })
+	if !d.IsCommandWaiting(d.now, "a", running.Rank.ID) {
+		t.Error("no command is waiting, expected the higher one whose issue time is 15 s earlier")
+	}
+}
+
 func TestInterruptedCommandThatMayRepeatYieldsOnlyAfterAWait(t *testing.T) {
 	d := newOpenDevice(t, Options{RetriesCommands: true})
 	d.publish("gate", "first", asCommand)

@@ -92,6 +92,9 @@ type Result struct {
 	visibleAt time.Duration
 }
 
+// isRetryForwarded reports whether Outcome is a subscriber's failure, and the attempt after that has no result yet.
+func (r *Result) isRetryForwarded() bool { return r.IsForwarded && r.Outcome == OutcomeFailed }
+
 // Counters are the totals of an actuator, which never fall. A failure counts when its retries end.
 type Counters struct {
 	AppliedCount, FailedCount, SkippedCount uint64

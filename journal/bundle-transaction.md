@@ -10,7 +10,7 @@ No such sequence exists: the right one depends on each consumer's fence and each
 | The courier opens and closes a hold | Not built. After a killed courier, a timeout releases a part, and no timeout holds the station until the next visit. |
 | One append for all orders | Not built. The chain, the pages and the log are separate files, and a bundle has up to 256 MiB. |
 | Drop all outgoing packets meanwhile | Not built. After a restart, the start's wait could end without the witnesses' answer although they are reachable. |
-| **The daemon stages the bundle and finishes it by itself** | Chosen. All six scripts pass, and so do those of the earlier bundle bugs. |
+| **The daemon stages the bundle and finishes it by itself** | Chosen. All six scripts pass, and so do those of the earlier bundle bugs. On real processes, `SIGKILL` of the station after 101 of 1,003 orders, or of the courier after 51, ended with all stored and no wrong action (one run each). |
 
 **Design.** `POST /v1/courier/bundle` streams the bundle to `store/bundle.new`, checks its syntax, syncs it and renames it. That file is the commit record.
 While it exists, the core reports the wait of a start, which actuators, observers, handout checks and the system actuator already obey. It serves no heads, drops messages that reveal an order or the chain, and broadcasts nothing in a cell.

@@ -11,7 +11,7 @@ A pin would override a fork alarm. So the bundle has the chain, the held pages a
 ## The sequence of orders
 
 In the sequence of the log, a station would run each superseded setpoint before its successor arrives. By descending rank, the highest command would overtake the others.
-So superseded orders stay out, setpoints descend, and then commands ascend.
+So superseded orders stay out, setpoints descend, and then commands ascend. That did not suffice: a bundle is now [one transaction](bundle-transaction.md).
 
 ## The time of a receipt
 

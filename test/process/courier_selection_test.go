@@ -167,3 +167,15 @@ func TestBundleMovesAStationToAnotherGroupWithoutRunningASupersededOrder(t *test
 		t.Errorf("the consumer first got %s, expected close", actual)
 	}
 }
+
+func TestBundleHasTheSupersededCertificatesOfAStation(t *testing.T) {
+	t.Parallel()
+	c := startCourierCluster(t)
+	for index, group := range []string{"south", "east"} {
+		template := *c.station.Certificate
+		template.Groups = []string{group}
+		header := record.Header{Subject: record.CertificateSubject, System: true, Version: time.Now().UnixMilli() + int64(index)}
+		c.publishFor("station-2", header, c.Network.Enroll(template).Certificate.Encode())
+	}
+	c.writeFile(c.operator, "2 orders", "pack")
+}

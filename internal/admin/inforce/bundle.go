@@ -17,6 +17,7 @@ import (
 )
 
 // PackBundle returns the chain, the heads of each target, and the commands of the retention window that nothing supersedes.
+// It also has every certificate order of that window.
 // It takes only the orders whose targets isSelected accepts.
 //
 // An earlier release may have pruned an old head everywhere, or left it out of a seal. omitted has those heads, and the
@@ -35,6 +36,8 @@ func (l *Log) PackBundle(isSelected func(targets []string) bool) (bundle *courie
 		setpoints := slices.DeleteFunc(slices.Clone(group), func(order *Order) bool { return order.IsOneShot || !isHead[order] })
 		for _, order := range group {
 			switch {
+			case !isHead[order] && order.Subject == record.CertificateSubject && order.IssuedAt >= windowStart:
+				orders = append(orders, order) // It dates the station's departure from a group.
 			case !isHead[order] && (!order.IsOneShot || order.IssuedAt < windowStart || FindSuccessor(order, setpoints, nil) != nil):
 			case isHead[order] && order.IssuedAt < windowStart && l.isLostToTheFleet(order):
 				omitted, lostHeads = append(omitted, order), append(lostHeads, NewAudience(order.Targets, nil))

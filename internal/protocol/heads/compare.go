@@ -122,6 +122,13 @@ func (c *Comparer) RequestComparison() {
 	c.wakeAt(wire.Past)
 }
 
+// HandleHeadsMissed is RequestComparison for a peer that may lack a head of any target. If it keeps them all, IsDue stays true
+// until it has compared them all.
+func (c *Comparer) HandleHeadsMissed() {
+	c.hasFleetHeads = false
+	c.RequestComparison()
+}
+
 // RequestHead is RequestComparison for a head that this peer needs now. Only a repeated request waits for minComparisonInterval.
 func (c *Comparer) RequestHead(now time.Duration) {
 	if now >= c.headRequestedAt+minComparisonInterval {

@@ -89,3 +89,20 @@ func TestBaseBroadcastsNoPartOfABundle(t *testing.T) {
 	f.storeBundleSlowly(f.bases[0], order)
 	f.requireDelivery(order, liveDeadline, f.stations...)
 }
+
+// The hold drops messages of the chain, on which the end of the start and so the bundle's writes must not depend.
+func TestBundleIsResumedAtAConnectedStationThatHasMissedARotation(t *testing.T) {
+	runSystemTest(t, func(f *systemFleet) {
+		f.station.host.Offline = true
+		keys, rotation := f.keys.Rotate(credentials.RotationOptions{})
+		f.relays[0].Publish(f.Now(), 0, rotation)
+		f.keys = keys
+		f.settle()
+		open, closing := f.signPlantOrder("open", 0, record.Header{}), f.signPlantOrder("close", 0, record.Header{})
+		f.restartAsEnrolled()
+		f.storeBundleSlowly(f.station, open, closing)
+		f.requireDelivery(closing, liveDeadline, f.peers...)
+		f.Run(liveDeadline)
+		f.requireActions(f.station, "close")
+	})
+}

@@ -12,7 +12,8 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
-// fleetHeadsKey is in the journal once a comparison has brought the heads of all targets.
+// fleetHeadsKey is in the journal once a comparison has brought the heads of all targets. A start, a gap and a change of the
+// operator's right remove it until the next comparison, since the peer may then have missed an old head.
 const fleetHeadsKey = "heads"
 
 // HasAllHeads reports whether the peer with journal has copied the heads of all targets, and keeps them.
@@ -25,6 +26,15 @@ func (p *Peer) handleHeadsRepaired(scope heads.Scope) {
 	if p.reconciler.HandleHeadsRepaired(); scope.IsFleet && p.KeepsAllHeads() {
 		p.WriteJournal(nil, wire.JournalWrite{Key: fleetHeadsKey, Value: []byte{1}})
 	}
+}
+
+// forgetFleetHeads must be followed by a comparison, as at a start.
+func (p *Peer) forgetFleetHeads() { p.WriteJournal(nil, wire.JournalWrite{Key: fleetHeadsKey}) }
+
+// handleHeadsMissed follows a gap, and a change of the heads that the peer keeps.
+func (p *Peer) handleHeadsMissed() {
+	p.forgetFleetHeads()
+	p.heads.HandleHeadsMissed()
 }
 
 func (p *Peer) newHeadComparer(random *rand.Rand) *heads.Comparer {

@@ -40,7 +40,7 @@ func (p *Peer) newReconciler(savedState []byte, random *rand.Rand) *reconcile.Re
 		IsBlocked: p.chain.IsBlocked, IsChainPending: p.chain.IsDeliveryHeld, IsBehindNAT: p.config.Link.NAT,
 		IsWitness: p.isConfiguredContact, IsProvenExact: func(now time.Duration) bool { return p.checkpoints.IsExact(now) },
 		ListWitnessClaims: func() []*reconcile.Claims { return p.checkpoints.ListResidualClaims() },
-		OnGap:             func() { p.heads.RequestComparison() }, SupportsRanks: (*link.Link).SupportsRanks, IsAbandoned: p.chain.IsUnlisted,
+		OnGap:             p.handleHeadsMissed, SupportsRanks: (*link.Link).SupportsRanks, IsAbandoned: p.chain.IsUnlisted,
 	})
 }
 

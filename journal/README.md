@@ -114,6 +114,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Surveying a batch](batch-surveys.md)
 - [The console: proposals instead of files](console.md)
 - [Couriers](couriers.md)
+- [A bundle is one transaction](bundle-transaction.md)
 - [A draft keeps its author's meaning](drafts-keep-their-meaning.md)
 - [The sequence in which a console publishes signed orders](publication-sequence.md)
 - [Drafting versions, cancelling orders, and listing those in force](drafting-versions-and-cancellation.md)

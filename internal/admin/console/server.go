@@ -81,6 +81,8 @@ type Server struct {
 	limiter   limiter
 	proposals proposalTable
 	pointMap  mapFile
+	// recountedChain is the last for which recountOpenProposals has succeeded.
+	recountedChain *record.Chain
 	// sharedSlots is a semaphore; see forEachRequest.
 	sharedSlots chan struct{}
 	// descriptions has the running calls of describeProposal.
@@ -170,6 +172,7 @@ func (s *Server) Serve(ctx context.Context) (err error) {
 	jobs.Go(func() {
 		s.repeatJob(ctx, "check the database", func(context.Context) error { return s.checkDatabaseFile() })
 	})
+	jobs.Go(func() { s.repeatJob(ctx, "recount the signatures", s.recountOpenProposals) })
 	jobs.Go(func() { s.repeatJob(ctx, "close overdue proposals", s.closeOverdueProposals) })
 	jobs.Go(func() { s.repeatJob(ctx, orderJob, s.followOrders) })
 	jobs.Go(func() { s.runPublications(ctx) })

@@ -78,13 +78,17 @@ func (s *Server) addSignatures(c *change, signed *record.Document) (err error) {
 		return err
 	} else if err := c.checkOpen(chain); err != nil {
 		return err
+	} else if err := s.recountSignatures(c, chain); err != nil {
+		return err
 	}
 	names := slices.DeleteFunc(record.ListNames(quorums[0].Signed), func(name string) bool { return slices.Contains(c.Signed, name) })
 	if len(names) == 0 {
 		return nil
 	}
-	if c.document, err = record.ParseDocument(s.loadValue(recordBucket, c.ID)); err != nil {
-		return err
+	if c.document == nil {
+		if c.document, err = record.ParseDocument(s.loadValue(recordBucket, c.ID)); err != nil {
+			return err
+		}
 	}
 	isNew := func(name string) bool { return slices.Contains(names, name) }
 	c.Signed, c.Missing = slices.Concat(c.Signed, names), slices.DeleteFunc(slices.Clone(c.Missing), isNew)

@@ -205,7 +205,7 @@ func (s *Set) recordResponse(a *actuator, subject string, k *Acknowledgement, is
 	a.cursors[subject].Attempt = max(cursor.Attempt, 1) // See isReturnRefutedBy.
 	if k.IsRetryRequested && !result.IsDismissed && (!cursor.IsCommand || k.IsUndelivered || a.Options.RetriesCommands) {
 		w.retryAt, a.cursors[subject].Result = s.now+ComputeRetryDelay(&a.Options, cursor.Attempt), decision.ResultRetry
-		w.firstFailedAt, w.lastFailedAt = cmp.Or(w.firstFailedAt, s.now), s.now
+		w.firstFailedAt, w.lastFailedAt, w.mayFailureHaveActed = cmp.Or(w.firstFailedAt, s.now), s.now, !k.IsUndelivered
 	} else {
 		w.firstFailedAt = 0
 	}

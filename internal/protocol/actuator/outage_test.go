@@ -57,6 +57,20 @@ func TestShortOutageDropsNoCommand(t *testing.T) {
 	}
 }
 
+// The consumer spends the whole wait in another subject's attempt.
+func TestCommandWithoutAnEffectGetsALastAttemptBeforeItYields(t *testing.T) {
+	for isUndelivered, expected := range map[bool][]string{true: {"first", "second"}, false: {"second"}} {
+		d := newOpenDevice(t, Options{RetriesCommands: true})
+		failure := newFailure(d.publish("gate", "first", asCommand))
+		d.publish("gate", "second", asCommand)
+		d.requireNext("a", "first")
+		failure.IsUndelivered = isUndelivered
+		d.requireSuccess(d.tryAcknowledge("a", d.epochs["a"], failure))
+		d.advance(2 * decision.LowerOrderTimeout)
+		d.applyOrders(expected...)
+	}
+}
+
 func TestFailingCommandsDelayAHigherOneOnlyOnce(t *testing.T) {
 	d := newDeviceWithCommands(t)
 	handoutTimes := d.runOutage(time.Minute)

@@ -116,7 +116,9 @@ A difference of a quarter, as reported for another fleet, occurred only in singl
 | | before | 133.0 / 140.3 | 1.84 / 9.4 / 13.1 |
 | | after | 127.4 / 134.9 | 2.18 / 9.6 / 13.6 |
 
-So two thirds are won back. **The cost** is 0.3 s in the median small order on UHF while a body is missing. Their tail is unchanged within the spread.
+So two thirds are won back. **The cost** is 0.3 s in the median small order on UHF while a body is missing. Their tail is unchanged within the spread in this fleet.
+In a reduced `insiders`, on seven seeds, their p99 on UHF rose by 0.9 s, and the bodies' fell by 4%. Its misses went from 108 to 122, and single seeds moved by up to 10.
+A reduced `slow-burst` missed 3 instead of 9 on seeds 2 and 31. Both differences are within the spread.
 
 | Attempt, on seeds 1 to 8 or 1 to 6 | 64 KiB: p99 | Small: median / p99 | Elsewhere |
 |---|---|---|---|

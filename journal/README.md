@@ -20,6 +20,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Delivery just after a restart](restart-latency.md)
 - [The targets for speed that are still missed](remaining-gaps.md)
 - [Why slow stations miss deadlines](slow-starts.md)
+- [What a restarted slow station receives, and in which order](slow-restarts.md)
 - [Returning on a saturated CPU](saturated-rejoin.md)
 - [Finding the difference between two sets of orders](set-reconciliation.md)
 - [Modem queues of one or two packets](short-queues.md)

@@ -9,6 +9,7 @@
 - **Failing neighbors.** In seed 4 of `TestConnectedSlowPeersMissNoDeadline`, five orders of 4 KiB come within 21 s, and the UHF station's pusher and other sources stop meanwhile.
   Requests to them leave its downlink idle for a quarter of the time, and the last body is about 4 s late. Whether that happens changes with any timing, so the test reports a late large order
   on a slow link as this bug. Every other miss still fails it.
+- **Small orders** were later traced, and most of their misses removed: see [slow-restarts.md](../slow-restarts.md).
 - **State.** Open.
 - **Test.** `TestSlowStationMeetsDeadlinesJustAfterARestart`.
 

@@ -95,7 +95,9 @@ Digests in place of offers were not built. After these changes, honest offers ta
 
 ## What remains
 
-The targets of 100 misses in R and none in D are missed. A few stations have most of the misses. In D, three have 83 of 89, from the first rotation on; a prototype had missed only 10 on those seeds.
+The targets of 100 misses in R and none in D are missed. A few stations have most of the misses. In D, three have 83 of 89; a prototype had missed only 10 on those seeds.
+One of the three was traced (seed 4, peer 132, 36 misses). Its last earlier link closed, so it probed the clocks of its neighbors, and a liar answered. It closed ten links and began a start, as after a resumed snapshot, and its next link opened 15 s later.
+That rule protects against repeated commands, and was not changed.
 In the traced ones of R, the first links went to stallers and liars, and the first honest link opened 10 to 13 s after the start.
 The uplink is full in that time: 40% is requests for the start, and 24% initiations. [Moving that share](slow-starts.md) trades missed orders for starts that time out.
 Not tried: saving which neighbors have delivered, and dialing those first.

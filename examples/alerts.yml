@@ -9,7 +9,7 @@ groups:
         annotations:
           summary: "The peer at {{ $labels.instance }} does not answer."
       - alert: QuorumcastCannotDeliver
-        expr: quorumcast_problem{code=~"disk_write_failed|fork|certificate_refused"} == 1
+        expr: quorumcast_problem{code=~"disk_write_failed|fork|certificate_refused|bundle_incomplete"} == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.code }}; 'quorumcast status' gives the next step."

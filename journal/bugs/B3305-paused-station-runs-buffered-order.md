@@ -11,6 +11,9 @@ Discarding every such datagram was the first attempt. A starved witness that tak
 
 Holding every order that was issued before the start until the catch-up also ended this case. It did not end B3306, where the only partner of the catch-up lacks the cancellation too.
 
-**Test.** `TestOrderInTheSocketOfAPausedStationDoesNotRunAfterItsCancellation`.
+**Tunnels.** TCP has no timestamp for each datagram. The hold of a delayed order timed out after 10 s, before the sender's answer came, and 3 of 6 real stations ran a cancelled order.
+A peer now discards what its tunnels deliver in the second after a pause. None of 6 ran one.
+
+**Test.** `TestOrderInTheSocketOfAPausedStationDoesNotRunAfterItsCancellation` and `TestOrderInTheTunnelOfAPausedStationDoesNotRunAfterItsCancellation`.
 
 **Cost.** The orders of a pause are sent again.

@@ -184,7 +184,7 @@ func (p *paths) HandleMessage(c *tunnel.Connection, message []byte) {
 	p.callIfCurrent(c, func(now time.Duration, core *peer.Peer) {
 		p.daemon.loop.traffic.receivedPackets++
 		p.daemon.loop.traffic.receivedBytes += uint64(len(message))
-		core.HandlePacket(now, c.ID.Address, p.router.HandleTunneled(now, c.ID, message))
+		core.HandleTunneledPacket(now, c.ID.Address, p.router.HandleTunneled(now, c.ID, message))
 	})
 }
 

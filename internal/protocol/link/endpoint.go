@@ -97,6 +97,8 @@ type Endpoint struct {
 	iterationCount int64
 	// orderFrameCounts holds the number of unfinished frames of each Message.OrderPrefix, over all links.
 	orderFrameCounts map[uint64]int
+	// heldMessages has an element for each order between HoldMessages and ReleaseMessages.
+	heldMessages map[uint64][]heldMessage
 
 	abandonedDials []abandonedDial // oldest first
 

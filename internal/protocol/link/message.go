@@ -171,6 +171,9 @@ func (l *Link) Send(message Message) bool {
 		}
 		message = filtered
 	}
+	if isHeld, isKept := l.holdMessage(message); isHeld {
+		return isKept
+	}
 	return l.queueMessage(message)
 }
 

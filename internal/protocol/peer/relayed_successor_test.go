@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -48,7 +47,9 @@ func TestLinkedGatewayRelaysNoSupersededCommand(t *testing.T) {
 
 func TestTunneledGatewayRelaysNoSupersededCommand(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "B2802", findRelayedSupersededCommand(t, newTunnelPath(t, 1)))
+	if err := findRelayedSupersededCommand(t, newTunnelPath(t, 1)); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestCellStationRelaysNoSupersededCommand(t *testing.T) {

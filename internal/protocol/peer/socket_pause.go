@@ -1,6 +1,9 @@
 package peer
 
-import "time"
+import (
+	"net/netip"
+	"time"
+)
 
 // socketReads tells a pause of the process from a backlog, in which it keeps reading its socket.
 type socketReads struct {
@@ -17,4 +20,12 @@ func (r *socketReads) hasWaitedThroughPause(now, delay time.Duration) bool {
 	}
 	r.readAt = now
 	return now-delay < r.pauseEndedAt-maxTimerDelay
+}
+
+// HandleTunneledPacket is HandlePacket for a datagram of a tunnel, whose time in the socket is unknown. It discards those that
+// directly follow a pause, for the reason of hasWaitedThroughPause.
+func (p *Peer) HandleTunneledPacket(now time.Duration, from netip.AddrPort, datagram []byte) {
+	if p.setTime(now); !p.isResuming(now) {
+		p.HandlePacket(now, from, datagram)
+	}
 }

@@ -17,6 +17,7 @@ the [manual](../README.md#manual) describes the present. [bugs](bugs) has an ent
 - [Own orders first](own-orders.md)
 - [A forecast of the modem's queue replaced the window factors](queue-forecast.md)
 - [A limit on the modem's queue failed, and deadlines in attempts did not](queue-limit.md)
+- [Evidence about successors after a wait](outdated-successors.md)
 - [Delivery just after a restart](restart-latency.md)
 - [The targets for speed that are still missed](remaining-gaps.md)
 - [Why slow stations miss deadlines](slow-starts.md)

@@ -92,8 +92,15 @@ func containsOrder(sorted []record.OrderID, id record.OrderID) bool {
 	return found
 }
 
-// isAdopted reports whether a current supplement or the AdoptedOrders of a rotation lists the order.
-func (s *Synchronizer) isAdopted(id record.OrderID) bool {
+// HasAdoptedOrders reports whether the current generation has a supplement, or its rotation has AdoptedOrders.
+func (s *Synchronizer) HasAdoptedOrders() bool {
+	rotation := s.chain.Head().Rotation
+	return rotation != nil && len(rotation.AdoptedOrders) > 0 ||
+		slices.ContainsFunc(s.amendments.current, func(held heldAmendment) bool { return isSupplement(held.SignedAmendment) })
+}
+
+// IsAdopted reports whether a current supplement or the AdoptedOrders of a rotation lists the order.
+func (s *Synchronizer) IsAdopted(id record.OrderID) bool {
 	return s.chain.IsAdopted(id) || s.amendments.adopts(id)
 }
 

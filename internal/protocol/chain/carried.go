@@ -15,7 +15,7 @@ func (s *Synchronizer) IsCarriedOver(file *record.File) bool {
 	}
 	isStranded := func(id record.OrderID) bool {
 		entry, isHeld := s.config.Index.Find(id)
-		return !s.isAdopted(id) && (!isHeld || !s.IsSealed(entry))
+		return !s.IsAdopted(id) && (!isHeld || !s.IsSealed(entry))
 	}
 	_, err := s.chain.VerifyFile(file, s.config.VerifySignature)
 	return err == nil && !slices.ContainsFunc(amendment.RevokedDevices, s.isUncommitted) && !slices.ContainsFunc(amendment.AdoptedOrders, isStranded)

@@ -85,6 +85,9 @@ func (s *Synchronizer) RecheckCertificate(certificate *record.Certificate) error
 // IsComparing reports whether the heads of the witnesses may end the wait of a start or an outage.
 func (s *Synchronizer) IsComparing() bool { return s.comparison.isActive }
 
+// GetLinkTime returns when the first link opened or answered after the latest start or outage, or else the time of the start.
+func (s *Synchronizer) GetLinkTime() time.Duration { return s.comparison.linkedAt }
+
 // comparison is the period after a start or an outage in which the peer collects heads before it delivers
 // an order or commits to a branch.
 type comparison struct {

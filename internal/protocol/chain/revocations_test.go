@@ -124,8 +124,8 @@ func TestUndoingAPinRestoresTheAmendments(t *testing.T) {
 			if f.waitUntil("the pin", n.IsSaved); isRestarted {
 				n.restart()
 			}
-			if expected := pinned == third; n.IsRevoked(earlierKey) != expected || n.IsRevoked(laterKey) != expected || n.isAdopted(adoptedID) != expected {
-				t.Fatalf("restarted %v: revoked devices %v and adoption %v, expected all in force: %v", isRestarted, n.Status().RevokedDevices, n.isAdopted(adoptedID), expected)
+			if expected := pinned == third; n.IsRevoked(earlierKey) != expected || n.IsRevoked(laterKey) != expected || n.IsAdopted(adoptedID) != expected {
+				t.Fatalf("restarted %v: revoked devices %v and adoption %v, expected all in force: %v", isRestarted, n.Status().RevokedDevices, n.IsAdopted(adoptedID), expected)
 			}
 		}
 		late := f.addNode(f.genesis)

@@ -99,7 +99,7 @@ func getSealRange(seal record.PagedSet) orderset.Range {
 // searchSeals searches the supplements, and the seal of every later generation: a rotation seals the adopted
 // orders that its AdoptedOrders has no room for.
 func (s *Synchronizer) searchSeals(order *orderset.Entry, search func(*record.Generation, record.SetEntry) lookupResult) lookupResult {
-	if order.Generation >= s.chain.Generation() || s.isAdopted(order.ID) {
+	if order.Generation >= s.chain.Generation() || s.IsAdopted(order.ID) {
 		return entryPresent
 	}
 	result, entry := entryAbsent, record.NewSealEntry(order.ID, order.IssuedAt)
@@ -140,7 +140,7 @@ func (s *Synchronizer) isExpectedInSeal(order *orderset.Entry, generation uint32
 		return false
 	}
 	if order.Generation >= generation-1 {
-		return order.Generation == generation-1 && !s.isAdopted(order.ID)
+		return order.Generation == generation-1 && !s.IsAdopted(order.ID)
 	}
 	return s.searchSeals(order, s.searchSeal) != entryPresent
 }

@@ -74,6 +74,9 @@ func (p *Peer) handleChainChanged(now time.Duration) {
 	p.successors.HandleChainChanged(now)
 	p.requireSeals()
 	p.heads.Wake(now)
+	if p.chain.HasAdoptedOrders() {
+		p.actuators.HandleChainChanged(now)
+	}
 	p.handleAllSubjectsChanged()
 	p.witnesses.Wake(now)
 	p.pending.IsEligibilityChanged = true

@@ -9,7 +9,7 @@
 **Fix.** Both ends save the key, and a station gets orders and repairs without a link once the base has answered its nonce. [A cell's key over a restart](../cell-restarts.md) has the design and the measurements.
 
 **Test.** `TestCellMeetsItsDeadlinesAfterARestartOfItsBase` and `...OfItsStations` in the simulator, `cell_restart_test.go` in `internal/protocol/peer`, and `TestRestartedRadioCellGetsOrdersBeforeItsStationsJoin` on real daemons.
-Each safety rule was removed in turn to see a test fail. Two were covered by another rule: the check of the age at the start, and the replacement of a resumed key at a rotation.
+Thirteen safety rules were removed in turn, and a test failed for eleven. No test fails without the check of the age at the start, or the replacement of a resumed key at a rotation, which overlap with other rules.
 `TestCellMeetsItsDeadlinesAfterAFailureOfItsFirstBase` is an expected failure.
 
 **Cost.** Two state files, a flag in the welcome, a new packet type and a new message in beacons. A restarted base is silent for the wait of its start, up to 25 s without witnesses. The disk of a station now has the key of its cell.

@@ -1,9 +1,13 @@
 package fleet
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // countFaultChanges counts those of any fault if fault is empty.
@@ -60,4 +64,25 @@ func TestDriftIsReportedOnceAndOnlyForItsStation(t *testing.T) {
 		f.publish(description)
 		requireCounts(0, 0)
 	}
+}
+
+// Each group has its own consumer of the subject, so the setpoint of the first stays in force although it is no head.
+func TestDriftBelowTheSetpointOfAnotherGroupRaisesTheAlarm(t *testing.T) {
+	f, devices := newTestFleet(t, 1), new(roster.Roster)
+	device := *f.stations[0].Device
+	device.Groups = []string{"g1", "g2"}
+	f.requireSuccess(devices.Put(device))
+	f.startConsole(devices, time.Time{})
+	lower := f.publish("gate g1")
+	f.publish("gate g2")
+	f.answer(1, nil)
+	drifted := []client.OrderResult{{Count: 1, State: client.ReceiptApplied, Reason: "drifted"}}
+	f.recordResults(f.stations[0], []string{lower.ID}, drifted, f.advanceTime().Time)
+	summary, err := f.Summarize(Query{})
+	f.requireSuccess(err)
+	var violation error
+	if count := summary.AlarmCounts["drifted"]; count != 1 {
+		violation = fmt.Errorf("%d drifted stations, expected 1", count)
+	}
+	knownbug.ExpectFailure(t, "B3207", violation)
 }

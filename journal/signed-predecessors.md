@@ -52,7 +52,7 @@ The orders that await one missing order share a gap. When it arrives and has a g
 An order signs one predecessor. In the rows north, south, all, the last one signed only south, so a northern station had no proof of its own row. This was found by reading, while fixing B3304.
 On real daemons with the new wait, 1 and 2 of 900 northern commands never ran. With the change below, none did in two runs.
 Drafting now makes south sign north whenever a later command needs both. A list of predecessors would be exact, but needs a new field.
-The price is that such a row waits for the headers of other stations' rows, and no longer signs the order that it replaces. For that, it is like a row that was drafted without `--data`, also in `order cancel`.
+The price is that such a row waits for the headers of other stations' rows, and no longer signs the order that it replaces. For that, it is like a row that was drafted without `--data`. In `order cancel` it was not, until [B3507](bugs/B3507-cancellation-of-rechained-row.md).
 
 ## Cost
 

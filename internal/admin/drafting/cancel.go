@@ -89,6 +89,7 @@ func (c *Canceller) cancelSubjectOrders(orders []*inforce.Order) ([]Cancellation
 		}
 	}
 	others := slices.DeleteFunc(slices.Clone(c.Known[orders[0].Subject]), func(other *inforce.Order) bool { return isCancelled[other.Rank.ID] })
+	missingPrefixes := findMissingPredecessors(orders, others)
 	var cancellations []Cancellation
 	var cancelled []*inforce.Order
 	for _, order := range orders {
@@ -98,7 +99,7 @@ func (c *Canceller) cancelSubjectOrders(orders []*inforce.Order) ([]Cancellation
 		}
 		_, previous := c.findAdjacentOrders(order, others)
 		cancellation := Cancellation{
-			Cancelled: []*inforce.Order{order}, Reason: c.findObstacle(order, previous, firstIssuedAt),
+			Cancelled: []*inforce.Order{order}, Reason: c.findObstacle(order, previous, firstIssuedAt, missingPrefixes[order.Rank.ID.Prefix()]),
 			draft: Draft{Subject: order.Subject, Targets: order.Targets, IsTombstone: true, isCancellation: true},
 		}
 		if cancellation.Reason == "" {
@@ -110,6 +111,23 @@ func (c *Canceller) cancelSubjectOrders(orders []*inforce.Order) ([]Cancellation
 	}
 	cancellations = mergeCancellations(cancellations)
 	return cancellations, c.assignRanks(cancellations, cancelled, others)
+}
+
+// findMissingPredecessors maps the ID prefix of each of cancelled to that of the first order in its chain of signed
+// predecessors that is not in cancelled, or to 0 if there is none or others has it. A row of a batch may sign another row.
+func findMissingPredecessors(cancelled, others []*inforce.Order) map[uint64]uint64 {
+	missingPrefixes := map[uint64]uint64{}
+	for _, other := range others {
+		missingPrefixes[other.Rank.ID.Prefix()] = 0
+	}
+	for _, order := range slices.SortedFunc(slices.Values(cancelled), func(a, b *inforce.Order) int { return a.Rank.Compare(b.Rank) }) {
+		missingPrefix, isKnown := missingPrefixes[order.Predecessor]
+		if !isKnown {
+			missingPrefix = order.Predecessor
+		}
+		missingPrefixes[order.Rank.ID.Prefix()] = missingPrefix
+	}
+	return missingPrefixes
 }
 
 // findCertainSuccessor is inforce.FindSuccessor, but returns nil unless every consumer that obeys order obeys a higher one too.
@@ -240,8 +258,8 @@ func findCoveringCancellation(cancellations []Cancellation, targets []string) in
 
 // findObstacle returns why previous, which may be nil, cannot be repeated at the targets of cancelled, or "".
 // firstIssuedAt is the earliest issue time among the subject's published orders that are being cancelled.
-func (c *Canceller) findObstacle(cancelled, previous *inforce.Order, firstIssuedAt int64) string {
-	isPredecessor := func(order *inforce.Order) bool { return order.Rank.ID.Prefix() == cancelled.Predecessor }
+// missingPrefix is the result of findMissingPredecessors for cancelled.
+func (c *Canceller) findObstacle(cancelled, previous *inforce.Order, firstIssuedAt int64, missingPrefix uint64) string {
 	describe := func(obstacle string) string {
 		return fmt.Sprintf("the previous order, %s, %s", previous.Rank.ID, obstacle)
 	}
@@ -252,8 +270,8 @@ func (c *Canceller) findObstacle(cancelled, previous *inforce.Order, firstIssued
 		return "the peer has no previous order for these targets"
 	case cancelled.Rank.Generation < c.Chain.Generation() || cancelled.Rank.Version < c.Now-maxCancellationAge.Milliseconds():
 		return "no draft can rank directly above an order that is this old or precedes a rotation, so it could undo one that the peer lacks"
-	case cancelled.Predecessor != 0 && !slices.ContainsFunc(c.Known[cancelled.Subject], isPredecessor):
-		return fmt.Sprintf("the peer lacks order %016x, which the cancelled order replaced", cancelled.Predecessor)
+	case missingPrefix != 0:
+		return fmt.Sprintf("the peer lacks order %016x, which the cancelled order replaced", missingPrefix)
 	case c.MayLackOrders:
 		return "the peer is not synchronized with every witness, so it may lack a correction of the previous order; " +
 			"'quorumcast status' shows the witnesses"

@@ -12,6 +12,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/staging"
+	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/wait"
@@ -62,7 +63,7 @@ func (d *Daemon) ApplyBundle(ctx context.Context, input io.Reader) (result clien
 			return result, fmt.Errorf("an earlier bundle is still being stored: %w", err)
 		}
 	}
-	if err := d.bundle.file.Write(input); err != nil {
+	if err := d.bundle.file.Write(input, d.isOrderStored); err != nil {
 		return result, err
 	}
 	d.Call(func(now time.Duration, core *peer.Peer) { core.BeginBundle(now) })
@@ -74,6 +75,12 @@ func (d *Daemon) ApplyBundle(ctx context.Context, input io.Reader) (result clien
 		return result, fmt.Errorf("%w; the peer holds all orders until it has stored the rest, and goes on trying", err)
 	}
 	return result, err
+}
+
+// isOrderStored reports whether the log has the intact record of id.
+func (d *Daemon) isOrderStored(id record.OrderID) bool {
+	entry, isListed := d.store.FindEntry(id)
+	return isListed && entry.State == store.StateStored
 }
 
 // runBundleRetries finishes a bundle that a restart or a failure has interrupted.

@@ -4,17 +4,20 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/slicesx"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
@@ -136,4 +139,74 @@ func TestKilledCourierLeavesAllOfABundleOrNothing(t *testing.T) {
 	}
 	station.requireFirstPayload(consumer, "close")
 	station.requireNoStagedBundle()
+}
+
+// quotaFileSystem fails each write after which the files in directory would have over capacity bytes.
+type quotaFileSystem struct {
+	store.OSFileSystem
+	directory string
+	capacity  *atomic.Int64
+}
+
+func (s quotaFileSystem) measureUsedSize() (size int64) {
+	_ = filepath.Walk(s.directory, func(_ string, info fs.FileInfo, err error) error { // A file may be removed meanwhile.
+		if err == nil && !info.IsDir() {
+			size += info.Size()
+		}
+		return nil
+	})
+	return size
+}
+
+func (s quotaFileSystem) OpenFile(path string, flag int) (store.File, error) {
+	file, err := s.OSFileSystem.OpenFile(path, flag)
+	if err != nil {
+		return nil, err
+	}
+	return quotaFile{file, s}, nil
+}
+
+type quotaFile struct {
+	store.File
+	fileSystem quotaFileSystem
+}
+
+func (f quotaFile) WriteAt(content []byte, offset int64) (int, error) {
+	size, err := f.Size()
+	if growth := offset + int64(len(content)) - size; err == nil && growth > 0 && f.fileSystem.measureUsedSize()+growth > f.fileSystem.capacity.Load() {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(content, offset)
+}
+
+func TestBundleWithoutSpaceForItsOrdersIsRefusedAndHoldsNothing(t *testing.T) {
+	t.Parallel()
+	station := enrollPeer(t, 1)
+	fileSystem := quotaFileSystem{directory: station.Directory.StorePath(), capacity: new(atomic.Int64)}
+	fileSystem.capacity.Store(1 << 30)
+	station.FileSystem = fileSystem
+	consumer, err := station.start().client.OpenConsumer(t.Context(), "gate", client.ConsumerOptions{})
+	requireSuccess(t, err)
+	orders := make([]credentials.Order, 40)
+	for index := range orders {
+		orders[index] = newOrder(fmt.Sprint("table/", index), 0, make([]byte, 60000))
+	}
+	content := encodeBundle(orders...)
+	setFreeSize := func(size int) { fileSystem.capacity.Store(fileSystem.measureUsedSize() + int64(size)) }
+
+	setFreeSize(len(content) + 1<<20)
+	_, err = station.client.ApplyBundle(t.Context(), content)
+	if !client.HasCode(err, client.CodeRefused) || !strings.Contains(err.Error(), "free disk space") || station.GetStatus().OrderCount != 0 {
+		t.Fatalf("error %v and %d orders, expected a refusal for disk space and no order", err, station.GetStatus().OrderCount)
+	}
+	station.requireNoStagedBundle()
+	station.storeOrders(newOrder("gate", 0, []byte("close")))
+	station.requireFirstPayload(consumer, "close")
+
+	for _, testCase := range []struct{ freeSize, addedCount int }{{2 * len(content), len(orders)}, {len(content) + 1<<20, 0}} {
+		setFreeSize(testCase.freeSize)
+		if result, err := station.client.ApplyBundle(t.Context(), content); err != nil || result.AddedCount != testCase.addedCount {
+			t.Fatalf("%d free bytes: result %+v with error %v, expected %d new orders", testCase.freeSize, result, err, testCase.addedCount)
+		}
+	}
 }

@@ -4,6 +4,7 @@ package staging
 import (
 	"bufio"
 	"cmp"
+	"crypto/rand"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/httpjson"
@@ -27,6 +29,10 @@ const (
 	temporaryFileName = "bundle.new"
 	// maxLineSize is the peer's limit for a request with a rotation.
 	maxLineSize = 12 << 20
+	// orderOverheadSize covers an order's record header and index entry without their labels, and its journal keys.
+	orderOverheadSize = 512
+	// fixedOverheadSize covers the partly filled blocks of the store's files, and a growth of the journal.
+	fixedOverheadSize = 512 << 10
 )
 
 // ErrUnreadable matches every error of Open and ReadOrder other than io.EOF.
@@ -50,16 +56,15 @@ func (f File) Recover() bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// Write replaces the staged bundle atomically by input, unless that is malformed or incomplete.
-func (f File) Write(input io.Reader) (err error) {
+// Write replaces the staged bundle atomically by input, unless that is malformed or incomplete. It returns an error with
+// client.CodeRefused if the disk then lacks the space for the orders that isStored rejects, since the bundle could never end.
+func (f File) Write(input io.Reader, isStored func(record.OrderID) bool) (err error) {
 	temporaryPath := f.getPath(temporaryFileName)
 	file, err := f.FileSystem.OpenFile(temporaryPath, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return err
 	}
-	if _, err = io.Copy(io.NewOffsetWriter(file, 0), input); err == nil {
-		err = cmp.Or(checkContent(file), file.Sync())
-	}
+	err = writeContent(file, input, isStored)
 	if err = cmp.Or(err, file.Close()); err == nil {
 		err = f.FileSystem.Rename(temporaryPath, f.getPath(fileName))
 	}
@@ -70,15 +75,45 @@ func (f File) Write(input io.Reader) (err error) {
 	return f.FileSystem.SyncDirectory(f.Directory)
 }
 
-func checkContent(file store.File) error {
+func writeContent(file store.File, input io.Reader, isStored func(record.OrderID) bool) error {
+	stagedSize, err := io.Copy(io.NewOffsetWriter(file, 0), input)
+	if err != nil {
+		return err
+	}
+	requiredSize, err := computeRequiredSize(file, isStored)
+	if err != nil {
+		return client.NewError(client.CodeInvalidRequest, "%v", err)
+	}
+	// Only a synchronized write of incompressible bytes proves the space under quotas, compression and delayed allocation.
+	if _, err = io.CopyN(io.NewOffsetWriter(file, stagedSize), rand.Reader, requiredSize); err == nil {
+		err = file.Sync()
+	}
+	if err != nil {
+		return client.NewError(client.CodeRefused, "the bundle needs %d KiB of free disk space, for a staged copy and its new orders: %v; "+
+			"free space, or pack it with --device", (stagedSize+requiredSize)>>10+1, err)
+	}
+	return cmp.Or(file.Truncate(stagedSize), file.Sync())
+}
+
+// computeRequiredSize checks the content of file, and returns an upper estimate of the bytes that storing it adds to the disk.
+func computeRequiredSize(file store.File, isStored func(record.OrderID) bool) (int64, error) {
 	reader, err := newReader(file)
-	for err == nil {
-		_, err = reader.ReadOrder()
+	if err != nil {
+		return 0, err
 	}
-	if errors.Is(err, io.EOF) {
-		return nil
+	requiredSize := int64(fixedOverheadSize + len(reader.lines.Bytes())) // The header has the chain and its pages.
+	for {
+		order, err := reader.ReadOrder()
+		if errors.Is(err, io.EOF) {
+			return requiredSize, nil
+		} else if err != nil {
+			return 0, err
+		}
+		if !isStored(record.OrderID(order.ID())) {
+			labelsSize := len(order.Header().Subject) + len(strings.Join(order.Header().TargetGroups, "  "))
+			requiredSize += int64(base64.StdEncoding.DecodedLen(len(reader.lines.Bytes())) + 2*labelsSize + orderOverheadSize)
+		}
 	}
-	return client.NewError(client.CodeInvalidRequest, "%v", err)
 }
 
 // Remove deletes the staged bundle durably.

@@ -151,7 +151,7 @@ func (d *orderDrafter) learnVersions(drafts []drafting.Draft) error {
 	if err != nil {
 		return err
 	}
-	known, err := d.readKnownOrders(d.chain, drafting.ListSubjects(drafts), fetched...)
+	known, err := d.readKnownOrders(d.command.ErrOrStderr(), d.chain, drafting.ListSubjects(drafts), fetched...)
 	if err != nil {
 		return err
 	}

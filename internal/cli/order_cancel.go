@@ -136,7 +136,7 @@ func (o *cancelOptions) readOrders(chain *record.Chain, arguments []string) (ord
 			}
 		}
 	}
-	known, err = o.readKnownOrders(chain, subjects)
+	known, err = o.readKnownOrders(io.Discard, chain, subjects) // Only the log is read, which causes no warning.
 	return orders, known, err
 }
 

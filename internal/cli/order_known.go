@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -65,7 +66,10 @@ func (o *knownOrderOptions) closeLog() {
 }
 
 // readKnownOrders returns the result of inforce.GroupBySubject for orders and the known ones of subjects. It requires openLog.
-func (o *knownOrderOptions) readKnownOrders(chain *record.Chain, subjects map[string]bool, orders ...*inforce.Order) (map[string][]*inforce.Order, error) {
+// It omits each order that the peer's seal omits, for which a command would wait in vain, and reports that to warnings.
+func (o *knownOrderOptions) readKnownOrders(warnings io.Writer, chain *record.Chain, subjects map[string]bool,
+	orders ...*inforce.Order,
+) (map[string][]*inforce.Order, error) {
 	for _, path := range o.knownPaths {
 		listed, err := inforce.ReadFile(path, chain, subjects, o.getTime().UnixMilli())
 		if err != nil {
@@ -74,6 +78,11 @@ func (o *knownOrderOptions) readKnownOrders(chain *record.Chain, subjects map[st
 		orders = append(orders, listed...)
 	}
 	if o.log != nil {
+		listedCount := len(orders)
+		if orders = slices.DeleteFunc(orders, o.log.IsUnsealed); len(orders) < listedCount {
+			fmt.Fprintf(warnings, "Warning: the draft ignores %s that no seal lists, and that no peer accepts without a supplement.\n",
+				formatCount(listedCount-len(orders), "earlier order"))
+		}
 		orders = append(orders, o.log.ListOrders(subjects)...)
 	}
 	return inforce.GroupBySubject(orders), nil

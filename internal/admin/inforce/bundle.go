@@ -18,7 +18,7 @@ import (
 
 // PackBundle returns the chain, the heads of each target, and the commands of the retention window that nothing supersedes.
 // It also has every certificate order of that window.
-// It takes only the orders whose targets isSelected accepts.
+// It takes only the orders whose targets isSelected accepts, and those that listPredecessors adds for them.
 //
 // An earlier release may have pruned an old head everywhere, or left it out of a seal. omitted has those heads, and the
 // orders below them, which they may supersede or withhold.
@@ -48,6 +48,11 @@ func (l *Log) PackBundle(isSelected func(targets []string) bool) (bundle *courie
 			}
 		}
 	}
+	predecessors, successors := l.listPredecessors(orders, omitted)
+	for _, successor := range successors {
+		isHead[successor] = true
+	}
+	orders = slices.Concat(orders, predecessors, successors)
 	bundle = &courier.Bundle{PackedAt: client.NewTimestamp(l.now), Orders: make([][]byte, len(orders))}
 	bundle.HasAllHeads = peer.HasAllHeads(l.snapshot.Store.ReadJournal()) && len(omitted) == 0
 	authority := l.snapshot.Authority

@@ -55,6 +55,17 @@ func (l *Log) CheckChain(chain *record.Chain) error {
 	return errors.New("the peer is of another network or branch than the chain file")
 }
 
+// IsUnsealed reports whether the seal of the generation of order omits it, and no supplement adopts it, so that no peer accepts it.
+// It returns false if the peer lacks that seal. The log need not have order.
+func (l *Log) IsUnsealed(order *Order) bool {
+	entry := &orderset.Entry{ID: order.Rank.ID, IssuedAt: order.IssuedAt, Generation: order.Rank.Generation}
+	if entry.Generation >= l.snapshot.Chain().Generation() {
+		return false
+	}
+	l.snapshot.Authority.RequireSeal(entry) // This rebuilds the order's seal page if the peer has released it.
+	return l.snapshot.Authority.IsUnlisted(entry)
+}
+
 func (l *Log) getValidity(entry *store.Entry) orderset.Validity {
 	if entry.State == store.StateLost || l.snapshot.IsAbandoned(entry.ID) {
 		return orderset.Invalid

@@ -68,8 +68,28 @@ Real daemons, `BenchmarkRadioRestart`, one run of 20 stations on a busy machine,
 
 The process tests of cells also passed with bases of 29166018 and new stations, and with a new base, one new station and three of that release.
 
+## The gain for restarted stations was unsafe
+
+The figures above for restarts of stations rest on a bug: their bounded wait timed out while they yielded the channel, so they acted without asking a witness ([B3604](bugs/B3604-wait-timed-out-without-air-time.md)). The timeout now restarts while a station has no air time.
+
+One cell of 20 stations on 9.6 kbit/s, with 4 orders from 5 s after the start, which is 80 deliveries for each seed:
+
+| Rule | Restart of the base: missed | Restart of all stations: missed, last order | Seeds |
+|---|---|---|---|
+| The wait times out regardless (unsafe) | 0 | 0, 18 to 28 s | 6 |
+| The timeout restarts without air time; 6 unanswered datagrams end that | 0 to 4 | 63 to 77, 114 to 161 s | 6 |
+| The same, but not for the wait that a listener's link begins | 0 to 3 | 63 to 78, 113 to 227 s | 12 |
+| Also 2 datagrams after the answer, outside the budget | 0 | 60 to 73, 117 to 223 s | 12 |
+| 4 such datagrams | 0 | 52 to 68, 126 to 225 s | 12 |
+| 8 such datagrams | 0 | 32 to 52, 117 to 248 s | 12 |
+| **4, and 8 unanswered ones (chosen)** | 0 | 55 to 74, 109 to 240 s | 12 |
+
+Eight were rejected: a station could spend all its attempts in the congestion that they cause, and then time out. Not yielding during the wait, alone, gained nothing beyond the spread between seeds.
+Requiring a link first was rejected too, since the base also controls the air time of a station with a link.
+
 ## What stands in the way
 
+- Each restarted station needs its own answer from a witness, within the air time that the base leaves. One answer of a witness to the nonces of a whole cell would remove that cost.
 - A second base has its own key, so a takeover is as slow as before. Stations would need a key of each base in advance.
 - During a long outage of the base, the stations fetch from their witnesses, which overloads the channel and delays the answers by 15 to 30 s.
 - A restart in a burst that already takes 85% of the channel leaves no room for the replay.

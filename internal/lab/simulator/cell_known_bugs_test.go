@@ -23,21 +23,22 @@ func findLateCellOrders(t *testing.T, hasStandby bool, events ...scenario.Event)
 	return nil
 }
 
-// requireNoLateOrderAfterRestart restarts groups just before a few orders.
-func requireNoLateOrderAfterRestart(t *testing.T, groups ...string) {
-	t.Parallel()
+// findLateOrdersAfterRestart restarts groups just before a few orders.
+func findLateOrdersAfterRestart(t *testing.T, groups ...string) error {
 	stop, start := scenario.NewEvent(5, scenario.EventStop, groups...), scenario.NewEvent(15, scenario.EventStart, groups...)
-	if err := findLateCellOrders(t, false, stop, start, scenario.NewPublishEvent(20, "wired", 4, scenario.NewStream(4, 128))); err != nil {
+	return findLateCellOrders(t, false, stop, start, scenario.NewPublishEvent(20, "wired", 4, scenario.NewStream(4, 128)))
+}
+
+func TestCellMeetsItsDeadlinesAfterARestartOfItsBase(t *testing.T) {
+	t.Parallel()
+	if err := findLateOrdersAfterRestart(t, "base"); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestCellMeetsItsDeadlinesAfterARestartOfItsBase(t *testing.T) {
-	requireNoLateOrderAfterRestart(t, "base")
-}
-
 func TestCellMeetsItsDeadlinesAfterARestartOfItsStations(t *testing.T) {
-	requireNoLateOrderAfterRestart(t, "radio")
+	t.Parallel()
+	knownbug.ExpectFailure(t, "R290", findLateOrdersAfterRestart(t, "radio"))
 }
 
 func TestCellMeetsItsDeadlinesAfterAFailureOfItsFirstBase(t *testing.T) {

@@ -36,6 +36,12 @@ const (
 	joinerBytes = 3000
 	// maxDebtTime limits how long a transfer on a link to a witness blocks further questions.
 	maxDebtTime = 3 * time.Minute
+
+	// A bounded wait may time out without air time once the station has sent unreachableSendCount datagrams to witnesses
+	// without any answer, or maxWaitSendCount in all. The latter covers the links on which it fetches a rotation.
+	unreachableSendCount, maxWaitSendCount = 8, 48
+	// A listener that awaits the witnesses' heads sends firstSendCount datagrams after its answer, whatever its base allows.
+	firstSendCount = 4
 )
 
 // allowance is what a base tells its stations about the channel.
@@ -119,6 +125,11 @@ func (s *Station) ObserveDatagram(now time.Duration, address netip.AddrPort, dat
 	if !s.config.IsWitnessAddress(address) || slices.ContainsFunc(s.dialer.bases, func(b *baseEntry) bool { return b.address == address }) {
 		return
 	}
+	if isSent {
+		s.witnessSendTimes = append(s.witnessSendTimes[max(len(s.witnessSendTimes)-maxWaitSendCount+1, 0):], now)
+	} else {
+		s.witnessHeardAt = now
+	}
 	b, cost := &s.budget, computeAirTime(s.rate, len(datagram)).Seconds()
 	if b.silenceCount++; !isSent {
 		b.silenceCount, cost = 0, cost/(1-initialLossRate)
@@ -138,8 +149,27 @@ func (s *Station) isFenceHeld(now time.Duration) bool {
 // GetAirTime returns the earliest time, not before now, at which the station may ask or visit a witness. The share
 // may grow, so the result is at most one beaconInterval ahead.
 func (s *Station) GetAirTime(now time.Duration) time.Duration {
+	awaitsHeads := s.isListening(now) && s.config.Chain.IsComparing()
+	if awaitsHeads && !s.isFenceHeld(now) && !s.hasSent(firstSendCount, s.listening.answeredAt) {
+		return now
+	}
 	if s.isFenceHeld(now) || s.isYielding(now) {
 		return now + time.Second
 	}
 	return min(s.budget.ReadyAt(now, 0), now+beaconInterval)
+}
+
+// IsAskingDeferred reports whether the station has no air time for its witnesses, and has asked them too rarely from since on
+// to count them as unreachable. Its base controls the air time, so no bounded wait may time out meanwhile.
+func (s *Station) IsAskingDeferred(now, since time.Duration) bool {
+	if since == s.listenerLinkedAt { // That link ends no start or outage, whose wait has begun with the answer.
+		return false
+	}
+	isUnreachable := s.hasSent(unreachableSendCount, max(since, s.witnessHeardAt))
+	return s.GetAirTime(now) > now && !isUnreachable && !s.hasSent(maxWaitSendCount, since)
+}
+
+// hasSent reports whether the station has sent count datagrams to witnesses from since on.
+func (s *Station) hasSent(count int, since time.Duration) bool {
+	return len(s.witnessSendTimes) >= count && s.witnessSendTimes[len(s.witnessSendTimes)-count] >= since
 }

@@ -168,6 +168,7 @@ func (b *Base) queueReplay(now time.Duration, targets []string, entries []*order
 	if len(entries) == 0 {
 		return
 	}
+	q.withdrawOwnOrders(targets, entries)
 	backlog := lane{classBacklog, true}
 	earlierCount, newCount := len(q.orders[backlog]), 0
 	for index, entry := range entries {
@@ -185,6 +186,28 @@ func (b *Base) queueReplay(now time.Duration, targets []string, entries []*order
 	q.replayerCount++
 	b.postponeReplay(now)
 	b.wakeAt(now)
+}
+
+// withdrawOwnOrders removes the entries that match targets from the lanes of the orders for other devices, where the replay
+// for another station has put them. The caller must queue them again.
+func (q *queue) withdrawOwnOrders(targets []string, entries []*orderset.Entry) {
+	isOwn := map[record.OrderID]bool{}
+	for _, entry := range entries {
+		if q.isQueued[entry.ID] && entry.Targets.Matches(targets) {
+			isOwn[entry.ID] = true
+		}
+	}
+	for _, l := range lanes {
+		if len(isOwn) == 0 || l.class != classOther && l.class != classOtherBody {
+			continue
+		}
+		q.orders[l] = slices.DeleteFunc(q.orders[l], func(order queued) bool {
+			if isOwn[order.id] {
+				delete(q.isQueued, order.id)
+			}
+			return isOwn[order.id]
+		})
+	}
 }
 
 func (b *Base) postponeReplay(now time.Duration) {

@@ -71,6 +71,11 @@ type Station struct {
 	membershipProbeAt time.Duration
 	// hasRestarted means that the base seems to have lost the link.
 	hasRestarted bool
+	// witnessSendTimes lists the latest maxWaitSendCount datagrams to witnesses, and witnessHeardAt is the latest from one.
+	witnessSendTimes []time.Duration
+	witnessHeardAt   time.Duration
+	// listenerLinkedAt is when the station has last opened a link to a base as a listener, or wire.Past.
+	listenerLinkedAt time.Duration
 
 	site     site
 	catchUp  catchUp
@@ -84,7 +89,8 @@ type Station struct {
 func NewStation(now time.Duration, config Config, savedState []byte) *Station {
 	s := &Station{
 		alarm: alarm{now}, config: config, rate: min(config.Endpoint.GetAccessEstimate().Downlink, link.ConvertKbit(maxKbit)),
-		heardAt: now, shardAt: wire.Past, servedAt: wire.Past, witnessSeenAt: wire.Never, trustedUntil: now + firstTrust,
+		listenerLinkedAt: wire.Past,
+		heardAt:          now, shardAt: wire.Past, servedAt: wire.Past, witnessSeenAt: wire.Never, trustedUntil: now + firstTrust,
 		catchUp: newCatchUp(config.OrderSet), dialer: dialer{dialedAt: wire.Past}, listening: listening{contactAt: wire.Past, failsAt: wire.Never},
 	}
 	for _, address := range config.Bases {
@@ -112,6 +118,9 @@ func (s *Station) HandleLinkUp(now time.Duration, l *link.Link) {
 	if base == nil || s.applicant != nil {
 		l.Close(link.ReasonFinished)
 		return
+	}
+	if s.isListening(now) {
+		s.listenerLinkedAt = now
 	}
 	s.applicant, s.applicantBase, s.joinAt = l, base, now
 	s.wakeAt(now)

@@ -96,6 +96,8 @@ type comparison struct {
 	// linkedAt is when the first link opened or answered again, or startedAt before that.
 	linkedAt time.Duration
 	hasLink  bool
+	// deferredAt is the latest time at which Config.IsAskingDeferred was true. The timeout restarts then.
+	deferredAt time.Duration
 	// confirmedTip is the chain whose head a witness has stated, or nil.
 	confirmedTip *record.Chain
 	// isConfirmed means that the witnesses have confirmed a head since startedAt, which may be after the timeout.
@@ -261,6 +263,10 @@ func (s *Synchronizer) advanceComparison() {
 		hasOpenClaim = hasOpenClaim || s.isUnproven(state)
 	}
 	timeout, elapsed := s.consultWitnesses(), s.now-c.linkedAt
+	if s.config.IsAskingDeferred != nil && s.config.IsAskingDeferred(s.now, c.linkedAt) {
+		c.deferredAt = s.now
+	}
+	timeout += max(c.deferredAt-c.linkedAt, 0)
 	hasOpenClaim = hasOpenClaim || c.hasStatedClaim
 	hasEnoughHeads := elapsed >= minComparisonDuration && (!s.config.IsDialing() || c.hasMajority && c.hasLink) ||
 		elapsed >= quorumComparisonDuration && c.confirmedTip == s.getTip() && s.hasOutboundQuorum()

@@ -84,6 +84,9 @@ type Config struct {
 
 	// IsDialing reports whether a handshake that this peer started is in progress.
 	IsDialing func() bool
+	// IsAskingDeferred reports whether a lack of air time keeps the peer from asking its witnesses, and it has asked too
+	// rarely from since on to count them as unreachable. It may be nil.
+	IsAskingDeferred func(now, since time.Duration) bool
 	// GetWitnessContact describes the contact with the witnesses from the given time on.
 	GetWitnessContact func(since time.Duration) WitnessContact
 	// ReserveDownlink makes bulk transfers leave room for so many bytes.

@@ -52,6 +52,11 @@ func (p *Peer) getAirTimeSource() func(time.Duration) time.Duration {
 	return func(now time.Duration) time.Duration { return p.cell.station.GetAirTime(now) }
 }
 
+// isAskingDeferred is chain.Config.IsAskingDeferred.
+func (p *Peer) isAskingDeferred(now, since time.Duration) bool {
+	return p.cell.station != nil && p.cell.station.IsAskingDeferred(now, since)
+}
+
 // startCell must follow the creation of the other packages.
 func (p *Peer) startCell(now time.Duration, states map[string][]byte) {
 	config := cell.Config{

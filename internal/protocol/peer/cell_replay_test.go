@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const longReplayCount = 400
@@ -59,4 +60,36 @@ func TestNewOrderGoesAheadOfTheReplayForAnEarlierJoin(t *testing.T) {
 	f.Run(5 * time.Second) // Its block has ended.
 	f.startStation(f.stations[1])
 	f.requireEarlyInReplay(f.stations[1], order)
+}
+
+func TestOwnOrderGoesAheadOfTheReplayForAnotherStation(t *testing.T) {
+	t.Parallel()
+	f := newCellFleet(t, 43, 1, 2)
+	second, base := f.stations[1], f.bases[0]
+	f.setGroups(second, []string{"north"})
+	f.restart(second)
+	f.requireServed(5*time.Minute, base, second)
+	for _, station := range f.stations {
+		station.Shutdown(f.Now())
+		f.Run(time.Second)
+		station.host.Offline = true
+	}
+	f.Run(5 * time.Minute)
+	own := f.newAgedOrder(record.Header{Subject: "valve", TargetGroups: []string{"north"}}, 0, "close", 0)
+	f.publishAt(own, base)
+	for range longReplayCount {
+		f.Run(50 * time.Millisecond)
+		f.publishAt(f.newAgedOrder(record.Header{Subject: "gate", TargetGroups: []string{"south"}}, 0, "open", 900), base)
+	}
+	f.Run(5 * time.Minute)
+	f.startStation(f.stations[0])
+	f.blockStationLinks()
+	second.host.Offline = false
+	f.restart(second)
+	if !f.RunUntil(20*time.Minute, func() bool { return second.orderSet.Contains(own.ID) }) {
+		t.Fatal("the second station lacks its order after 20 minutes")
+	}
+	if count, limit := second.orderSet.Count(), longReplayCount/10; count > limit {
+		t.Errorf("the station has got its own order as one of the first %d, expected of the first %d", count, limit)
+	}
 }

@@ -1,12 +1,14 @@
 package peer
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -139,4 +141,32 @@ func TestBroadcastNamesTheSuccessorsForTheSiteOfAStation(t *testing.T) {
 	f.requireDelivery(older, time.Minute, pump)
 	f.settle()
 	f.requireActions(pump, "close")
+}
+
+func TestBodyForTheSiteDoesNotDelayAnOwnOrderOfAStation(t *testing.T) {
+	t.Parallel()
+	f := newCellFleet(t, 29, 1, 1)
+	station, base := f.stations[0], f.bases[0]
+	valve := f.addStation(cellularClass, station)
+	f.setGroups(valve, []string{"north"})
+	f.restart(valve, station)
+	f.restart(station, valve)
+	f.requireServed(3*time.Minute, base, station)
+	f.settle()
+	f.isLost = func(*testPeer, []byte) bool { return true }
+	own := f.newAgedOrder(record.Header{Subject: "gate"}, 0, "close", 0)
+	f.publishAt(own, base)
+	f.Run(time.Second)
+	body := f.newAgedOrder(record.Header{Subject: "gate", TargetGroups: []string{"north"}}, 0, "open", 60_000)
+	f.publishAt(body, base)
+	f.Run(time.Second)
+	f.isLost = nil
+	if !f.RunUntil(5*time.Minute, func() bool { return station.orderSet.Contains(own.ID) }) {
+		t.Fatal("the station lacks its order after 5 minutes")
+	}
+	var violation error
+	if station.orderSet.Contains(body.ID) {
+		violation = fmt.Errorf("the station has got its own order only after the %d bytes for its site", len(body.Payload))
+	}
+	knownbug.ExpectFailure(t, "B3601", violation)
 }

@@ -77,6 +77,8 @@ type Config struct {
 	SaveState    func(name string, encoded []byte)
 	// OnStorageRequested, if set, reports that a publisher on a link holds the record id, and awaits its storage.
 	OnStorageRequested func(now time.Duration, l *link.Link, id record.OrderID)
+	// IsAskingDeferred is chain.Config.IsAskingDeferred.
+	IsAskingDeferred func(now, since time.Duration) bool
 	// IsCaughtUp reports whether the log has everything that the neighbors are known to hold.
 	IsCaughtUp func(now time.Duration) bool
 	// IsOrderWaiting reports whether an order of this device waits for the time, the fence or the confirmation.

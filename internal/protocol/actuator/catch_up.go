@@ -92,6 +92,28 @@ func (s *Set) requestCheckpoint() {
 	checkpoints.RequestCheckpoint(s.now, since)
 }
 
+// requestSuccessors reports the stored orders that wait for the catch-up, whose backlog can take longer than that wait.
+func (s *Set) requestSuccessors() {
+	catchUp := &s.evidence.CatchUp
+	if !catchUp.AwaitsNeighbors && !catchUp.AwaitsCheckpoint || s.config.OnSuccessorsAwaited == nil {
+		return
+	}
+	var ranks []record.Rank
+	for _, a := range s.actuators {
+		for _, w := range a.watches {
+			for _, order := range w.openOrders {
+				if order.predatesCatchUp && order.status == decision.StatusAwaitsStart {
+					ranks = append(ranks, order.rank)
+				}
+			}
+		}
+	}
+	slices.SortFunc(ranks, record.Rank.Compare)
+	for _, rank := range slices.Backward(ranks) {
+		s.config.OnSuccessorsAwaited(catchUp.BeganAt, rank.ID)
+	}
+}
+
 func (s *Set) isOrderAwaitingStart() bool {
 	for _, a := range s.actuators {
 		for _, w := range a.watches {

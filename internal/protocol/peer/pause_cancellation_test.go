@@ -64,7 +64,9 @@ func TestStoredOrderDoesNotRunAfterAPauseWhileItsCancellationIsBehindABacklog(t 
 				if !slices.Contains(s.station.actuator.actions, payload) {
 					t.Fatal("the station ran no order of the backlog")
 				}
-				knownbug.ExpectFailure(t, "B3402", s.checkCancelledOrder())
+				if err := s.checkCancelledOrder(); err != nil {
+					t.Fatal(err)
+				}
 			})
 		})
 	}

@@ -45,7 +45,7 @@ Simulated, seed 1 only, so the differences may be chance. No deadline was missed
 
 ## What remains
 
-- A cancelled order still runs if its successor's header takes over 10 s, as behind a large backlog on a slow link.
+- A cancelled order still runs if its successor's header takes over 10 s, as behind a large backlog on a slow link. For a stored order, a [name request](bugs/B3402-successor-behind-backlog-after-pause.md) now bypasses the backlog.
 - A silence counts as an outage only if it lasts 30 s and links fail. The chain's comparison can use up that wait.
 - A station of a radio cell sends no query, and a base does not hold the broadcast of an order that a tunnel has delayed.
 - Pieces that a tunnel has delayed are forwarded until one completes the order. Several listeners can complete it from each other.

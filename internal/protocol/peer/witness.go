@@ -19,6 +19,7 @@ func (p *Peer) IsRecovering() bool { return p.witnesses.IsRecovering() }
 // It reports whether datagram was read, rather than discarded for its age.
 func (p *Peer) HandleQueuedPacket(now time.Duration, from netip.AddrPort, datagram []byte, arrival starts.Arrival) (isRead bool) {
 	p.witnesses.SetArrival(now, arrival)
+	p.witnesses.RecordSocketRead(now, arrival)
 	if isRead = !p.socket.hasWaitedThroughPause(now, arrival.Delay) && !p.witnesses.IsStale(datagram, arrival); isRead {
 		p.HandlePacket(now, from, datagram)
 	}

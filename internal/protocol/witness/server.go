@@ -27,6 +27,8 @@ const (
 	// Beyond sheddingDelay it reads only one in sheddingDivisor, which ends the growth of all but the worst backlogs.
 	sheddingDelay   = 750 * time.Millisecond
 	sheddingDivisor = 3
+	// A backlog that remains maxDrainDuration after its first datagram was read is an overload.
+	maxDrainDuration = 500 * time.Millisecond
 	// Listing headsPerOperation heads takes about as long as a public-key operation.
 	headsPerOperation    = 100
 	defaultPublicKeyCost = 100 * time.Microsecond
@@ -40,6 +42,8 @@ type server struct {
 	// refusedName is the latest station that a disk cap or a metered link has kept this peer from serving.
 	refusedName string
 	refusedAt   time.Duration
+	// socketReadAt is the time of the latest read, and backlogFirstReadAt that of the first since the socket was empty.
+	socketReadAt, backlogFirstReadAt time.Duration
 }
 
 func (s *Service) newServer(tokens *registration.Table) server {
@@ -69,10 +73,20 @@ func (s *Service) newServer(tokens *registration.Table) server {
 	return server{tokens: tokens, refusedAt: wire.Past, starts: startServer}
 }
 
-// SetArrival is starts.Server.SetArrival, and also tells the links and the handshakes of a backlog.
+// SetArrival is starts.Server.SetArrival, and also tells the links of a backlog.
 func (s *Service) SetArrival(now time.Duration, arrival starts.Arrival) {
 	s.server.starts.SetArrival(now, arrival)
-	if s.config.Endpoint.RecordSocketDelay(now, arrival.Delay, arrival.FollowsDrop); arrival.ShowsOverload() {
+	s.config.Endpoint.RecordSocketDelay(now, arrival.Delay, arrival.FollowsDrop)
+}
+
+// RecordSocketRead must be called once for each datagram. It limits the rate of new sessions unless this peer keeps up with its
+// socket. A stall of the process also delays datagrams, but a peer with spare capacity then empties its socket at once.
+func (s *Service) RecordSocketRead(now time.Duration, arrival starts.Arrival) {
+	if wasSocketEmpty := now-arrival.Delay >= s.server.socketReadAt; wasSocketEmpty {
+		s.server.backlogFirstReadAt = now
+	}
+	s.server.socketReadAt = now
+	if arrival.FollowsDrop || arrival.ShowsOverload() && now-s.server.backlogFirstReadAt >= maxDrainDuration {
 		s.config.Endpoint.Sessions().HandleOverload(now)
 	}
 }

@@ -89,9 +89,9 @@ type Daemon struct {
 	socket io.Closer
 	loop   *eventLoop
 	writer *diskWriter
-	// publisherSlot is a semaphore of capacity 1; see admitPublications.
-	publisherSlot chan struct{}
-	bundle        bundleImport
+	// publishers holds the requests that wait in admitPublications.
+	publishers publisherQueues
+	bundle     bundleImport
 
 	// ctx ends when the daemon starts to shut down, or fails with a cause.
 	ctx        context.Context
@@ -123,7 +123,8 @@ func Start(options Options) (*Daemon, error) {
 		options.ReadHardwareClock = findHardwareClock()
 	}
 	d := &Daemon{options: options, socket: options.Socket, startedAt: options.Now(), isClockReplaced: isClockReplaced, writer: newDiskWriter()}
-	d.hostNames, d.publisherSlot = map[string]*hostName{}, make(chan struct{}, 1)
+	d.hostNames = map[string]*hostName{}
+	d.publishers.smallSlot, d.publishers.largeSlot = make(chan struct{}, 1), make(chan struct{}, 1)
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
 	if err := d.start(); err != nil {
 		return nil, errors.Join(err, d.Close())

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -27,6 +28,8 @@ const (
 	admissionInterval = 5 * time.Millisecond
 	// maxDelayPerRecord limits the wait for other peers to store the earlier publications, so that a slow uplink blocks no publisher.
 	maxDelayPerRecord = 5 * time.Millisecond
+	// Once maxOvertakingCount records of small requests have passed a large one, the others wait for it, so that it cannot starve.
+	maxOvertakingCount = 64
 )
 
 // Publish hands a record to the core, and returns once it is on disk. A record
@@ -187,21 +190,41 @@ func (d *Daemon) submit(ctx context.Context, files []*record.File, start startFu
 	return results, errs
 }
 
-// admitPublications serves the publishers in the sequence of their arrival. Only one of them competes for the core,
+// publisherQueues has one queue for small requests and one for large ones. Each slot is a semaphore of capacity 1.
+type publisherQueues struct {
+	smallSlot, largeSlot chan struct{}
+	// overtakingCount is the number of records in the small requests that have passed the holder of largeSlot.
+	overtakingCount atomic.Int64
+}
+
+// admitPublications serves the publishers of each queue in the sequence of their arrival. Only one of each competes for the core,
 // so that their number does not reduce the share of the packets that spread their orders.
 func (d *Daemon) admitPublications(ctx context.Context, files []*record.File, start startFunc) (pendingCalls, error) {
+	queues, isSmall := &d.publishers, peer.IsSmallPublication(files)
+	slot := queues.largeSlot
+	if isSmall {
+		slot = queues.smallSlot
+	}
 	select {
-	case d.publisherSlot <- struct{}{}:
-		defer func() { <-d.publisherSlot }()
+	case slot <- struct{}{}:
+		defer func() { <-slot }()
 	case <-ctx.Done():
 		return pendingCalls{}, context.Cause(ctx)
 	}
-	for startedAt := time.Now(); d.mustDelayPublications(files, time.Since(startedAt)); {
+	if !isSmall {
+		queues.overtakingCount.Store(0)
+	}
+	isOvertaking := func() bool { return isSmall && len(queues.largeSlot) > 0 }
+	mustYield := func() bool { return isOvertaking() && queues.overtakingCount.Load() >= maxOvertakingCount }
+	for startedAt := time.Now(); mustYield() || d.mustDelayPublications(files, time.Since(startedAt)); {
 		if d.ctx.Err() != nil {
 			return pendingCalls{}, errShuttingDown
 		} else if !wait.Sleep(ctx, admissionInterval) {
 			return pendingCalls{}, context.Cause(ctx)
 		}
+	}
+	if isOvertaking() {
+		queues.overtakingCount.Add(int64(len(files)))
 	}
 	return d.startCalls(len(files), start), nil
 }

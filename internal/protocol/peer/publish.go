@@ -18,6 +18,10 @@ const (
 	maxPublicationCount = 1024
 	// maxQueuedOverhead exceeds the bytes of a usual unwritten order apart from its payload.
 	maxQueuedOverhead = 2 << 10
+	// Requests of up to maxSmallPublicationBytes, including that overhead, have reserved capacity in the queues.
+	maxSmallPublicationBytes = 16 << 10
+	reservedPublicationCount = 128
+	reservedPublicationBytes = 2 << 20
 	// publishTimeout is how long a Publish call waits for the chain and the disk.
 	publishTimeout = 30 * time.Second
 	// publishRetryInterval is the interval at which a record that needs a longer chain is tried again.
@@ -66,14 +70,26 @@ func (p *Peer) Pin(now time.Duration, token uint64, chain *record.Chain) {
 // MustDelayPublications reports whether files could exceed a limit of the queues, and publications in progress will make room.
 // The driver then waits before it calls Publish. A call without a file, such as Pin, counts as one nil element.
 func (p *Peer) MustDelayPublications(files []*record.File) bool {
-	byteCount := 0
+	countLimit, byteLimit := maxPublicationCount-reservedPublicationCount, orderset.MaxCatchUpBacklogBytes
+	if IsSmallPublication(files) {
+		countLimit, byteLimit = countLimit+reservedPublicationCount, byteLimit+reservedPublicationBytes
+	}
+	isBacklogFull := p.orderSet.WriteFailure() == nil && p.orderSet.UnwrittenBytes()+estimateQueuedBytes(files) > byteLimit
+	return len(p.publications) > 0 && (len(p.publications)+len(files) > countLimit || isBacklogFull)
+}
+
+// IsSmallPublication reports whether files may use the capacity of the queues that MustDelayPublications denies to larger requests.
+func IsSmallPublication(files []*record.File) bool {
+	return estimateQueuedBytes(files) <= maxSmallPublicationBytes
+}
+
+func estimateQueuedBytes(files []*record.File) (byteCount int) {
 	for _, file := range files {
-		if file != nil && file.Type() == record.TypeOrder {
-			byteCount += len(file.StoredPayload()) + maxQueuedOverhead
+		if byteCount += maxQueuedOverhead; file != nil && file.Type() == record.TypeOrder {
+			byteCount += len(file.StoredPayload())
 		}
 	}
-	isBacklogFull := p.orderSet.WriteFailure() == nil && p.orderSet.UnwrittenBytes()+byteCount > orderset.MaxCatchUpBacklogBytes
-	return len(p.publications) > 0 && (len(p.publications)+len(files) > maxPublicationCount || isBacklogFull)
+	return byteCount
 }
 
 // IsPublicationBacklogDraining is witness.Service.IsBacklogDraining. The driver then slows its calls of Publish down.

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 	// Up to maxNewCount orders that the base has got within newDuration go ahead of the replay for earlier joins.
 	maxNewCount = 16
 	newDuration = 3 * time.Minute
+	// maxBackdatedCount limits the orders of a replay that the station may hold already.
+	maxBackdatedCount = 16
 	// liveDuration is how long an order or a block counts as new.
 	liveDuration = 30 * time.Second
 )
@@ -145,6 +148,7 @@ func (b *Base) listReplay(targets []string, completeUntil int64, missingPrefixes
 			entries = append(entries, &entry)
 		}
 	}
+	entries = append(entries, b.listBackdatedOrders(targets, completeUntil)...)
 	var others []*orderset.Entry
 	from, examinedCount := orderset.Key{IssuedAt: max(completeUntil+1, b.config.OrderSet.WindowStart())}, 0
 	for entry := range held.Descending(orderset.Range{From: from, To: orderset.MaxKey}) {
@@ -159,7 +163,31 @@ func (b *Base) listReplay(targets []string, completeUntil int64, missingPrefixes
 			others = append(others, new(*entry))
 		}
 	}
-	return append(entries, others[:min(len(others), maxReplayCount-len(entries))]...)
+	return append(entries, others[:min(len(others), max(maxReplayCount-len(entries), 0))]...)
+}
+
+// listBackdatedOrders returns the orders for targets that were issued before completeUntil, but have reached the base after
+// the order of that time, latest first. A cancellation is one, since it has the date of the order that it cancels.
+func (b *Base) listBackdatedOrders(targets []string, completeUntil int64) (entries []*orderset.Entry) {
+	if completeUntil >= noReplay {
+		return nil
+	}
+	from, to := orderset.Key{IssuedAt: b.config.OrderSet.WindowStart()}, orderset.Key{IssuedAt: completeUntil + 1}
+	newestArrivedAt, examinedCount := int64(-1), 0
+	for entry := range b.config.OrderSet.HeldIndex().Descending(orderset.Range{From: from, To: to}) {
+		if examinedCount++; examinedCount > maxExaminedCount {
+			break
+		}
+		switch {
+		case !entry.IsAcceptedSinceStart():
+		case entry.IssuedAt == completeUntil:
+			newestArrivedAt = max(newestArrivedAt, entry.ArrivedAt)
+		case entry.ArrivedAt > newestArrivedAt && entry.IsReadable() && entry.Targets.Matches(targets):
+			entries = append(entries, new(*entry))
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b *orderset.Entry) int { return cmp.Compare(b.ArrivedAt, a.ArrivedAt) })
+	return entries[:min(len(entries), maxBackdatedCount)]
 }
 
 // queueReplay queues a result of listReplay.

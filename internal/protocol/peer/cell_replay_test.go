@@ -93,3 +93,45 @@ func TestOwnOrderGoesAheadOfTheReplayForAnotherStation(t *testing.T) {
 		t.Errorf("the station has got its own order as one of the first %d, expected of the first %d", count, limit)
 	}
 }
+
+func TestReplayHasTheBackdatedSuccessorOfAStoredOrder(t *testing.T) {
+	t.Parallel()
+	f := newCellFleet(t, 44, 1, 1)
+	station, base := f.stations[0], f.bases[0]
+	station.actuator.isPaused = true
+	f.publishAt(f.newAction("open", 0), base)
+	successor := f.newAction("cancelled", 0)
+	f.Run(time.Second)
+	f.requireDelivery(f.publishOrder(100), liveDeadline, station)
+	f.settle()
+	station.host.Offline = true
+	f.Run(5 * time.Minute)
+	f.publishAt(successor, base)
+	for range longReplayCount {
+		f.Run(50 * time.Millisecond)
+		f.publishAt(f.newAgedOrder(record.Header{Subject: "gate", TargetGroups: []string{"south"}}, 0, "open", 900), base)
+	}
+	f.Run(5 * time.Minute)
+	f.blockStationLinks()
+	station.host.Offline, station.actuator.isPaused = false, false
+	f.restart(station)
+	f.Run(5 * time.Minute)
+	f.requireActions(station, "cancelled")
+}
+
+func TestRestartedBaseReplaysAnOrderThatWasDraftedEarlier(t *testing.T) {
+	t.Parallel()
+	f := newCellFleet(t, 45, 1, 2)
+	base, earlier := f.bases[0], f.newOrder(100)
+	f.Run(time.Second)
+	f.requireDelivery(f.publishOrder(100), liveDeadline, f.stations...)
+	f.settle()
+	f.blockStationLinks()
+	base.host.Offline = true
+	f.publishAt(earlier, f.witnesses[0])
+	f.Run(3 * time.Second)
+	base.host.Offline = false
+	f.isLost = func(*testPeer, []byte) bool { return !base.orderSet.Contains(earlier.ID) }
+	f.restart(base)
+	f.requireDelivery(earlier, 15*time.Second, f.stations...)
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -94,8 +95,8 @@ func TestOwnOrderGoesAheadOfTheReplayForAnotherStation(t *testing.T) {
 	}
 }
 
-func TestReplayHasTheBackdatedSuccessorOfAStoredOrder(t *testing.T) {
-	t.Parallel()
+// returnAfterBackdatedSuccessor starts a station that has stored "open" without running it, and has missed its backdated successor.
+func returnAfterBackdatedSuccessor(t *testing.T, restartsBase bool) error {
 	f := newCellFleet(t, 44, 1, 1)
 	station, base := f.stations[0], f.bases[0]
 	station.actuator.isPaused = true
@@ -111,12 +112,27 @@ func TestReplayHasTheBackdatedSuccessorOfAStoredOrder(t *testing.T) {
 		f.Run(50 * time.Millisecond)
 		f.publishAt(f.newAgedOrder(record.Header{Subject: "gate", TargetGroups: []string{"south"}}, 0, "open", 900), base)
 	}
-	f.Run(5 * time.Minute)
+	if f.Run(5 * time.Minute); restartsBase {
+		f.restart(base)
+		f.settle()
+	}
 	f.blockStationLinks()
 	station.host.Offline, station.actuator.isPaused = false, false
 	f.restart(station)
 	f.Run(5 * time.Minute)
-	f.requireActions(station, "cancelled")
+	return station.compareActions("cancelled")
+}
+
+func TestReplayHasTheBackdatedSuccessorOfAStoredOrder(t *testing.T) {
+	t.Parallel()
+	if err := returnAfterBackdatedSuccessor(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestReplayOfARestartedBaseHasTheBackdatedSuccessorOfAStoredOrder(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "B3606", returnAfterBackdatedSuccessor(t, true))
 }
 
 func TestRestartedBaseReplaysAnOrderThatWasDraftedEarlier(t *testing.T) {

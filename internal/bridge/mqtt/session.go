@@ -77,7 +77,7 @@ func (s *session) attemptDelivery(ctx context.Context, delivery *client.Delivery
 	delay := topic.getOrderBackoff(delivery.ID)
 	failure := delay.failure
 	if acknowledgement.Blocked = delay.hasEndedConnection && delay.isActive(); !acknowledgement.Blocked {
-		failure = s.forwardOrder(ctx, delivery)
+		failure = s.forwardOrder(ctx, delivery, false)
 	}
 	if errors.Is(failure, errUnsent) {
 		acknowledgement.Result = client.ResultUnstarted
@@ -90,9 +90,9 @@ func (s *session) attemptDelivery(ctx context.Context, delivery *client.Delivery
 }
 
 // forwardOrder returns nil if the broker has accepted the order, unless it says that nobody can get it.
-func (s *session) forwardOrder(ctx context.Context, delivery *client.Delivery) error {
+func (s *session) forwardOrder(ctx context.Context, delivery *client.Delivery, isRepetition bool) error {
 	topic := s.getTopic(delivery.Subject)
-	failure := s.publishOrder(ctx, delivery, topic)
+	failure := s.publishOrder(ctx, delivery, topic, isRepetition)
 	if errors.Is(failure, errUnsent) {
 		return failure
 	}
@@ -109,7 +109,7 @@ func (s *session) recordAttempt(delay *backoff, failure error) {
 	delay.recordAttempt(failure, s.hasMessageEndedConnection)
 }
 
-func (s *session) publishOrder(ctx context.Context, delivery *client.Delivery, topic *topicState) error {
+func (s *session) publishOrder(ctx context.Context, delivery *client.Delivery, topic *topicState, isRepetition bool) error {
 	receiveTime := time.Now()
 	message, err := buildMessage(delivery, receiveTime, s.options)
 	if err != nil {
@@ -128,7 +128,7 @@ func (s *session) publishOrder(ctx context.Context, delivery *client.Delivery, t
 	})
 	switch {
 	case err == nil || errors.Is(err, errNoSubscriber) && message.Retain:
-		if topic.recordSentOrder(delivery); message.Retain {
+		if topic.recordSentOrder(delivery, isRepetition); message.Retain {
 			topic.isEmpty, topic.retainedID = false, delivery.ID
 		}
 		return nil
@@ -187,7 +187,7 @@ func (s *session) updateNextTopic(ctx context.Context) (time.Duration, error) {
 	case err != nil:
 		return 0, err
 	case status.Delivery != nil && topic.needsRepetition(&status):
-		_ = s.forwardOrder(ctx, status.Delivery) // It logs a failure, and starts the backoff.
+		_ = s.forwardOrder(ctx, status.Delivery, true) // It logs a failure, and starts the backoff.
 	case s.usesDeletions() && topic.needsDeletion(&status):
 		if err := s.deleteRetainedMessage(subject, topic); err != nil {
 			s.options.Logger.Error("retained message was not deleted", "topic", buildTopic(s.options.TopicPrefix, subject), "reason", err)

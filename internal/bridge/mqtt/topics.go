@@ -23,9 +23,8 @@ type topicState struct {
 	// sentID and sentFence identify the last order that the broker has accepted.
 	sentID    string
 	sentFence int64
-	// firstSentTime and lastSentTime are those of the first and the last message of that order's attempt sentAttempt.
+	// firstSentTime and lastSentTime are those of the first and the last message of that order's last attempt.
 	firstSentTime, lastSentTime time.Time
-	sentAttempt                 uint32
 	// isEmpty means that the broker retains no message. Otherwise retainedID, unless it is empty, names that message.
 	isEmpty    bool
 	retainedID string
@@ -49,11 +48,11 @@ func (t *topicState) getOrderBackoff(id string) *backoff {
 	return &t.orderBackoff
 }
 
-// recordSentOrder must follow each message of delivery that the broker has accepted.
-func (t *topicState) recordSentOrder(delivery *client.Delivery) {
-	if t.lastSentTime = time.Now(); t.sentID != delivery.ID || delivery.Attempt > t.sentAttempt {
-		// The repetition of attempt 1 is labeled as attempt 2.
-		t.firstSentTime, t.sentAttempt = t.lastSentTime, max(delivery.Attempt, 2)
+// recordSentOrder must follow each message of delivery that the broker has accepted. isRepetition means that the daemon
+// has not handed out a new attempt. Delivery.Attempt does not show that, since the repetition of attempt 1 is labeled as attempt 2.
+func (t *topicState) recordSentOrder(delivery *client.Delivery, isRepetition bool) {
+	if t.lastSentTime = time.Now(); t.sentID != delivery.ID || !isRepetition {
+		t.firstSentTime = t.lastSentTime
 	}
 	t.sentID, t.sentFence = delivery.ID, delivery.Fence
 }

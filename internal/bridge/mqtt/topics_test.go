@@ -37,7 +37,7 @@ func TestRetryOfASetpointRestartsTheIntervalOfItsRepetitions(t *testing.T) {
 		var topic topicState
 		for attempt := uint32(1); attempt <= 100; attempt++ {
 			time.Sleep(15 * time.Second)
-			topic.recordSentOrder(&client.Delivery{Order: client.Order{ID: "open"}, Attempt: attempt})
+			topic.recordSentOrder(&client.Delivery{Order: client.Order{ID: "open"}, Attempt: attempt}, false)
 		}
 		time.Sleep(minResultTimeout)
 		if !topic.needsRepetition(&client.SubjectStatus{State: client.SubjectAcknowledged, ID: "open", ResultMissing: true}) {
@@ -53,12 +53,28 @@ func TestSetpointWithoutAResultIsRepeatedAtDoublingIntervals(t *testing.T) {
 		status := client.SubjectStatus{State: client.SubjectAcknowledged, ID: "open"}
 		for startTime := time.Now(); time.Since(startTime) < time.Hour; time.Sleep(time.Second) {
 			if status.ResultMissing = time.Since(startTime) < 5*time.Minute; topic.needsRepetition(&status) {
-				topic.recordSentOrder(&client.Delivery{Order: client.Order{ID: status.ID}})
+				topic.recordSentOrder(&client.Delivery{Order: client.Order{ID: status.ID}}, true)
 				sendTimes = append(sendTimes, time.Since(startTime))
 			}
 		}
 		if expected := []time.Duration{0, 30 * time.Second, 90 * time.Second, 210 * time.Second}; !slices.Equal(sendTimes, expected) {
 			t.Errorf("messages after %v, expected after %v", sendTimes, expected)
+		}
+	})
+}
+
+// The repetitions of attempt 1 and the daemon's first retry all have an Attempt of 2.
+func TestFirstRetryOfASetpointRestartsTheIntervalOfItsRepetitions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var topic topicState
+		order := client.Order{ID: "open"}
+		topic.recordSentOrder(&client.Delivery{Order: order, Attempt: 1}, false)
+		time.Sleep(time.Hour)
+		topic.recordSentOrder(&client.Delivery{Order: order, Attempt: 2}, true)
+		topic.recordSentOrder(&client.Delivery{Order: order, Attempt: 2}, false)
+		time.Sleep(minResultTimeout)
+		if !topic.needsRepetition(&client.SubjectStatus{State: client.SubjectAcknowledged, ID: order.ID, ResultMissing: true}) {
+			t.Errorf("no repetition, expected one %s after the first retry", minResultTimeout)
 		}
 	})
 }

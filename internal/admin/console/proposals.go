@@ -275,15 +275,18 @@ func checkReason(reason string) error {
 func (s *Server) rejectProposal(request *http.Request, body ReasonRequest) (Proposal, error) {
 	name := GetCaller(request).Name
 	return s.updateProposal(request.PathValue("id"), func(c *change) error {
-		if slices.ContainsFunc(c.Rejections, func(rejection Rejection) bool { return rejection.Administrator == name }) {
+		chain := s.chain.Load()
+		if err := s.recountSignatures(c, chain); err != nil {
+			return err
+		} else if slices.ContainsFunc(c.Rejections, func(rejection Rejection) bool { return rejection.Administrator == name }) {
 			return nil
-		} else if err := cmp.Or(checkReason(body.Reason), c.checkOpen(s.chain.Load())); err != nil {
+		} else if err := cmp.Or(checkReason(body.Reason), c.checkOpen(chain)); err != nil {
 			return err
 		} else if slices.Contains(c.Signed, name) {
 			return client.NewError(CodeConflict, "%s has signed proposal %.12s, and a signature cannot be recalled; withdraw the proposal", name, c.ID)
 		}
 		c.kind, c.summary = "rejection", "rejected by "+name+": "+body.Reason
-		c.Rejections = append(slices.Clip(c.Rejections), Rejection{name, body.Reason})
+		c.Rejections = append(slices.Clip(c.Rejections), Rejection{name, body.Reason, findFingerprint(chain, name)})
 		c.Missing = slices.DeleteFunc(slices.Clone(c.Missing), func(other string) bool { return other == name })
 		if len(c.Signed)+len(c.Missing) < c.Threshold {
 			c.State, c.Detail = StateRejected, fmt.Sprintf("after %d rejections it cannot get %d signatures", len(c.Rejections), c.Threshold)

@@ -1,6 +1,9 @@
 package console
 
 import (
+	"context"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
@@ -45,5 +48,41 @@ func TestPinRemovesTheSignaturesOfTheAbandonedGeneration(t *testing.T) {
 			addSignatures(key)
 		}
 		requireSigners(StatePublishing, credentials.Threshold)
+	}
+}
+
+func TestPinRemovesTheRejectionsOfTheAbandonedGeneration(t *testing.T) {
+	for _, isJobFirst := range []bool{false, true} {
+		first := credentials.New(1)
+		abandoned, _ := first.Rotate(credentials.RotationOptions{Branch: "abandoned"})
+		pinned, _ := first.Rotate(credentials.RotationOptions{})
+		s, unsigned := openTestServer(t, t.TempDir()), abandoned.NewOrder("gate", credentials.Epoch, nil).File.WithSignatures()
+		s.chain.Store(abandoned.Chain)
+		id, names := unsigned.ID().String(), record.ListNames(abandoned.Chain.Head().Administrators)
+		requireSuccess(t, s.insertProposal(&change{document: record.NewDocument(unsigned), Proposal: Proposal{
+			ID: id, State: StateOpen, Generation: 2, Threshold: credentials.Threshold, Orders: []Order{{Subject: "gate"}},
+			Missing: names, Deadline: client.Timestamp{Time: time.Now().Add(time.Hour)},
+		}}))
+		rejectAs := func(name string) Proposal {
+			ctx := context.WithValue(t.Context(), callerKey{}, Caller{name, RoleAdministrator})
+			request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/", http.NoBody)
+			request.SetPathValue("id", id)
+			proposal, err := s.rejectProposal(request, ReasonRequest{Reason: "not needed"})
+			requireSuccess(t, err)
+			return proposal
+		}
+		rejectAs(names[0])
+		rejectAs(names[1])
+		if s.chain.Store(pinned.Chain); isJobFirst {
+			requireSuccess(t, s.recountOpenProposals(t.Context()))
+		}
+		names = record.ListNames(pinned.Chain.Head().Administrators)
+		if proposal := rejectAs(names[4]); proposal.State != StateOpen || len(proposal.Rejections) != 1 || !slices.Equal(proposal.Missing, names[:4]) {
+			t.Fatalf("proposal %+v, expected an open one with only the rejection of %s", proposal, names[4])
+		}
+		rejectAs(names[0])
+		if proposal := rejectAs(names[1]); proposal.State != StateRejected {
+			t.Errorf("proposal %+v, expected the state %s after 3 rejections of the pinned generation", proposal, StateRejected)
+		}
 	}
 }

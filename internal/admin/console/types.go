@@ -122,6 +122,7 @@ func (s State) isActive() bool { return s == StateOpen || s == StatePublishing }
 type Rejection struct {
 	Administrator string `json:"administrator"`
 	Reason        string `json:"reason"`
+	Fingerprint   string `json:"fingerprint,omitempty" jsonschema:"of the administrator's key; absent in a rejection that an earlier release has saved"`
 }
 
 // Proposal is an order or a batch that collects signatures.

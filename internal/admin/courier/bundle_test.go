@@ -97,6 +97,32 @@ func TestPossibleTargetsIncludeThoseOfACarriedCertificate(t *testing.T) {
 	}
 }
 
+func TestPossibleTargetsIncludeThoseOfEachOwnCertificateAndOfNoOther(t *testing.T) {
+	network := credentials.New(1)
+	class := record.LinkClass{UplinkKbit: 1000, DownlinkKbit: 1000, MTU: 1500}
+	own, other := *network.NewDevice(1, class).Certificate, *network.NewDevice(2, class).Certificate
+	own.Groups = []string{"former"}
+	targets := own.ListTargets()
+	signCertificateOrder := func(template record.Certificate, group string) *record.File {
+		template.Groups = []string{group}
+		header := record.Header{Subject: record.CertificateSubject, System: true, IssuedAt: credentials.Epoch, TargetGroups: []string{record.FormatDeviceTarget(template.Name)}}
+		return network.SignOrder(header, network.Enroll(template).Certificate.Encode()).File
+	}
+	first, second, foreign := signCertificateOrder(own, "first"), signCertificateOrder(own, "second"), signCertificateOrder(other, "foreign")
+	for name, test := range map[string]struct {
+		files        []*record.File
+		gainedGroups []string
+	}{
+		"another station's certificate": {[]*record.File{foreign}, nil},
+		"two certificates":              {[]*record.File{first, foreign, second}, []string{"first", "second"}},
+	} {
+		expected := slices.Sorted(slices.Values(slices.Concat(targets, test.gainedGroups)))
+		if possible := ListPossibleTargets(test.files, targets); !slices.Equal(possible, expected) {
+			t.Errorf("%s: the targets are %q, expected %q", name, possible, expected)
+		}
+	}
+}
+
 func TestBundleCoversOnlyTheGroupsOfWhichItHasAllHeads(t *testing.T) {
 	for name, test := range map[string]struct {
 		bundle   Bundle

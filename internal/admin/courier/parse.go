@@ -28,7 +28,7 @@ type bundleParser struct {
 	files    []*record.File
 }
 
-// ParseBundle also returns the orders, which must be stored in the sequence of SplitPhases and SortOrders.
+// ParseBundle also returns the orders, which must be stored in the sequence of SortOrders.
 func ParseBundle(input io.Reader) (*Bundle, []*record.File, error) {
 	parser := new(bundleParser)
 	parser.decoder = json.NewDecoder(parser)

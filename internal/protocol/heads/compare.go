@@ -129,6 +129,17 @@ func (c *Comparer) HandleHeadsMissed() {
 	c.RequestComparison()
 }
 
+// ObserveStart takes the time of the peer's latest start, which includes the end of a suspension. It reports whether that start
+// has outdated a comparison of all heads, and then makes another one due.
+func (c *Comparer) ObserveStart(startedAt time.Duration) (isOutdated bool) {
+	isOutdated = startedAt != c.peerStartedAt && c.hasFleetHeads && c.NeedsFleetHeads()
+	if c.peerStartedAt = startedAt; isOutdated {
+		c.hasFleetHeads = false
+		c.wakeAt(wire.Past)
+	}
+	return isOutdated
+}
+
 // RequestHead is RequestComparison for a head that this peer needs now. Only a repeated request waits for minComparisonInterval.
 func (c *Comparer) RequestHead(now time.Duration) {
 	if now >= c.headRequestedAt+minComparisonInterval {

@@ -78,6 +78,8 @@ type Comparer struct {
 	repairedAt time.Duration
 	// hasFleetHeads means that the comparison of repairedAt had Scope.IsFleet.
 	hasFleetHeads bool
+	// peerStartedAt is the last argument of ObserveStart.
+	peerStartedAt time.Duration
 	// keepsAll is orderset.Scope.IsAll of the kept heads, as of the last fetchHeads.
 	keepsAll bool
 	// startedAt is the time of the last Compare.

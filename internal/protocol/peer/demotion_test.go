@@ -55,3 +55,23 @@ func TestPeerClaimsAllHeadsOnlyWhileItsCopyIsCurrent(t *testing.T) {
 		requireClaim("promoted again", true)
 	})
 }
+
+func TestResumedPeerClaimsAllHeadsOnlyAfterAnotherComparison(t *testing.T) {
+	runSystemTest(t, func(f *systemFleet) {
+		f.orderOperatorFlag(true)
+		if f.Run(2 * time.Minute); !HasAllHeads(f.station.journal) {
+			f.t.Fatal("HasAllHeads is false before the suspension")
+		}
+		resume := f.suspend(f.station)
+		setOffline(true, f.oldWitnesses...)
+		f.Run(5 * time.Minute)
+		resume()
+		if f.Run(time.Minute); HasAllHeads(f.station.journal) {
+			f.t.Fatal("HasAllHeads is true after a suspension, although no witness is in reach")
+		}
+		setOffline(false, f.oldWitnesses...)
+		if f.Run(2 * time.Minute); !HasAllHeads(f.station.journal) {
+			f.t.Fatal("HasAllHeads is false 2 minutes after the witnesses have returned")
+		}
+	})
+}

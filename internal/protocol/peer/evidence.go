@@ -58,6 +58,9 @@ func (p *Peer) EstimateWallTime(now time.Duration) (unixMilliseconds int64, isKn
 }
 
 func (p *Peer) reportEvidence(now time.Duration, isTimeChanged bool) {
+	if p.witnesses != nil && p.heads.ObserveStart(p.witnesses.GetEvidence(now).StartObservedAt) {
+		p.forgetFleetHeads()
+	}
 	if isTimeChanged {
 		p.updateWindow(now)
 	}

@@ -12,8 +12,8 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
-// fleetHeadsKey is in the journal once a comparison has brought the heads of all targets. A start, a gap and a change of the
-// operator's right remove it until the next comparison, since the peer may then have missed an old head.
+// fleetHeadsKey is in the journal once a comparison has brought the heads of all targets. A start, a suspension, a gap and a
+// change of the operator's right remove it until the next comparison, since the peer may then have missed an old head.
 const fleetHeadsKey = "heads"
 
 // HasAllHeads reports whether the peer with journal has copied the heads of all targets, and keeps them.

@@ -195,20 +195,28 @@ func (b *inbox) addActiveOrders(id string, document *record.Document) {
 // hasMissingPredecessor reports whether an order of item must be published after a proposal, such as its cancellation or a lower
 // command, whose signatures only other consoles than source have. With the signatures of item, source would publish it first.
 func (b *inbox) hasMissingPredecessor(source *proposalSource, item *inboxItem) bool {
+	orders := slicesx.Map(item.document.Files(), drafting.NewRankedHeader)
+	precedes := func(first, second *drafting.RankedHeader) bool { return first.CompareSequence(second) < 0 }
 	for id, others := range b.activeOrders {
 		if id == item.id || source.states[id] == console.StatePublishing || !b.isAwaitingPublication(id) {
 			continue
 		}
-		for _, file := range item.document.Files() {
-			order := drafting.NewRankedHeader(file)
-			if slices.ContainsFunc(others, func(other *drafting.RankedHeader) bool {
-				return other.Subject == order.Subject && other.CompareSequence(order) < 0 && order.MayOverlap(other, b.fleet)
-			}) {
-				return true
-			}
+		// If each proposal precedes the other, the superseding one goes first.
+		if b.hasRelatedOrders(others, orders, (*drafting.RankedHeader).Supersedes) ||
+			b.hasRelatedOrders(others, orders, precedes) && !b.hasRelatedOrders(orders, others, precedes) {
+			return true
 		}
 	}
 	return false
+}
+
+// hasRelatedOrders reports whether isRelated holds for an element of firsts and one of seconds with its subject and a common station.
+func (b *inbox) hasRelatedOrders(firsts, seconds []*drafting.RankedHeader, isRelated func(first, second *drafting.RankedHeader) bool) bool {
+	return slices.ContainsFunc(firsts, func(first *drafting.RankedHeader) bool {
+		return slices.ContainsFunc(seconds, func(second *drafting.RankedHeader) bool {
+			return first.Subject == second.Subject && isRelated(first, second) && second.MayOverlap(first, b.fleet)
+		})
+	})
 }
 
 // recordAttempt reports a console's result for a, and removes a from the queue unless it is to be repeated.

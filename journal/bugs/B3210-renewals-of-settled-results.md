@@ -6,7 +6,7 @@
 
 **Cause.** Every `failed` and `stored` result below a head was asked for again after each state receipt, for 24 hours, and each such renewal counted as a wait.
 
-**Fix.** A renewal is no wait. A command's failure is renewed only if its reason announces a retry or could hide one. An order without a consumer is not renewed while the next order for the same targets has none either.
+**Fix.** A renewal is no wait. A command's failure is renewed at once only if its reason announces a retry or could hide one, and otherwise [after a minute](B3506-forwarded-retry-shows-final-failure.md). An order without a consumer is not renewed while the next order for the same targets has none either.
 
 **Test.** `TestSettledResultIsNotRenewedAfterALaterOrder` and `TestRenewalOfAResultIsNoWait`.
 

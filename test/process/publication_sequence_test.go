@@ -1,6 +1,7 @@
 package process
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/admin/console"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -42,6 +44,7 @@ func requireReversalByReturningConsole(t *testing.T, headers ...record.Header) {
 		first.waitForState(order.ID().String(), console.StatePublishing)
 		for _, signer := range signers {
 			signer.waitForOutput(fmt.Sprintf("Proposal %d has all its signatures", index+1))
+			signer.waitForOutput(fmt.Sprintf("the answer to proposal %d is not accepted", index+1)) // Only a repetition is deferred.
 		}
 	}
 	second.start()
@@ -64,4 +67,43 @@ func TestPublishOmitsNoOrderOfAGroupThatTheRosterShowsAsDisjoint(t *testing.T) {
 	requireFailure(t, "north is not published", "publish", "--data", c.Peers[0].Directory, "--roster", filepath.Join(directory, "roster.csv"),
 		filepath.Join(directory, "north"), filepath.Join(directory, "south"))
 	waitForPayloads(t, c.Peers[0], "south")
+}
+
+func TestInboxSendsTwoSheetsThatPrecedeEachOther(t *testing.T) {
+	t.Parallel()
+	c := startConsoleCluster(t)
+	first, second := c.startConsole(0), c.startConsole(1)
+	signers := c.startSigners(first, second)
+	second.kill()
+	first.peer.Kill()
+	now, targets := time.Now().UnixMilli(), []string{record.FormatDeviceTarget("station-3")}
+	for index, position := range []string{"half", "close"} {
+		gate := record.Header{Subject: "gate", IssuedAt: now + int64(index), TargetGroups: targets}
+		siren := record.Header{Subject: "siren", IssuedAt: now + int64(index), TargetGroups: targets, OneShot: true}
+		sheet, err := record.NewBatch([]*record.File{
+			c.Network.SignOrder(gate, []byte(position)).File.WithSignatures(),
+			c.Network.SignOrder(siren, []byte("sound "+position)).File.WithSignatures(),
+		})
+		requireSuccess(t, err)
+		path := filepath.Join(t.TempDir(), "sheet")
+		requireSuccess(t, os.WriteFile(path, sheet.Armor(), 0o600))
+		first.propose(path)
+		answerProposal(signers, index+1, fmt.Sprint("sign ", index+1))
+		first.waitForState(sheet.ID().String(), console.StatePublishing)
+		for _, signer := range signers {
+			signer.waitForOutput(fmt.Sprintf("Proposal %d has all its signatures", index+1))
+			signer.waitForOutput(fmt.Sprintf("the answer to proposal %d is not accepted", index+1)) // Only a repetition is deferred.
+		}
+	}
+	second.start()
+	waitForPayloads(t, second.peer, "close", "sound close", "half", "sound half")
+	var violation error // The first sheet can arrive before the console has stored the second one's command.
+	for _, order := range readLog(t, second.peer) {
+		if string(order.Payload) == "sound half" {
+			break
+		} else if string(order.Payload) == "sound close" {
+			violation = errors.New("the higher command is published first")
+		}
+	}
+	knownbug.AllowFailure(t, "B3505", violation)
 }

@@ -48,7 +48,8 @@ func (f *Fleet) findProfile(s *station, overlaps []string) *profile {
 		addFields(0, subject)
 	}
 	key = s.results.Select(f.log.broadcastIndexes).Transform(func(result resultrange.Result) resultrange.Result {
-		return resultrange.Result{Value: result.Value, ReceivedAt: int64(countIf(result.ReceivedAt < stateTime.UnixMilli()))}
+		ageClass := countIf(result.ReceivedAt < stateTime.UnixMilli()) + countIf(isRenewalDue(result.ReceivedAt, stateTime))
+		return resultrange.Result{Value: result.Value, ReceivedAt: int64(ageClass)}
 	}).Encode(key)
 	found := f.profiles[string(key)]
 	if found == nil {

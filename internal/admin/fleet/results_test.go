@@ -292,6 +292,17 @@ func TestSettledResultIsNotRenewedAfterALaterOrder(t *testing.T) {
 	}
 }
 
+func TestFailureThatAnnouncesNoRetryIsRenewedAfterAMinute(t *testing.T) {
+	f := newTestFleet(t, 1)
+	dose, failedAt := f.publish("dose command"), f.advanceTime().Add(-2*renewalAge)
+	f.recordResults(f.stations[0], []string{dose.ID}, newResults(1, client.ReceiptFailed, "pump: jammed"), failedAt)
+	f.publish("dose command")
+	f.answer(1, nil)
+	if ids := f.takeAllDetails(false); !slices.Equal(ids, []string{dose.ID}) {
+		t.Errorf("the next survey has the orders %q, expected the first command", ids)
+	}
+}
+
 func TestRenewalOfAResultIsNoWait(t *testing.T) {
 	f := newTestFleet(t, 1)
 	dose := f.publish("dose command")

@@ -17,6 +17,13 @@ import (
 // minAbsence after an order's arrival, Run asks a station that lacks it for it by ID, since its certificate may lack the group.
 const minAbsence = 10 * time.Second
 
+// renewalAge spaces the renewals of a failure that announces no retry. A subscriber can still report a result late.
+const renewalAge = time.Minute
+
+func isRenewalDue(resultTime int64, stateTime time.Time) bool {
+	return resultTime < stateTime.Add(-renewalAge).UnixMilli()
+}
+
 // station is what is known of one device of the roster.
 type station struct {
 	*roster.Device
@@ -54,6 +61,8 @@ type row struct {
 	asOf, appliedAt time.Time
 	// isUnstated means that the station's latest receipt does not tell the state.
 	isUnstated bool
+	// isRenewalDue means that the result is over renewalAge older than that receipt.
+	isRenewalDue bool
 	// isExcused means that a successor stands for the order, which therefore needs no attention in any state.
 	isExcused bool
 	// statesEffects means that the station's latest release tells a skipped order from one that may have run.
@@ -83,7 +92,7 @@ func (r *row) isProvisional() bool {
 	isRecent := !r.isOld || r.isRequested
 	switch r.state {
 	case coverage.StateFailed: // A retry may have succeeded.
-		return isRecent && r.mayHideRetry() || !r.OneShot || survey.IsRetryReason(r.detail)
+		return isRecent && (r.mayHideRetry() || r.isRenewalDue) || !r.OneShot || survey.IsRetryReason(r.detail)
 	case coverage.StateStored: // A consumer may have started, or have reported the result of an order that it had forwarded.
 		return isRecent || r.lacksConsumer()
 	case coverage.StateUncertain:
@@ -104,7 +113,8 @@ func (r *row) mayHideRetry() bool {
 // sharesLackOfConsumer reports whether higher, the next order of the subject, shows that r still has no consumer.
 func (r *row) sharesLackOfConsumer(higher *row) bool {
 	hasNoConsumer := func(r *row) bool { return r.state == coverage.StateStored && r.detail == client.ReasonNoConsumer }
-	return hasNoConsumer(r) && hasNoConsumer(higher) && !higher.isUnstated && slices.Equal(r.TargetGroups, higher.TargetGroups)
+	mayExpire := len(r.TargetGroups) > 0 && !r.ExpiresAt.IsZero() // An order to every device stays stored.
+	return !mayExpire && hasNoConsumer(r) && hasNoConsumer(higher) && !higher.isUnstated && slices.Equal(r.TargetGroups, higher.TargetGroups)
 }
 
 // lacksConsumer is false for an order to every device, which also reaches relays and tablets.
@@ -139,6 +149,7 @@ func (s *station) evaluateOrders(orders []*order) []row {
 func (s *station) interpretResult(r *row, known client.OrderResult) {
 	r.statesEffects = s.statesEffects()
 	r.isUnstated = s.state != nil && known.ReceivedAt.Before(s.state.ReceivedAt.Time)
+	r.isRenewalDue = r.isUnstated && isRenewalDue(known.ReceivedAt.UnixMilli(), s.state.ReceivedAt.Time)
 	isAbsent := r.isUnstated && r.isHead && s.isComplete && r.Sequence > s.logSequence && s.state.ReceivedAt.After(r.DeliveredAt.Time) &&
 		known.State != client.ReceiptUntargeted
 	if isAbsent {

@@ -237,6 +237,20 @@ func TestFailureOfASubscriberIsRetriedAndCountsOnce(t *testing.T) {
 	d.requireCounters("a", Counters{FailedCount: 1})
 }
 
+func TestForwardedRetryOfACommandHidesItsEarlierFailure(t *testing.T) {
+	d := newOpenDevice(t, Options{AwaitsResult: true})
+	order := d.publish("pump", "prime", asCommand)
+	d.requireNext("a", "prime")
+	d.respond("a", order, ResponseNone)
+	failure := newFailure(order)
+	failure.IsUndelivered = true
+	d.requireSuccess(d.tryAcknowledge("a", 0, failure))
+	d.advance(maxBackoff)
+	d.requireNext("a", "prime#2")
+	d.respond("a", order, ResponseNone)
+	d.requireReceipt(order, survey.StateStored, "")
+}
+
 func TestLateFailureOfASubscriberRepeatsNoCommandAndUndoesNoLaterOrder(t *testing.T) {
 	d := newOpenDevice(t, Options{})
 	orders := []*Order{d.publish("gate", "open"), d.publish("gate", "flush", asCommand)}

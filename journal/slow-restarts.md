@@ -97,7 +97,9 @@ Digests in place of offers were not built. After these changes, honest offers ta
 
 The targets of 100 misses in R and none in D are missed. A few stations have most of the misses. In D, three have 83 of 89; a prototype had missed only 10 on those seeds.
 One of the three was traced (seed 4, peer 132, 36 misses). Its last earlier link closed, so it probed the clocks of its neighbors, and a liar answered. It closed ten links and began a start, as after a resumed snapshot, and its next link opened 15 s later.
-That rule protects against repeated commands, and was not changed.
+Peer 103 in seed 1 had the same cause. [B3801](bugs/B3801-false-clock-closes-all-links.md) now keeps such links.
+The third, peer 84 in seed 1, has another. Forged envelopes took 8.5 of the 21.7 kB that it received from 30 to 50 s, until it banned their sender at 47 s. Its modem then dropped 10.6 kB in 20 s, and a rotation arrived in 12 parts from four neighbors, where three suffice.
+Its downlink stayed full until the next rotation. That is K52 on top of a forger, and was not fixed.
 In the traced ones of R, the first links went to stallers and liars, and the first honest link opened 10 to 13 s after the start.
 The uplink is full in that time: 40% is requests for the start, and 24% initiations. [Moving that share](slow-starts.md) trades missed orders for starts that time out.
 Not tried: saving which neighbors have delivered, and dialing those first.

@@ -223,9 +223,7 @@ func (e *Endpoint) ProbeAll() {
 func (e *Endpoint) DiscardSessions(now, openedBefore time.Duration) {
 	for _, l := range e.links {
 		if l != nil && l.OpenedAt() < openedBefore {
-			l.close(ReasonReset, false)
-			l.notifyRemote = false // It may have been closed since the last Flush.
-			l.session.Close()
+			l.discardSession()
 		}
 	}
 	e.sessions.DiscardHandshakes(now)

@@ -173,6 +173,9 @@ func (l *Link) getProbeSize(priority Priority) int {
 
 // hasPacketReady reports whether the link would send a packet if the scheduler chose it at the given priority.
 func (l *Link) hasPacketReady(now time.Duration, priority Priority) bool {
+	if l.session.IsSuspended() {
+		return false
+	}
 	if priority == PriorityControl && !l.closed {
 		if now >= l.receiver.acknowledgeAt || (l.sender.pingPending && l.canSend(now, priority)) {
 			return true

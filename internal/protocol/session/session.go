@@ -61,6 +61,7 @@ type Session struct {
 	sendEpoch, receiveEpoch byte
 	challengeCredit         uint8
 	initiator               bool
+	isSuspended             bool // see SetSuspended
 	isMoving                bool // the newest packet came from another address, which is not yet proven
 	// reboundPort is the unproven port from which the remote's host last sent. It gets copies of the next reboundCopyCount packets.
 	reboundPort      uint16
@@ -93,10 +94,17 @@ func (s *Session) HandshakeRoundTrip() time.Duration { return s.roundTrip }
 
 // Send encrypts plaintext into one datagram, and returns its packet number. After Close it sends nothing.
 func (s *Session) Send(now time.Duration, plaintext []byte) (packetNumber uint64) {
-	packetNumber = s.sendEncrypted(now, s.address, typeData, plaintext)
-	s.copyToReboundPort()
+	if packetNumber = s.sendEncrypted(now, s.address, typeData, plaintext); !s.isSuspended {
+		s.copyToReboundPort()
+	}
 	return packetNumber
 }
+
+// SetSuspended sets whether the session omits every packet that needs a nonce. It still receives packets.
+func (s *Session) SetSuspended(isSuspended bool) { s.isSuspended = isSuspended }
+
+// IsSuspended returns the latest argument of SetSuspended.
+func (s *Session) IsSuspended() bool { return s.isSuspended }
 
 // copyToReboundPort repeats the last datagram.
 func (s *Session) copyToReboundPort() {
@@ -158,7 +166,7 @@ func (t *Table) deriveNextCipher(cipher noise.Cipher) noise.Cipher {
 func (s *Session) sendEncrypted(now time.Duration, to netip.AddrPort, packetType byte, plaintext []byte) uint64 {
 	t, packetNumber := s.table, s.nextPacketNumber
 	s.nextPacketNumber++
-	if s.state != stateEstablished {
+	if s.state != stateEstablished || s.isSuspended {
 		return packetNumber
 	}
 	if now >= s.rekeyAt || s.nextPacketNumber%rekeyPacketCount == 0 {

@@ -405,6 +405,7 @@ func (s *Service) handleAnswer(now time.Duration, w *contact, sent *sentRequest,
 		return other.Nonce == sent.Nonce || other.isLate && other.sentAt < sent.sentAt
 	})
 	readAt := min(sent.sentAt+answer.HeldFor, now)
+	s.compareGapClaim(now, w, readAt, answer.WallTime)
 	head, headErr := chain.DecodeHead(answer.Head)
 	hasHead := headErr == nil
 	if hasHead {

@@ -183,6 +183,7 @@ func (s *Service) handleTime(now time.Duration, l *link.Link, body []byte) error
 	}
 	if s.finishProbe(now, l, wallTime); w != nil && !l.SupportsRanks() && w.exchange.linkRequest.sentCount > 0 {
 		w.exchange.linkRequest = request{}
+		s.compareGapClaim(now, w, sentAt, wallTime)
 		s.addSample(now, w, sentAt, wallTime, 0)
 	}
 	return nil

@@ -155,12 +155,15 @@ func (s *Service) requestTime(now time.Duration, l *link.Link) {
 func (s *Service) finishProbe(now time.Duration, l *link.Link, wallTime uint64) {
 	if st := &s.start; slices.Contains(st.probe.links, l) {
 		// A new link to a neighbor with a fast clock must survive its answer, or each reconnection would begin another start.
-		resumedBy := st.probe.links[0].OpenedAt()
+		claim := &gapClaim{
+			resumedBy: st.probe.links[0].OpenedAt(), receivedAt: now,
+			earlierTime: st.clock.GetTime(now), hasOwnStep: st.clock.HasStepped(now),
+		}
 		if st.probe.hasOtherAnswer = true; l == st.probe.links[0] || st.probe.hasNewestLinkFailed(now) {
 			st.probe.links, st.probe.isAwaited = nil, false
 		}
 		st.clock.CheckForMissedTime(now, st.probe.beganAt, wallTime)
-		s.observeClock(now, false, resumedBy)
+		s.observeClock(now, false, claim)
 		s.reportEvidence(now)
 	}
 }

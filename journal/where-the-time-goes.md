@@ -9,7 +9,7 @@ The main job is a co-signed order reaching the consumer of every honest peer in 
 
 **Typical peers are near the limit, except for 64 KiB on fast links. The last peers are 3 to 15 times above it, and restarted ones far more.
 On real processes the fleet failed at 20,000, because the witnesses ran out of CPU time, which the simulator does not see.**
-[A rerun](#the-rerun) without that cause failed too, on two overloaded machines. [A third run](#a-power-cut-of-the-whole-fleet) was late only on slow links. [The last section](#the-release) has the current table.
+[A rerun](#the-rerun) without that cause failed too, on two overloaded machines. [A third run](#a-power-cut-of-the-whole-fleet) was late only on slow links. [The last section](#after-the-fifth-rounds-fixes) has the current tables.
 
 All other runs have the protocol of 0a6a2e76, 20% loss and seed 1. Each was made once, so a "last" is one sample: at 3,000 peers, LTE-M's was 2.0 s.
 [The manual](../docs/lab.md#timeline) defines the phases and causes.
@@ -335,3 +335,56 @@ Questions, set before the runs:
 
 1. What did the safety fixes since 29166018 cost in `basin-flood` at full size, and where is its tail now? The run needs 32 cores and 51 GiB for half an hour, so it gets a machine of its own.
 2. With the daemon's own socket code at the witnesses, do 20,000 real starts after a power cut agree with the simulator? One machine gives honest latencies for about 600 processes.
+
+**The safety fixes cost `basin-flood` nothing measurable.** At ac974cbb it missed nothing, and its last small order took 2.9 s on 4G, 7.0 s on LTE-M, 20 s on NB-IoT and 23 s on UHF, as in [the release](#the-release). [A trace](last-fast-peer.md) explains the first.
+
+### The power cut, on real processes again
+
+**The starts now agree with the simulator, and no start on LTE-M or a faster link was late. The run still fails, with 40 missed deadlines on NB-IoT and UHF instead of 6,315.** No promise was otherwise violated.
+
+It ran once, at 80e15213, with the scenario, seed, commands and numbers of machines of [the earlier run](#a-power-cut-of-the-whole-fleet). The witnesses used the daemon's socket code, with `net.core.rmem_max` at 4 MiB. A file written without a sync was gone on all 146 machines.
+The machines were less contended than the earlier ones: in the 20 s after the start, the median one lost 2% of its CPU time to the hypervisor instead of 21%. So some of the gain is theirs, and the run does not separate the changes to the product from those to the runner.
+
+| | real, 44cd34af | **real** | simulated |
+|---|---|---|---|
+| missed: LTE-M and faster / NB-IoT / UHF | 0 / 87 / 6,228 | 0 / **8** / **32** | 0 / 11 / 7 |
+| missed: small orders / bodies | | 35 / 5 | 2 / 16 |
+| deliveries not yet due when the real runs ended at 240 s | 5,665 | 7,804 | 0 |
+| starts on LTE-M and faster that were unconfirmed after 15 s | not measured | 0 of 13,760 | 0 of 13,760 |
+| starts that timed out: LTE-M and faster / NB-IoT / UHF | 3,597 / 535 / 830 | 0 / 5 / 9 | 0 / 0 / 0 |
+| confirmation on 4G behind NAT: half / 99% / last, s | | 2.6 / 6.5 / 8.7 | 3.7 / 8.1 / 10.9 |
+| the same on LTE-M | | 3.3 / 7.1 / 9.8 | 4.3 / 7.9 / 11.7 |
+| the same on UHF | | 10.7 / 23 / 35 | 11.3 / 23 / 31 |
+| socket drops | 3,357,720 | 146,088, nine tenths at the witnesses | |
+| commands `overtaken`; `interrupted` | 4; 12 | 2; 4 | 32; 0 |
+
+Seconds until half / 90% / the last consumer, with the limits of [the first table](#the-table), which assume no restart:
+
+| order, link | limit | simulated | real: verified | real: on disk | **real: at the consumer** | fastest 90%: until verified / disk / held | the last ten |
+|---|---|---|---|---|---|---|---|
+| small, wired | 0.03 | 0.05 / 0.25 / 5.9 | 0.06 / 0.18 / 7.8 | 0.07 / 0.28 / 11 | **0.08 / 0.43 / 15** | 46 / 11 / 43 | until verified 42, `held` 35, syncs 24 |
+| small, 4G, NAT | 0.2 | 0.13 / 0.39 / 8.9 | 0.14 / 0.23 / 9.5 | 0.16 / 0.37 / 12 | **0.18 / 0.46 / 14** | 61 / 11 / 28 | until verified 61, syncs 21, `held` 18 |
+| small, LTE-M | 0.7 | 0.24 / 0.57 / 9.7 | 0.24 / 0.62 / 12 | 0.25 / 0.67 / 16 | **0.33 / 0.72 / 16** | 74 / 7 / 19 | until verified 58, syncs 23, `held` 19 |
+| small, NB-IoT | 7.9 | 5.0 / 9.5 / 23 | 4.6 / 10 / 34 | 4.6 / 10 / 34 | **4.8 / 10 / 35** | 95 / 0 / 5 | until verified 87, `held` 10 |
+| small, UHF | 7.8 | 4.5 / 12 / 33 | 4.2 / 11 / 62 | 4.3 / 11 / 62 | **4.5 / 12 / 62** | 93 / 0 / 7 | until verified 66, `held` 32 |
+| 64 KiB, 4G, NAT | 0.3 | 1.1 / 1.3 / 1.9 | | 1.3 / 1.5 / 6.0 | **1.3 / 1.5 / 9.8** | 100 / 0 / 0 | until complete 57, `held` 38 |
+| 64 KiB, LTE-M | 2.0 | 2.8 / 3.1 / 4.9 | | 3.1 / 3.5 / 7.4 | **3.1 / 3.5 / 10** | 100 / 0 / 0 | until complete 66, `held` 29 |
+| 64 KiB, NB-IoT | 99 for the burst | 194 / 208 / 246 | | 195 / 210 / 223 | **195 / 210 / 223** | 100 / 0 / 0 | until complete 99 |
+
+In the 20 s after the start, the median machine spent 19% of its time in programs, 23% in the kernel and 2% waiting for its disk. The worst lost 65% to the hypervisor.
+Packets were 0.67 / 244 ms late and syncs took 2.3 / 61 ms, at p50 / p99. The witnesses' busiest 10 s took 88 to 107% of a core, so they are still saturated for that long.
+
+**Why the last were last.** The last small order of every class is one of the first two after the start, published 2 to 3 s after it, at a peer that had just restarted. On fast links, all of the last ten were on machines that the report counts as limited.
+All 35 late small orders followed the return, on NB-IoT or UHF. They were not traced one by one; [slow restarts](slow-restarts.md) has the causes in the simulator. Of the 5 late bodies, those that the report lists are the first 16 KiB on NB-IoT, 6 to 7 s late.
+
+The run used about 190 core-hours. Its records take 90 MB, so they were merged on one of the machines.
+
+### Readers of a long history
+
+Real, on an idle machine with 32 AMD EPYC cores. 29166018 and dae887e1 alternated three times, and the two cases ran side by side.
+
+| | 29166018 | dae887e1 |
+|---|---|---|
+| `log` with 6,000 commands of one subject, s | 33.1, 28.9, 28.7 | 0.4, 0.3, 0.4 |
+| `coverage` of 1,000 of them, s | 44.0, 42.5, 45.1 | 0.8, 0.9, 0.9 |
+| `/metrics` with 1,440 skipped commands, on a tenth of a core, s | 69.8, 71.0, 73.9 | 0.4, 0.3, 0.3 |

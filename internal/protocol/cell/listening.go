@@ -166,6 +166,9 @@ func (s *Station) sendRequest(kind wire.Kind, body []byte) {
 func (s *Station) admitFrame(now time.Duration, f *frame) (isAdmitted bool, err error) {
 	l := &s.listening
 	if !s.mayUseKey() {
+		if l.certificateTag != getCertificateTag(s.config.Certificate) { // No other station dials for that reason.
+			s.scheduleDial(now, false)
+		}
 		s.forgetKey(now)
 		return false, nil
 	}

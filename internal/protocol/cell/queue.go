@@ -113,7 +113,8 @@ func (b *Base) handleAccepted(now time.Duration, write orderset.Write) {
 	b.wakeAt(now)
 }
 
-// queueOrder puts an order that matches targets ahead of the others. The header of such an order does not wait for its body.
+// queueOrder puts an order that matches targets ahead of the others. No header waits for a body, since a command
+// waits for the header of its signed predecessor, whatever the targets of that.
 func (b *Base) queueOrder(entry *orderset.Entry, targets []string, order queued, isReplay bool) {
 	q := &b.queue
 	if q.isQueued[entry.ID] || len(q.isQueued) == maxQueuedCount || b.config.IsSuppressed != nil && b.config.IsSuppressed(entry.ID) {
@@ -136,6 +137,7 @@ func (b *Base) queueOrder(entry *orderset.Entry, targets []string, order queued,
 	case payloadSize <= record.MaxInlinePayloadSize:
 		add(classOther, itemOrder, payloadSize)
 	default:
+		add(classOther, itemHeader, 0)
 		add(classOtherBody, itemOrder, payloadSize)
 	}
 }

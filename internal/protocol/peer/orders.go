@@ -252,8 +252,9 @@ func (p *Peer) newSuccessorTracker(now time.Duration, config *Config) *successor
 		RemoveReleasedState: func() { p.saveState(successor.ReleasedStateName, nil) },
 		OnSubjectChanged:    p.handleOrderChanged, GetKnownTime: p.EstimateWallTime,
 		Dispatch: (*linkHandler)(p).HandleMessage, OnDeferred: p.handleSuperseded,
-		IsFenceOpen:     func(now time.Duration) bool { return p.GetEvidence(now).IsFenceOpen },
-		PushPublication: func(now time.Duration, l *link.Link, prefix uint64) bool { return p.transfer.PushEntry(now, l, prefix) },
+		IsFenceOpen:      func(now time.Duration) bool { return p.GetEvidence(now).IsFenceOpen },
+		PushPublication:  func(now time.Duration, l *link.Link, prefix uint64) bool { return p.transfer.PushEntry(now, l, prefix) },
+		PrioritizeHeader: func(now time.Duration, prefix uint64) { p.transfer.PrioritizeHeader(now, prefix) },
 		FetchLowerOrders: func(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64) {
 			p.transfer.FetchLowerOrders(now, l, commandPrefix, prefixes)
 		},

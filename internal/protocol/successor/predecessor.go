@@ -16,12 +16,13 @@ import (
 
 // A signed predecessor proves that a lower order exists, unlike a neighbor's name. So a command waits for its whole chain of
 // signed predecessors, whatever their targets and whatever delays them. No link has claimed to hold those orders, so offers
-// and comparisons bring them.
+// and comparisons bring them, ahead of other old orders.
 
 const (
 	// GapTimeout is how long a missing predecessor is awaited after the last progress. journal/signed-predecessors.md has the reasons.
 	GapTimeout = 5 * time.Minute
-	// minSweepInterval keeps gaps with different deadlines from causing one pass over all gaps each.
+	// minSweepInterval keeps gaps with different deadlines from causing one pass over all gaps each. It is also the interval
+	// while a command for this device waits, since no event reports that the missing order has expired or has been listed.
 	minSweepInterval = time.Second
 	// gapKeyPrefix and the ID of a command are a journal key while it depends on a gap. The value is the ID prefix of its predecessor.
 	gapKeyPrefix = "g/"
@@ -99,6 +100,8 @@ func (t *Tracker) addDependent(now time.Duration, order *orderset.Entry, predece
 	added := &dependent{id: order.ID, gap: g, isOwnCommand: order.OneShot && t.getOwnScope().Includes(order), isSaved: order.OneShot}
 	if table.dependents[order.ID.Prefix()], g.dependents = added, append(g.dependents, added); added.isOwnCommand {
 		g.ownCommand = order
+		table.sweepAt = min(table.sweepAt, now+minSweepInterval)
+		t.wakeAt(table.sweepAt)
 	}
 	return true
 }
@@ -231,11 +234,15 @@ func (t *Tracker) sweepGaps(now time.Duration) {
 		if g == nil {
 			continue
 		}
-		if endsAt := max(g.openedAt, table.progress.findLastArrival(g.ceiling.IssuedAt)) + GapTimeout; now < endsAt {
-			table.sweepAt = min(table.sweepAt, max(endsAt, now+minSweepInterval))
-		} else {
+		switch endsAt := max(g.openedAt, table.progress.findLastArrival(g.ceiling.IssuedAt)) + GapTimeout; {
+		case now >= endsAt:
 			t.closeGap(now, g)
 			t.reportGap(g)
+		case g.ownCommand != nil:
+			t.config.PrioritizeHeader(now, prefix)
+			table.sweepAt = now + minSweepInterval
+		default:
+			table.sweepAt = min(table.sweepAt, max(endsAt, now+minSweepInterval))
 		}
 	}
 }

@@ -94,3 +94,72 @@ func TestProgressCountsOnlyTheCommandsUpToABatch(t *testing.T) {
 		}
 	}
 }
+
+// startTrackerWithGap returns a Tracker whose command 2 lacks its predecessor 1 from time 0. Its known time is the epoch at time 0.
+func startTrackerWithGap() (*Tracker, *orderset.Entry) {
+	tracker, command := startTracker(map[string][]byte{}, new([]byte)), newChainEntry(2, true)
+	tracker.config.GetKnownTime = func(now time.Duration) (int64, bool) { return credentials.Epoch + now.Milliseconds(), true }
+	tracker.config.PrioritizeHeader = func(time.Duration, uint64) {}
+	tracker.addChainHeader(command, 1)
+	return tracker, &command
+}
+
+// findEndOfGap advances the gaps in steps of a second from now, and returns the time at which command has none.
+func (t *Tracker) findEndOfGap(now time.Duration, command *orderset.Entry) time.Duration {
+	for ; now < time.Hour; now += time.Second {
+		if t.advanceGaps(now); t.GetGapRank(command) == (record.Rank{}) {
+			break
+		}
+	}
+	return now
+}
+
+func TestGapEndsFiveMinutesAfterTheLastUnexpiredCommand(t *testing.T) {
+	for name, test := range map[string]struct {
+		isCommand   bool
+		expiresAt   int64
+		expectedEnd time.Duration
+	}{
+		"command":         {true, 0, 6 * time.Minute},
+		"setpoint":        {false, 0, 5 * time.Minute},
+		"expired command": {true, credentials.Epoch + 1000, 5 * time.Minute},
+	} {
+		tracker, command := startTrackerWithGap()
+		stored := newChainEntry(3, false)
+		stored.OneShot, stored.ExpiresAt = test.isCommand, test.expiresAt
+		tracker.recordStoredOrder(time.Minute, &stored)
+		if end := tracker.findEndOfGap(time.Minute, command); end != test.expectedEnd {
+			t.Errorf("%s stored after a minute: the gap ended at %v, expected %v", name, end, test.expectedEnd)
+		}
+	}
+}
+
+func TestGapEndsAtTheExpiryOfItsMissingOrder(t *testing.T) {
+	for _, lifetime := range []time.Duration{0, 25 * time.Second} {
+		tracker, command := startTrackerWithGap()
+		missing := newChainEntry(1, true)
+		missing.ExpiresAt = credentials.Epoch + lifetime.Milliseconds()
+		tracker.addChainHeader(missing, 0)
+		if end := tracker.findEndOfGap(0, command); end != lifetime {
+			t.Errorf("the gap ended at %v, expected the expiry at %v", end, lifetime)
+		}
+	}
+}
+
+func TestProgressTimeIsTheLaterOfTheEndOfAGapAndAHoldInATunnel(t *testing.T) {
+	tracker, command := startTrackerWithGap()
+	requireProgressTime := func(state string, expected time.Duration) {
+		t.Helper()
+		if actual := tracker.GetProgressTime(command); actual != expected {
+			t.Errorf("%s: progress time %v, expected %v", state, actual, expected)
+		}
+	}
+	requireProgressTime("open gap", wire.Past)
+	closedAt := tracker.findEndOfGap(0, command)
+	requireProgressTime("closed gap", closedAt)
+	delayed := &delayedOrder{completedAt: time.Second}
+	tracker.delayedOrders = map[uint64]*delayedOrder{command.ID.Prefix(): delayed}
+	requireProgressTime("earlier hold", closedAt)
+	delayed.completedAt = closedAt + time.Second
+	requireProgressTime("later hold", delayed.completedAt+releaseMargin)
+}

@@ -53,6 +53,8 @@ type Config struct {
 	IsFenceOpen func(now time.Duration) bool
 	// FetchLowerOrders fetches the orders that a link has named with a command.
 	FetchLowerOrders func(now time.Duration, l *link.Link, commandPrefix uint64, prefixes []uint64)
+	// PrioritizeHeader fetches a header ahead of the other old ones. It has no effect until a neighbor has listed its order.
+	PrioritizeHeader func(now time.Duration, prefix uint64)
 	// Dispatch processes the message inside one of KindSuperseded.
 	Dispatch func(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error
 	// PushPublication sends the envelope of an order that only this peer holds, and reports whether it is such an order.

@@ -171,3 +171,13 @@ func (t *Transfer) FetchLowerOrders(now time.Duration, l *link.Link, commandPref
 		}
 	}
 }
+
+// PrioritizeHeader fetches the envelope of a command's signed predecessor ahead of the other old orders, whatever its targets.
+// It adds no item, since no neighbor may hold that order.
+func (t *Transfer) PrioritizeHeader(now time.Duration, prefix uint64) {
+	if it := t.missing.byPrefix[prefix]; it != nil && it.order == nil && !it.isPredecessor {
+		it.isPredecessor = true
+		t.requeueItem(it)
+		t.wakeAt(now)
+	}
+}

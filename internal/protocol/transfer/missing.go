@@ -53,6 +53,7 @@ type item struct {
 	isAmbiguous          bool // a held order has the same prefix
 	isAwaited            bool // data of an older order waits for its header
 	isUrgent             bool // it is a head, or a command waits for it, so it precedes the other old orders
+	isPredecessor        bool // a command waits for its header, which alone is urgent
 	isCharged            bool // it counts as a false offer of its creator
 	isVerifiedEarly      bool // a deferred copy of its envelope has been verified
 	wasDeferred          bool // its envelope has once waited for a successor
@@ -212,7 +213,7 @@ func (t *Transfer) computeRank(it *item) int64 {
 		return int64(min(rank, maxRank+(rank-maxRank)/1024))
 	case it.stage == stageStalledBody:
 		return int64(it.retriedAt)
-	case it.isUrgent && (it.stage == stageOldBody || it.stage == stageOldHeader && !it.isDemoted()):
+	case it.isUrgent && it.stage == stageOldBody, (it.isUrgent || it.isPredecessor) && it.stage == stageOldHeader && !it.isDemoted():
 		return it.computeUrgentRank()
 	case it.stage == stageOldBody:
 		header := it.order.Header()

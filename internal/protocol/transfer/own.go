@@ -149,7 +149,7 @@ func (t *Transfer) computeIsOther(it *item) bool {
 	switch {
 	case it.order == nil && !it.isLive && it.listing != nil && it.isDemoted():
 		return true
-	case it.isUrgent, it.isAwaited, it.isChainData(), it.isLive && t.getAccess().IsRelay:
+	case it.isUrgent, it.isAwaited, it.isPredecessor && it.order == nil, it.isChainData(), it.isLive && t.getAccess().IsRelay:
 		return false
 	case it.order != nil:
 		return !t.isOwnTarget(it.targets)

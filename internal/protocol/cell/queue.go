@@ -39,6 +39,7 @@ const (
 // queued is an order or a rotation that waits for its block.
 type queued struct {
 	id         record.OrderID
+	subject    orderset.Subject
 	generation uint32
 	kind       itemKind
 	size       int
@@ -110,6 +111,9 @@ func (b *Base) handleAccepted(now time.Duration, write orderset.Write) {
 	}
 	entry := new(orderset.NewEntry(write.Order))
 	b.queueOrder(entry, b.targets, queued{liveUntil: liveUntil, isAwaited: b.markOutdatedBlocks(entry)}, false)
+	if entry.OneShot && write.Order.Header().Predecessor != 0 && entry.Targets.Matches(b.targets) {
+		b.queue.promoteSubject(entry.Subject)
+	}
 	b.wakeAt(now)
 }
 
@@ -121,7 +125,7 @@ func (b *Base) queueOrder(entry *orderset.Entry, targets []string, order queued,
 		return
 	}
 	add := func(c class, kind itemKind, payloadSize int) {
-		order.id, order.kind, order.size = entry.ID, kind, typicalEnvelopeOverhead+payloadSize
+		order.id, order.subject, order.kind, order.size = entry.ID, entry.Subject, kind, typicalEnvelopeOverhead+payloadSize
 		q.add(lane{c, isReplay}, order)
 	}
 	ownClass := classLive
@@ -372,5 +376,22 @@ func (q *queue) promoteOrders(prefixes []uint64, isLive bool) {
 		} else {
 			q.orders[l] = append(named, others...)
 		}
+	}
+}
+
+// promoteSubject moves the envelopes of subject that target no station to the backlog, which precedes all bodies.
+// Any of them may be in the chain of signed predecessors for which a command waits.
+func (q *queue) promoteSubject(subject orderset.Subject) {
+	for _, isReplay := range []bool{false, true} {
+		other := lane{classOther, isReplay}
+		if len(q.orders[other]) == 0 {
+			continue
+		}
+		q.orders[other] = slices.DeleteFunc(q.orders[other], func(order queued) bool {
+			if order.subject == subject {
+				q.add(lane{classBacklog, isReplay}, order)
+			}
+			return order.subject == subject
+		})
 	}
 }

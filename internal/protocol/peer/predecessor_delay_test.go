@@ -97,3 +97,24 @@ func TestCatchUpFetchesASignedPredecessorFirst(t *testing.T) {
 	f.Run(decision.LowerOrderTimeout)
 	f.requireActions(station, "close")
 }
+
+func TestCellSendsASignedPredecessorAheadOfOtherEnvelopes(t *testing.T) {
+	t.Parallel()
+	f := newCellFleet(t, 1, 1, 2)
+	for index := range 200 {
+		header := foreignSetpoint
+		header.Subject = fmt.Sprint("valve ", index)
+		f.requirePublications(f.witnesses[0], f.newAgedOrder(header, 0, "setpoint", 800))
+	}
+	f.Run(time.Second)
+	predecessor := f.newAgedOrder(foreignSetpoint, 0, "schedule", 0)
+	f.requirePublications(f.witnesses[0], predecessor)
+	f.Run(time.Second)
+	f.requirePublications(f.witnesses[0], f.newCommandAfter(predecessor))
+	f.Run(decision.LowerOrderTimeout)
+	for _, station := range f.stations {
+		if !slices.Contains(station.actuator.actions, "close") {
+			t.Errorf("station %d has not run the command within %v", station.getSerial(), decision.LowerOrderTimeout)
+		}
+	}
+}

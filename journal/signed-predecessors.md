@@ -60,8 +60,14 @@ The price is that such a row waits for the headers of other stations' rows, and 
 - A station that returns waits for the chain through its expired commands too, within the same bound.
 - Each command that arrives before its chain costs two journal writes, now also at peers that it does not target.
 
+## Regressions
+
+The next tester found commands that were late without need: after the predecessor's [expiry](bugs/B3503-expired-predecessor.md), and behind other groups' orders in a [cell](bugs/B3509-cell-predecessor-behind-body.md) or a [catch-up](bugs/B3510-predecessor-behind-backlog.md).
+The wrong guess was that offers and comparisons bring a predecessor soon enough. Seven mutants of the wait had also survived its tests, and each now fails a unit test.
+
 ## Limits
 
+- A predecessor that is [cancelled instead of published](bugs/B3502-cancelled-predecessor.md) is awaited for the 5 minutes.
 - A fault of over 5 minutes still lets a command overtake, which is reported.
 - If the expiry ends the wait, all waiting rows have only 10 s to run.
 - A restart begins the 5 minutes again. It forgets the predecessors of setpoints, and of other stations' commands of which only the header was known.

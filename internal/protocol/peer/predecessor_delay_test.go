@@ -111,10 +111,10 @@ func TestCellSendsASignedPredecessorAheadOfOtherEnvelopes(t *testing.T) {
 	f.requirePublications(f.witnesses[0], predecessor)
 	f.Run(time.Second)
 	f.requirePublications(f.witnesses[0], f.newCommandAfter(predecessor))
-	f.Run(decision.LowerOrderTimeout)
+	f.Run(liveDeadline)
 	for _, station := range f.stations {
 		if !slices.Contains(station.actuator.actions, "close") {
-			t.Errorf("station %d has not run the command within %v", station.getSerial(), decision.LowerOrderTimeout)
+			t.Errorf("station %d has not run the command within %v", station.getSerial(), liveDeadline)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/admin/pointmap"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 const quickReplyDelay = 10 * time.Millisecond
@@ -85,6 +86,27 @@ func TestLostFrameCostsOneTimeout(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLostFrameCostsOneTimeoutAtAUnitWithoutTheEchoFunction(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) {
+		point, requestCount := parseUnitRows(t, 1, "holding")[0], 0
+		c := connectLine(point, &simulatedLine{
+			getDelay:  func(uint8) time.Duration { return quickReplyDelay },
+			isIgnored: func(pdu []byte) bool { requestCount++; return requestCount%20 == 0 || pdu[0] == functionDiagnostics },
+		})
+		time.Sleep(point.Connection.ResponseTimeout)
+		for range 100 {
+			startTime := time.Now()
+			if _, err := c.readValue(t.Context(), point, startTime); err != nil {
+				t.Fatal(err)
+			} else if time.Since(startTime) > 1200*time.Millisecond {
+				violation = fmt.Errorf("a read took %s, expected at most 1.2 s", time.Since(startTime))
+			}
+		}
+	})
+	knownbug.ExpectFailure(t, "B3705", violation)
 }
 
 // Each delay is below minLateReplyFactor timeouts, and follows the previous reply. So a backlog can be much later than that.

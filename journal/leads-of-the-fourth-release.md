@@ -85,3 +85,27 @@ a reused unit that keeps `ordered-witnesses`; `wasValidAtUpgrade`; `unsealed_ord
 - A change of groups at a network's first peer, or at a witness while another is down, and a departure on a radio cell, were not run.
 - A batch's wait for its predecessor (B2804) was not run with an outage of over 2 minutes, a fade in a cell, a gateway without its uplink, or a full disk.
 - `courier pack` does not say that its bundle cannot end a join, unless it omits an order.
+
+## After the work on speed
+
+Testers' leads, not run unless stated:
+
+- Publishing only the first record of a split supplement runs superseded setpoints (seen).
+- A pump behind a gateway skipped 92 commands after an outage and a rotation (once in 19 tries, before commands waited for their signed predecessors).
+- Replacing an unreadable staged bundle ignores a refused chain.
+- Inboxes lack the console's exemption for orders that are dated ahead.
+- The console's timeout of 10 s may starve it in a long queue of publishers.
+- An order that arrived in the last 5 s of a pause ran at 1 of 14 stations although it was superseded. That did not repeat.
+- A connection that ends during a subscriber's retry may keep the reason "nothing was done".
+- Exception 6 in answer to an RTU barrier may precede a slow reply.
+- In a cell, `hastenDial` may postpone an assigned dial, and a saved key delays the dial of a standby base by up to 21 s.
+- No tester has tried the restarts of slow stations, the starved source, the readers' shortcuts, the clock probe, or the fixes of B3401 to B3801.
+
+Limits that the fixes' authors named, beside those in each journal entry:
+
+- With 40 censors and no witness, UHF misses rose from 749 to 948 over 8 seeds ([slow restarts](slow-restarts.md)).
+- The last LTE-M order of a reduced `hostile-hubs` rose from 2.1 s to 4.9 and 7.7 s in two single runs, which were not traced.
+- `TestMeteredLeafUploadsNoCatchUpThatARelayServes` fails on 5 of 24 other seeds, and seed 28 of `faults --slow-links` passes only by its random sequence.
+- `TestCommandThatEndsDuringTheReadOfItsPayloadIsNotDelivered/expired` failed in 2 of 5 runs on an overloaded host, and in none of 24 later.
+- A witness that was absent for over 30 days still claims all heads.
+- A consumer's backlog of commands on one subject drains in quadratic time: 4,000 take 48 s.

@@ -54,7 +54,9 @@ func TestConsoleCarriesDecisionsFromProposalToStation(t *testing.T) {
 	}
 	answerProposal(signers[:1], 3, "reject 3 it would flood the works")
 	proposal = p.waitForProposal(rival, "a rejection", func(proposal console.Proposal) bool { return len(proposal.Rejections) == 1 })
-	if proposal.State != console.StateOpen || proposal.Rejections[0] != (console.Rejection{Administrator: names[0], Reason: "it would flood the works"}) {
+	fingerprint := c.Network.Chain.Head().Administrators[0].Key.Fingerprint()
+	expectedRejection := console.Rejection{Administrator: names[0], Reason: "it would flood the works", Fingerprint: fingerprint}
+	if proposal.State != console.StateOpen || proposal.Rejections[0] != expectedRejection {
 		t.Errorf("after one rejection: %+v", proposal)
 	}
 	answerProposal(signers[1:], 3, "reject 3")

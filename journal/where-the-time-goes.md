@@ -338,6 +338,52 @@ Questions, set before the runs:
 
 **The safety fixes cost `basin-flood` nothing measurable.** At ac974cbb it missed nothing, and its last small order took 2.9 s on 4G, 7.0 s on LTE-M, 20 s on NB-IoT and 23 s on UHF, as in [the release](#the-release). [A trace](last-fast-peer.md) explains the first.
 
+### The flood burst
+
+**Simulated** at 80e15213, once, with the command, seed and limits of [the first table](#the-table). No deadline was missed and no promise violated. 41,640 deliveries took over 30 s, all of them bodies on NB-IoT and UHF. The run took 24 minutes on 32 cores.
+The report omits shares below 3%, so those are remainders.
+
+| order, link | limit | verified | on disk | **at the consumer** | 99% | fastest 90%: computing / sending / disk / waiting | waiting for | the last ten |
+|---|---|---|---|---|---|---|---|---|
+| small, wired | 0.03\* | 0.05 / 0.09 / 0.33 | 0.05 / 0.09 / 0.92 | **0.06 / 0.10 / 3.7** | 0.31 | 1 / 70 / 18 / 11 | `uplink_queue` 8 | `held` 56, `other_header` 41; 10 restarted |
+| small, 4G, public | 0.2 | 0.13 / 0.17 / 0.66 | 0.13 / 0.18 / 1.3 | **0.14 / 0.18 / 3.2** | 0.38 | 1 / 63 / 7 / 29 | `send_queue` 23, `uplink_queue` 5 | `held` 60, `other_header` 30; 10 restarted |
+| small, 4G, NAT | 0.2 | 0.12 / 0.17 / 0.81 | 0.13 / 0.17 / 0.82 | **0.13 / 0.18 / 1.1** | 0.38 | 1 / 63 / 7 / 29 | `send_queue` 23, `uplink_queue` 5 | `retry` 50, `held` 15; 7 asked a faulty source |
+| small, 4G, symmetric NAT | 0.2 | 0.12 / 0.17 / 0.50 | 0.13 / 0.17 / 0.50 | **0.13 / 0.18 / 0.51** | 0.38 | 1 / 64 / 7 / 28 | `send_queue` 23, `uplink_queue` 5 | `propagation` 54, `request` 25; 9 asked a faulty source |
+| small, weak 4G | 0.2\* | 0.16 / 0.20 / 0.98 | 0.20 / 0.24 / 1.0 | **0.23 / 0.27 / 1.2** | 0.46 | 3 / 60 / 27 / 10 | `send_queue` 7, `uplink_queue` 3 | `retry` 34, `held` 23; 7 asked a faulty source |
+| small, LTE-M | 0.7 | 0.22 / 0.31 / 1.5 | 0.25 / 0.35 / 1.6 | **0.28 / 0.39 / 1.7** | 0.80 | 3 / 69 / 21 / 7 | each under 3 | `retry` 45, `request` 21; 8 asked a faulty source |
+| small, satellite | 0.4\* | 0.40 / 0.51 / 2.2 | 0.44 / 0.55 / 2.2 | **0.47 / 0.58 / 2.3** | 1.4 | 2 / 80 / 13 / 5 | each under 3 | `retry` 67, `propagation` 23 |
+| small, NB-IoT | 7.9 | 2.7 / 5.8 / 21 | 2.8 / 5.9 / 21 | **2.8 / 5.9 / 21** | 10 | 0 / 60 / 2 / 37 | `downlink_queue` 36 | `retry` 65, `downlink_queue` 21 |
+| small, UHF | 7.8 | 2.4 / 6.7 / 21 | 2.5 / 6.8 / 21 | **2.5 / 6.8 / 21** | 11 | 0 / 27 / 2 / 70 | `downlink_queue` 43, `retry` 21 | `retry` 71, `downlink_queue` 13 |
+| 64 KiB, wired | 0.05\* | 0.04 / 0.05 / 0.07 | 0.48 / 0.55 / 0.70 | **0.50 / 0.56 / 0.71** |  | 1 / 12 / 3 / 84 | `last_pieces` 36, `middle_pieces` 28 | `last_pieces` 44; 10 asked a faulty source |
+| 64 KiB, 4G, NAT | 0.3 | 0.11 / 0.12 / 0.33 | 1.1 / 1.3 / 2.1 | **1.2 / 1.3 / 2.1** |  | 0 / 15 / 1 / 84 | `middle_pieces` 52, `first_piece` 15 | `middle_pieces` 70 |
+| 64 KiB, 4G, symmetric NAT | 0.3 | 0.11 / 0.12 / 0.23 | 1.5 / 1.7 / 2.3 | **1.5 / 1.7 / 2.4** |  | 0 / 11 / 1 / 88 | `middle_pieces` 69, `first_piece` 12 | `middle_pieces` 74; 9 asked a faulty source |
+| 64 KiB, LTE-M | 2.0\* | 0.19 / 0.24 / 1.3 | 2.9 / 3.2 / 4.8 | **3.0 / 3.2 / 4.9** |  | 1 / 68 / 3 / 28 | `first_piece` 12, `middle_pieces` 9 | `pieces` 41, `last_pieces` 21 |
+| 64 KiB, NB-IoT | 23\*; 99 | 3.8 / 6.2 / 19 | 116 / 131 / 151 | **116 / 131 / 151** |  | 0 / 23 / 0 / 77 | `other_traffic` 65 | `other_traffic` 69 |
+| 64 KiB, UHF | 55\*; 258 | 1.8 / 5.5 / 16 | 301 / 370 / 463 | **301 / 370 / 463** |  | 0 / 20 / 0 / 80 | `other_traffic` 75 | `other_traffic` 77 |
+
+| last small order at settled peers, s | limit | target | ac974cbb | now | what stands in the way |
+|---|---|---|---|---|---|
+| 4G | 0.2 | 0.6 | 2.9 | **1.2** | Requests to faulty sources and their retries. The 2.9 s was one peer's wait after a false outage, which is not fixed and did not recur |
+| LTE-M | 0.7 | 1.5 | 7.0 | **1.7** | The same retries |
+| NB-IoT | 7.9 | 16 | 20 | **21** | Retries behind bodies, on a downlink that is 90% busy. A shorter queue makes bodies late ([forecast](queue-forecast.md)) |
+| UHF | 7.8 | 16 | 23 | **21** | The same, at 95% |
+
+Two figures got worse. The median small order on UHF rose from 2.1 to 2.5 s, which is the [cost of the faster bodies](queue-forecast.md), and the last 64 KiB there still rose from 446 to 463 s.
+The 99th percentile of small orders on 4G rose from 0.23 to 0.38 s, and at wired peers from 0.14 to 0.31 s. One order is over 1% of those deliveries, so a single slower publication could explain it. It was not traced.
+
+### Small fleets
+
+Real, with 100 peers and the [earlier method](cost-of-the-fifth-round-fixes.md#method), except that the three scenarios ran side by side. 29166018 and 88a57dd3 alternated three times, and no run missed a deadline.
+
+| last consumer, s | 29166018 | 88a57dd3 |
+|---|---|---|
+| `compare-small` | 0.29, 0.10, 0.09 | 0.10, 0.11, 0.10 |
+| `compare-large` | 0.78, 0.78, 0.85 | 0.79, 0.78, 0.81 |
+| `compare-burst` | 0.89, 0.90, 0.88 | 0.85, 0.92, 0.80 |
+| CPU time of the machine for all three | 436, 423, 415 | 454, 461, 451 |
+
+The host disturbed the first run of 29166018. Latency is unchanged, and **CPU time is 7% higher** at the median. That includes the lab's runner, whose witnesses have changed, and was not profiled.
+
 ### The power cut, on real processes again
 
 **The starts now agree with the simulator, and no start on LTE-M or a faster link was late. The run still fails, with 40 missed deadlines on NB-IoT and UHF instead of 6,315.** No promise was otherwise violated.

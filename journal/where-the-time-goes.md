@@ -371,6 +371,8 @@ The report omits shares below 3%, so those are remainders.
 Two figures got worse. The median small order on UHF rose from 2.1 to 2.5 s, which is the [cost of the faster bodies](queue-forecast.md), and the last 64 KiB there still rose from 446 to 463 s.
 The 99th percentile of small orders on 4G rose from 0.23 to 0.38 s, and at wired peers from 0.14 to 0.31 s. One order is over 1% of those deliveries, so a single slower publication could explain it. It was not traced.
 
+At the same commit, `mass-wipe` at full size misses nothing, and none of its 8,000 starts times out. **285 fences, or 3.6%, are open after 25 s,** against a target of 1%. The last closes after 32 s.
+
 ### Small fleets
 
 Real, with 100 peers and the [earlier method](cost-of-the-fifth-round-fixes.md#method), except that the three scenarios ran side by side. 29166018 and 88a57dd3 alternated three times, and no run missed a deadline.

@@ -372,6 +372,8 @@ Two figures got worse. The median small order on UHF rose from 2.1 to 2.5 s, whi
 The 99th percentile of small orders on 4G rose from 0.23 to 0.38 s, and at wired peers from 0.14 to 0.31 s. One order is over 1% of those deliveries, so a single slower publication could explain it. It was not traced.
 
 At the same commit, `mass-wipe` at full size misses nothing, and none of its 8,000 starts times out. **285 fences, or 3.6%, are open after 25 s,** against a target of 1%. The last closes after 32 s.
+**`basin-drill` misses 321 deadlines instead of 282,** so the gain of its reduced fleet did not carry over. All but one are on UHF, and 294 are small orders, of which 63 follow a return. The last small order takes 53 s instead of 127.
+That run precedes the fix of B3801, and was not traced. In the reduced fleet, the late stations had got a rotation in duplicate parts ([slow restarts](slow-restarts.md)).
 
 ### Small fleets
 
